@@ -134,14 +134,8 @@ public final class Agent {
             journal,
             access,
             group);
-    placer =
-        new MarkerPlacer(
-            platform,
-            access,
-            source,
-            journal,
-            config.getTopology().computeId(),
-            shipper::pollSource);
+    placer = new MarkerPlacer(platform, access, source, journal, shipper::pollSource);
+
     shipper.start();
     sendReport();
     for (NodeConfig.CoordinatorConfig coordinator : config.coordinators()) {

@@ -1,6 +1,5 @@
 package io.crosscut.agent;
 
-import io.crosscut.core.UsageException;
 import io.crosscut.core.net.Dialer;
 import io.crosscut.core.platform.Address;
 import io.crosscut.core.platform.Platform;
@@ -32,7 +31,7 @@ final class MarkerPlacer {
   private final Source source;
   private final MarkerJournal journal;
   private final Runnable markerListener;
-  private final long topologyId;
+
   private final NavigableMap<Long, EpochRecord> pendingRecords = new TreeMap<>();
   private long markerEpoch;
   private long announcedEpoch;
@@ -49,13 +48,12 @@ final class MarkerPlacer {
       SourceAccess access,
       Source source,
       MarkerJournal journal,
-      long topologyId,
       Runnable markerListener) {
     this.platform = platform;
     this.access = access;
     this.source = source;
     this.journal = journal;
-    this.topologyId = topologyId;
+
     this.markerListener = markerListener;
     markerEpoch = journal.getLastEpoch();
   }
@@ -79,13 +77,6 @@ final class MarkerPlacer {
   private void acceptRecords(List<EpochRecord> records) {
     for (EpochRecord record : records) {
       if (record.epoch() > markerEpoch + 1) {
-        if (record.topologyId() != topologyId) {
-          throw new UsageException(
-              "epoch "
-                  + record.epoch()
-                  + " was opened for other sources or streams than the [[standin]] tables list; use"
-                  + " the coordinators' configuration file");
-        }
         pendingRecords.putIfAbsent(record.epoch(), record);
       }
       announcedEpoch = Math.max(announcedEpoch, record.epoch());

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.core.config.SourceTopology;
 import io.crosscut.core.frame.DeltaManifest;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.net.Dialer;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
@@ -192,7 +193,8 @@ final class Shipper implements StandbyLink.Listener {
           .forEach(
               link ->
                   link.sendControlMessage(
-                      new Request(0, new ReadDeltas(topology.name(), epoch, 1))));
+                      new Request(
+                          0, new ReadDeltas(new SequenceId(topology.name(), 1, 1, 0), epoch, 1))));
     }
   }
 

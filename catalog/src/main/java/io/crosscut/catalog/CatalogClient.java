@@ -9,6 +9,7 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.config.SourceTopology;
 import io.crosscut.core.config.Topology;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.Answer;
@@ -18,6 +19,7 @@ import io.crosscut.core.protocol.CatalogProtocol.Query;
 import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
 import io.crosscut.core.protocol.CatalogProtocol.ReadTopology;
 import io.crosscut.core.protocol.CatalogProtocol.StoredTopology;
+import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.system.SystemClock;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.system.SystemEventLoop;
@@ -112,6 +114,29 @@ public final class CatalogClient implements Closeable {
     return known;
   }
 
+  public RestorableCuts readRestorableCuts() throws IOException {
+    Reading reading = readWatermark();
+    return new RestorableCuts(
+        reading.watermark().savedEpochs(), Retention.NONE, List.of(), reading.confirmed());
+  }
+
+  /** Plans the restore of a cut, or throws a {@link UsageException} if it is not restorable. */
+  public RestorePlan planRestore(long epoch) throws IOException {
+    readRestorableCuts().requireRestorable(epoch);
+    return new RestorePlan(
+        epoch,
+        getTopology().sources().stream()
+            .map(
+                source ->
+                    new RestorePlan.SourcePlan(
+                        source,
+                        List.of(
+                            new DeltaRange(
+                                new SequenceId(source.name(), 1, 1, 0), 1, epoch, new long[0]))))
+            .toList(),
+        List.of());
+  }
+
   /** Returns the cuts from {@code firstEpoch} to {@code lastEpoch}, which must be saved. */
   public List<Cut> listCuts(long firstEpoch, long lastEpoch) throws IOException {
     requireSaved(lastEpoch, readWatermark());
@@ -172,7 +197,9 @@ public final class CatalogClient implements Closeable {
     return queryAnyNode(
             rotation,
             new ReadDeltas(
-                source, firstEpoch, Math.clamp(lastEpoch - firstEpoch + 1, 1, Integer.MAX_VALUE)),
+                new SequenceId(source, 1, 1, 0),
+                firstEpoch,
+                Math.clamp(lastEpoch - firstEpoch + 1, 1, Integer.MAX_VALUE)),
             Deltas.class,
             answer -> !answer.deltas().isEmpty(),
             "epoch " + firstEpoch + " of source " + source)

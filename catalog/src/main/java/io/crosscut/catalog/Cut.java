@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param markersPlacedBefore the latest wall-clock time at which a source had placed its marker
  * @param recordCount the records that this cut adds to the previous one
  * @param compressedBytes the stored payload that this cut adds to the previous one
+ * @param sealed whether every source was sealed, so that the cut has every acknowledged write
  */
 public record Cut(
     long epoch,
@@ -27,6 +28,7 @@ public record Cut(
     Instant markersPlacedBefore,
     long recordCount,
     long compressedBytes,
+    boolean sealed,
     List<StreamMarker> streams) {
   /** A record of {@code stream} is in the cut if its position is at most {@code position}. */
   public record StreamMarker(String stream, long position, String chain) {}
@@ -58,6 +60,7 @@ public record Cut(
         toInstant(markers.stream().mapToLong(MarkerEntry::placedBeforeMicros).max().orElseThrow()),
         deltas.stream().mapToLong(delta -> delta.manifest().recordCount()).sum(),
         deltas.stream().mapToLong(Delta::compressedBytes).sum(),
+        false,
         streams);
   }
 

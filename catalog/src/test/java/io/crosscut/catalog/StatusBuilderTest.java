@@ -9,6 +9,7 @@ import io.crosscut.catalog.ClusterStatus.State;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.SourceTopology;
 import io.crosscut.core.config.Topology;
+import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.SourceReport;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
@@ -22,13 +23,23 @@ import org.junit.jupiter.api.Test;
 class StatusBuilderTest {
   private static final ClusterConfig CONFIG =
       new ClusterConfig(
-          new UUID(1, 1), null, null, null, null, List.of(), List.of(), List.of(), List.of(), null);
+          new UUID(1, 1),
+          null,
+          null,
+          null,
+          null,
+          null,
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          null);
   private static final Topology TOPOLOGY =
       new Topology(
           List.of(
               new SourceTopology("db-0", "database", List.of("db/0", "db/1")),
               new SourceTopology("queue-0", "queue", List.of("queue/t/0"))));
-  private static final Watermark WATERMARK = new Watermark(10, null);
+  private static final Watermark WATERMARK = new Watermark(1, IntervalSet.ofRange(1, 10), null);
   private static final AgentReport SHIPPING = new AgentReport(AgentState.SHIPPING, "", 30, 31, 0);
 
   @Test

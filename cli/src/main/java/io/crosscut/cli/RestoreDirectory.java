@@ -104,6 +104,7 @@ final class RestoreDirectory {
               null,
               null,
               null,
+              null,
               List.of(),
               List.of(),
               standins,

@@ -75,7 +75,7 @@ final class StandbyLinks {
   }
 
   private void handleMessage(String standby, Message message) {
-    if (message instanceof StandbyBeacon(ClockReading reading, long beaconEpoch)) {
+    if (message instanceof StandbyBeacon(ClockReading reading, long beaconEpoch, _, _)) {
       highestEpoch = Math.max(highestEpoch, beaconEpoch);
       long nowNanos = clock.getMonotonicNanos();
       ClockBound best = clockBounds.get(standby);

@@ -30,7 +30,7 @@ class CoordinatorTest {
     assertThat(
             cluster.records.get(1001L).openedAtMicros() - cluster.records.get(1L).openedAtMicros())
         .isBetween(10_000_000L, 10_000_300L);
-    assertThat(cluster.records.get(1L).topologyId())
+    assertThat(cluster.records.get(1L).topologyEpoch())
         .isEqualTo(cluster.config.getTopology().computeId());
     assertThat(cluster.standbys.get("standby-0").reports.values())
         .extracting(CoordinatorReport::state)

@@ -185,11 +185,14 @@ class FailoverBenchmark {
         INTERVAL_MS,
         null,
         null,
+        null,
         SimulatedClusters.COORDINATORS.stream()
             .map(name -> new CoordinatorConfig(name, findFreeAddress(), directory.resolve(name)))
             .toList(),
         SimulatedClusters.STANDBYS.stream()
-            .map(name -> new StandbyConfig(name, findFreeAddress(), null, directory.resolve(name)))
+            .map(
+                name ->
+                    new StandbyConfig(name, findFreeAddress(), null, directory.resolve(name), null))
             .toList(),
         List.of(),
         List.of(new AgentConfig("agent", "source", directory.resolve("agent"))),

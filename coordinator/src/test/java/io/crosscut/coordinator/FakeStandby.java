@@ -41,7 +41,9 @@ final class FakeStandby {
                       name, platform.clock().getBootId(), platform.clock().getMonotonicNanos());
               connections
                   .values()
-                  .forEach(connection -> connection.send(new StandbyBeacon(reading, highestEpoch)));
+                  .forEach(
+                      connection ->
+                          connection.send(new StandbyBeacon(reading, highestEpoch, 0, 0)));
             });
   }
 }

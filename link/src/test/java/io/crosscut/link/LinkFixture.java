@@ -39,11 +39,12 @@ final class LinkFixture implements Closeable {
     standbyListener.bind(standbyAddress.toSocketAddress());
     standbyListener.setSoTimeout(READ_TIMEOUT_MS);
     StandbyConfig standby =
-        new StandbyConfig("standby-0", standbyAddress, linkAddress, Path.of("unused"));
+        new StandbyConfig("standby-0", standbyAddress, linkAddress, Path.of("unused"), null);
     emulator =
         LinkEmulator.start(
             new ClusterConfig(
                 UUID.randomUUID(),
+                null,
                 null,
                 null,
                 null,

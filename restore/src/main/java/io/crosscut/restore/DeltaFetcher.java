@@ -5,6 +5,7 @@ import io.crosscut.catalog.Futures;
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.frame.Frames;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
 import io.crosscut.core.protocol.CatalogProtocol.ReadFrames;
 import io.crosscut.core.protocol.CatalogProtocol.StoredFrames;
@@ -69,7 +70,7 @@ final class DeltaFetcher {
       for (int index = 0; index < set.getValue(); index += FRAMES_PER_REQUEST) {
         ReadFrames range =
             new ReadFrames(
-                source,
+                new SequenceId(source, 1, 1, 0),
                 manifest.getEpoch(),
                 set.getKey(),
                 index,
@@ -103,7 +104,7 @@ final class DeltaFetcher {
     while (frames.size() < range.count()) {
       ReadFrames rest =
           new ReadFrames(
-              source,
+              new SequenceId(source, 1, 1, 0),
               range.epoch(),
               range.set(),
               range.firstIndex() + frames.size(),

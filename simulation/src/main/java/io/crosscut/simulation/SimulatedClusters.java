@@ -58,6 +58,7 @@ public final class SimulatedClusters {
         epochIntervalMs,
         null,
         null,
+        null,
         COORDINATORS.stream()
             .map(
                 name ->
@@ -66,7 +67,8 @@ public final class SimulatedClusters {
         STANDBYS.stream()
             .map(
                 name ->
-                    new StandbyConfig(name, new Address(name, PORT), null, getDataDirectory(name)))
+                    new StandbyConfig(
+                        name, new Address(name, PORT), null, getDataDirectory(name), null))
             .toList(),
         sources.stream()
             .map(

@@ -121,7 +121,9 @@ final class PrimaryRegion {
     StandbyBeacon beacon =
         new StandbyBeacon(
             new ClockReading(nodeName, clock.getBootId(), clock.getMonotonicNanos()),
-            newestMarkerEpoch == 0 ? 0 : newestMarkerEpoch + 1);
+            newestMarkerEpoch == 0 ? 0 : newestMarkerEpoch + 1,
+            0,
+            0);
     coordinatorConnections.stream()
         .filter(connection -> connection.getQueuedBytes() < MAX_QUEUED_BYTES)
         .forEach(connection -> connection.send(beacon));

@@ -140,11 +140,11 @@ public final class Standby {
       case ReadReport query -> reportService.answerQuery(query, reply);
       case ReadTopology _ -> reply.accept(new StoredTopology(topology));
       case ReadDeltas query -> {
-        Inventory inventory = getInventory(query.source());
+        Inventory inventory = getInventory(query.sequence().source());
         readerThread.submit(() -> reader.readDeltas(query, inventory), reply);
       }
       case ReadFrames query -> {
-        Inventory inventory = getInventory(query.source());
+        Inventory inventory = getInventory(query.sequence().source());
         readerThread.submit(() -> reader.readFrames(query, inventory), reply);
       }
     }
@@ -190,7 +190,8 @@ public final class Standby {
         }
         case AgentReport report -> primaryRegion.acceptAgentReport(source, connection, report);
         case Request request
-            when request.query() instanceof ReadDeltas query && query.source().equals(source) ->
+            when request.query() instanceof ReadDeltas query
+                && query.sequence().source().equals(source) ->
             answerRequest(request, connection);
         default -> connection.close();
       }

@@ -1,5 +1,6 @@
 package io.crosscut.standby;
 
+import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.platform.Worker;
 import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
@@ -181,7 +182,9 @@ final class StoreWriter {
       return current;
     }
     return new Watermark(
-        peer.heldEpoch(), cut.nextEpoch() == null ? current.ageEvidence() : cut.nextEpoch());
+        1,
+        IntervalSet.ofRange(1, peer.heldEpoch()),
+        cut.nextEpoch() == null ? current.ageEvidence() : cut.nextEpoch());
   }
 
   private static boolean isConfirmable(PeerState peer, long heldEpoch, Watermark watermark) {

@@ -81,6 +81,7 @@ final class TestCluster implements Closeable {
         null,
         null,
         null,
+        null,
         controlDirectory,
         List.of(),
         List.of(),

@@ -54,6 +54,7 @@ final class LocalServices implements Closeable {
             null,
             null,
             null,
+            null,
             directory.resolve("control"),
             List.of(),
             List.of(),

@@ -27,6 +27,7 @@ public record ClusterConfig(
     @Nullable Integer timeline,
     @Nullable Integer epochIntervalMs,
     @Nullable Integer maxClockErrorMs,
+    @Nullable Double retentionS,
     @Nullable Path controlDirectory,
     @JsonProperty("coordinator") List<CoordinatorConfig> coordinators,
     @JsonProperty("standby") List<StandbyConfig> standbys,
@@ -45,6 +46,13 @@ public record ClusterConfig(
   /** Returns the error of any source host's wall clock that {@code restore --time} allows for. */
   public Duration getMaxClockError() {
     return Duration.ofMillis(requireNonNullElse(maxClockErrorMs, 250));
+  }
+
+  /** Returns the time for which a saved cut stays restorable at least. */
+  public Duration getRetention() {
+    return retentionS == null
+        ? Duration.ofDays(1)
+        : Duration.ofMillis(Math.round(retentionS * 1000));
   }
 
   /** Returns the directory for control blocks, which should be on tmpfs. */

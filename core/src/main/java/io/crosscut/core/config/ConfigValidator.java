@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 final class ConfigValidator {
   private static final int GROUP_SIZE = 3;
   private static final int MIN_EPOCH_INTERVAL_MS = 10;
+  private static final long MIN_DISK_LIMIT_BYTES = 1_000_000;
 
   /** Node names become file names, so they cannot contain a separator or start with a dot. */
   private static final Pattern NODE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
@@ -35,6 +36,18 @@ final class ConfigValidator {
         !config.getMaxClockError().isNegative(),
         "max_clock_error_ms is %s; set it to 0 or more",
         config.getMaxClockError().toMillis());
+    require(
+        config.getRetention().isPositive(),
+        "retention_s is %s; set it above 0",
+        String.valueOf(config.retentionS()));
+    for (StandbyConfig standby : config.standbys()) {
+      require(
+          requireNonNullElse(standby.diskLimitBytes(), MIN_DISK_LIMIT_BYTES)
+              >= MIN_DISK_LIMIT_BYTES,
+          "disk_limit_bytes of '%s' is too small; set it to %s or more",
+          standby.name(),
+          MIN_DISK_LIMIT_BYTES);
+    }
     List<String> names =
         Stream.concat(
                 config.listNodes().stream().map(NodeConfig::name),

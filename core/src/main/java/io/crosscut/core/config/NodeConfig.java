@@ -37,9 +37,14 @@ public sealed interface NodeConfig {
    * A {@code [[standby]]} table.
    *
    * @param linkAddress where the primary region reaches this node, if not at {@code address}
+   * @param diskLimitBytes the most that the node stores; the capacity of its file system if null
    */
   record StandbyConfig(
-      String name, Address address, @Nullable Address linkAddress, Path dataDirectory)
+      String name,
+      Address address,
+      @Nullable Address linkAddress,
+      Path dataDirectory,
+      @Nullable Long diskLimitBytes)
       implements NodeConfig {
     /** Returns the address that agents and coordinators connect to. */
     public Address getAddressFromPrimary() {

@@ -8,9 +8,9 @@ import java.util.Arrays;
  * The hash chain of each stream of a source, over its records and markers, whatever the framing.
  */
 public final class StreamChains {
-  private final long[] chains;
+  private long[] chains;
 
-  /** Continues from the chains of an earlier manifest; all are 0 before the first record. */
+  /** Continues from the chains of an earlier manifest; an added stream starts with 0. */
   public StreamChains(long[] chains) {
     this.chains = chains.clone();
   }
@@ -21,17 +21,25 @@ public final class StreamChains {
   }
 
   public void addRecord(int streamIndex, byte[] bytes, int offset, int length) {
+    addStreams(streamIndex + 1);
     chains[streamIndex] =
         Hashes.extendChain(chains[streamIndex], Hashes.computeHash(bytes, offset, length));
   }
 
   /** Adds {@code marker} to every chain and returns a copy of the chains. */
   public long[] addMarker(Marker marker) {
-    for (int index = 0; index < chains.length; index++) {
+    addStreams(marker.positions().length);
+    for (int index = 0; index < marker.positions().length; index++) {
       chains[index] =
           Hashes.extendChain(
               chains[index], Hashes.extendChain(marker.epoch(), marker.positions()[index]));
     }
     return chains.clone();
+  }
+
+  private void addStreams(int streamCount) {
+    if (streamCount > chains.length) {
+      chains = Arrays.copyOf(chains, streamCount);
+    }
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.crosscut.core.config.Topology;
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.FrameSetId;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
@@ -39,13 +40,13 @@ public sealed interface CatalogProtocol extends Message {
   record ReadTopology() implements Query {}
 
   /** Answered by {@link Deltas}: consecutive complete deltas, possibly fewer or none. */
-  record ReadDeltas(String source, long firstEpoch, int count) implements Query {}
+  record ReadDeltas(SequenceId sequence, long firstEpoch, int count) implements Query {}
 
   /**
    * Answered by {@link StoredFrames}: consecutive frames of a complete delta, possibly fewer or
    * none.
    */
-  record ReadFrames(String source, long epoch, FrameSetId set, int firstIndex, int count)
+  record ReadFrames(SequenceId sequence, long epoch, FrameSetId set, int firstIndex, int count)
       implements Query {}
 
   /**

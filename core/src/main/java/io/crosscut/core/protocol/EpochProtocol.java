@@ -26,7 +26,9 @@ public sealed interface EpochProtocol extends Message {
    * @param reading the standby's clock just before it sent this message
    * @param highestEpoch the greatest epoch that the standby knows to have been opened
    */
-  record StandbyBeacon(ClockReading reading, long highestEpoch) implements EpochProtocol {}
+  record StandbyBeacon(
+      ClockReading reading, long highestEpoch, int topologyTimeline, long topologyEpoch)
+      implements EpochProtocol {}
 
   /**
    * From a coordinator to every standby, periodically, so that status needs no primary node.

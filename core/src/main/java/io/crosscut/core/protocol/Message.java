@@ -8,6 +8,7 @@ public sealed interface Message
     permits SessionProtocol,
         ConsensusProtocol,
         EpochProtocol,
+        TopologyProtocol,
         ShippingProtocol,
         ReplicationProtocol,
         CatalogProtocol {

@@ -1,17 +1,42 @@
 package io.crosscut.core.protocol;
 
+import io.crosscut.core.frame.IntervalSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest cut known to be saved. All earlier cuts are saved too.
+ * The cuts known to be saved.
  *
- * @param ageEvidence the newest known record of an epoch up to {@code epoch + 1}; the cut holds
- *     every write that was acknowledged before that record was proposed
+ * @param timeline a watermark of a later timeline replaces any of an earlier one, even a higher
+ *     one: that was never announced, or the promotion would have seen it
+ * @param ageEvidence the newest known record of an epoch up to {@code epoch() + 1}; the newest cut
+ *     holds every write that was acknowledged before that record was proposed
  */
-public record Watermark(long epoch, @Nullable EpochRecord ageEvidence) {
-  public static final Watermark NONE = new Watermark(0, null);
+public record Watermark(int timeline, IntervalSet savedEpochs, @Nullable EpochRecord ageEvidence) {
+  public static final Watermark NONE = new Watermark(0, IntervalSet.EMPTY, null);
 
+  /** Returns the newest saved cut, or 0. */
+  public long epoch() {
+    return savedEpochs.getLast();
+  }
+
+  /** Returns what this watermark and {@code other} show together. */
   public Watermark getMaximum(Watermark other) {
-    return other.epoch > epoch ? other : this;
+    if (other.timeline != timeline) {
+      return other.timeline > timeline ? other : this;
+    }
+    return new Watermark(
+        timeline,
+        savedEpochs.unite(other.savedEpochs),
+        other.epoch() > epoch() ? other.ageEvidence : ageEvidence);
+  }
+
+  /** Returns whether {@code other} would add nothing to this watermark. */
+  public boolean includes(Watermark other) {
+    return getMaximum(other).equals(this);
+  }
+
+  /** Returns this watermark as the final cut before {@code newTimeline}. */
+  public Watermark moveToTimeline(int newTimeline) {
+    return new Watermark(newTimeline, savedEpochs, ageEvidence);
   }
 }

@@ -59,7 +59,7 @@ public final class StoreReader {
       for (long epoch = query.firstEpoch();
           epoch < endEpoch && byteCount < MAX_REPLY_BYTES;
           epoch++) {
-        Delta delta = readDeltaEntry(query.source(), epoch).delta();
+        Delta delta = readDeltaEntry(query.sequence().source(), epoch).delta();
         deltas.add(delta);
         byteCount += 64L * (delta.manifest().blobs().size() + delta.manifest().chains().length);
       }
@@ -74,7 +74,7 @@ public final class StoreReader {
     FrameCollector collector = new FrameCollector();
     try {
       if (inventory.completeEpochs().contains(query.epoch()) && query.firstIndex() >= 0) {
-        for (SetPositions set : readDeltaEntry(query.source(), query.epoch()).sets()) {
+        for (SetPositions set : readDeltaEntry(query.sequence().source(), query.epoch()).sets()) {
           long endIndex =
               set.set().equals(query.set())
                   ? Math.min(set.positions().length, (long) query.firstIndex() + query.count())

@@ -9,6 +9,7 @@ import io.crosscut.core.config.Topology;
 import io.crosscut.core.frame.BlobExtent;
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.Frames;
+import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.StreamChains;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
@@ -79,7 +80,9 @@ class FrameStoreTest {
     FrameStore store = openStore("a");
     List<Frame> second = createDelta(2, 5, List.of(BLOB));
     storeFrames(store, createDelta(1, 5, List.of()));
-    store.appendState(new NodeState(new Watermark(1, null), false, Map.of("peer", 1L)));
+    store.appendState(
+        new NodeState(
+            new Watermark(1, IntervalSet.ofRange(1, 1), null), false, Map.of("peer", 1L)));
     NodeState expectedState = storeFrames(store, second.subList(1, second.size())).state();
     if (checkpoint) {
       store.writeCheckpoint();

@@ -5,6 +5,7 @@ import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.FrameSetId;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
 import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
 import io.crosscut.core.protocol.CatalogProtocol.ReadFrames;
@@ -49,7 +50,10 @@ final class RestoreCheck {
     Inventory inventory = store.createSnapshot().getSource(source).inventory();
     DeltaVerifier verifier = new DeltaVerifier(history);
     for (long epoch = 1; epoch <= lastEpoch; epoch++) {
-      List<Delta> deltas = reader.readDeltas(new ReadDeltas(source, epoch, 1), inventory).deltas();
+      List<Delta> deltas =
+          reader
+              .readDeltas(new ReadDeltas(new SequenceId(source, 1, 1, 0), epoch, 1), inventory)
+              .deltas();
       requireTrue(deltas.size() == 1, "P3: a recovered store lacks delta %d of %s", epoch, source);
       DeltaManifest manifest = deltas.getFirst().manifest();
       List<Frame> frames = new ArrayList<>();
@@ -57,7 +61,9 @@ final class RestoreCheck {
         frames.addAll(
             reader
                 .readFrames(
-                    new ReadFrames(source, epoch, set.getKey(), 0, set.getValue()), inventory)
+                    new ReadFrames(
+                        new SequenceId(source, 1, 1, 0), epoch, set.getKey(), 0, set.getValue()),
+                    inventory)
                 .frames());
       }
       verifier.verifyDelta(manifest, frames);

@@ -97,7 +97,8 @@ public record ClusterPlan(
                 standby,
                 ports.allocateAddress(),
                 ports.allocateAddress(),
-                dataRoot.resolve(standby)));
+                dataRoot.resolve(standby),
+                null));
       }
       for (StandinConfig standin : standins) {
         String agent = "agent-" + standin.name();
@@ -115,6 +116,7 @@ public record ClusterPlan(
         UUID.randomUUID(),
         null,
         epochIntervalMs,
+        null,
         null,
         null,
         coordinators,

@@ -1,0 +1,60 @@
+package io.crosscut.core.frame;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names either the deltas of a generation, numbered by epoch, or one of its bases, whose parts have
+ * the form of deltas and are numbered from 1.
+ *
+ * @param generation the generation's first epoch
+ * @param baseEpoch the epoch at whose marker the base was taken; 0 for the deltas
+ */
+public record SequenceId(String source, int timeline, long generation, long baseEpoch) {
+  private static final Pattern SYNTAX =
+      Pattern.compile("([\\w-]{1,64})\\.(\\d{1,9})\\.(\\d{1,18})\\.(\\d{1,18})");
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public static SequenceId parse(String text) {
+    Matcher matcher = SYNTAX.matcher(text);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException("'" + text + "' is not a sequence id");
+    }
+    return new SequenceId(
+        matcher.group(1),
+        Integer.parseInt(matcher.group(2)),
+        Long.parseLong(matcher.group(3)),
+        Long.parseLong(matcher.group(4)));
+  }
+
+  public boolean isBase() {
+    return baseEpoch > 0;
+  }
+
+  public SequenceId getDeltas() {
+    return getBaseAt(0);
+  }
+
+  public SequenceId getBaseAt(long epoch) {
+    return new SequenceId(source, timeline, generation, epoch);
+  }
+
+  /** Returns the base that the agent ships. */
+  public SequenceId getSeedBase() {
+    return getBaseAt(generation - 1);
+  }
+
+  /** Returns the number of the first delta or part. */
+  public long getFirstNumber() {
+    return isBase() ? 1 : generation;
+  }
+
+  /** Returns a form that is a valid file name. */
+  @JsonValue
+  @Override
+  public String toString() {
+    return source + "." + timeline + "." + generation + "." + baseEpoch;
+  }
+}

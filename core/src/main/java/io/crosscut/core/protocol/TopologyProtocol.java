@@ -1,0 +1,22 @@
+package io.crosscut.core.protocol;
+
+import io.crosscut.core.config.Topology;
+import io.crosscut.core.topology.TopologyChange;
+
+/** Messages that change and distribute the topology. */
+public sealed interface TopologyProtocol extends Message {
+  /**
+   * A committed topology; the receiver keeps the newest. A coordinator sends it to an agent on
+   * subscription and before any record that refers to it, and to a standby whose beacon shows an
+   * older one. An agent sends its own before it subscribes, and a standby its own before the first
+   * beacon on a connection, so that coordinators without a log recover it. Standbys also send it to
+   * each other.
+   */
+  record TopologyUpdate(Topology topology) implements TopologyProtocol {}
+
+  /** To every coordinator, repeated until a {@link TopologyUpdate} shows the result. */
+  record ChangeTopology(TopologyChange change) implements TopologyProtocol {}
+
+  /** From the leader to the operator whose change is invalid. */
+  record ChangeRefused(String reason) implements TopologyProtocol {}
+}

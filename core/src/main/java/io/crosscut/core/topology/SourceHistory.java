@@ -1,0 +1,150 @@
+package io.crosscut.core.topology;
+
+import io.crosscut.core.UsageException;
+import io.crosscut.core.config.SourceTopology;
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.topology.TopologyChange.ReportBreak;
+import io.crosscut.core.topology.TopologyChange.RequestReseed;
+import io.crosscut.core.topology.TopologyChange.SourceChange;
+import io.crosscut.core.topology.TopologyChange.SourceDefinition;
+import io.crosscut.core.topology.TopologyChange.StartGeneration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One source on one timeline.
+ *
+ * @param streamFirstEpochs for each stream of {@code definition}, the first cut that contains it
+ */
+public record SourceHistory(
+    int timeline,
+    SourceTopology definition,
+    String agent,
+    List<Long> streamFirstEpochs,
+    List<Generation> generations,
+    List<HistoryBreak> breaks,
+    State state) {
+  /** What the agent may do. */
+  public enum State {
+    ACTIVE,
+    /** The newest generation has a break, and only an operator can allow another. */
+    DIVERGED,
+    RESEED_REQUESTED
+  }
+
+  static SourceHistory create(SourceDefinition definition, int timeline, long firstEpoch) {
+    return new SourceHistory(
+        timeline,
+        definition.source(),
+        definition.agent(),
+        Collections.nCopies(definition.source().streams().size(), firstEpoch),
+        List.of(new Generation(firstEpoch, Generation.Cause.ADDED, 0)),
+        List.of(),
+        State.ACTIVE);
+  }
+
+  public String getName() {
+    return definition.name();
+  }
+
+  public long getFirstEpoch() {
+    return generations.getFirst().firstEpoch();
+  }
+
+  /** Returns the streams that cut {@code cutEpoch} contains. */
+  public SourceTopology getDefinitionAt(long cutEpoch) {
+    int streamCount = (int) streamFirstEpochs.stream().filter(epoch -> epoch <= cutEpoch).count();
+    return new SourceTopology(
+        getName(), definition.service(), definition.streams().subList(0, streamCount));
+  }
+
+  /** Returns the generation of cut {@code cutEpoch}, which must contain this source. */
+  public Generation getGenerationAt(long cutEpoch) {
+    return generations.reversed().stream()
+        .filter(generation -> generation.firstEpoch() <= cutEpoch)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the sequence of the deltas of {@code generation}. */
+  public SequenceId getSequence(Generation generation) {
+    return new SequenceId(getName(), timeline, generation.firstEpoch(), 0);
+  }
+
+  public SequenceId getCurrentSequence() {
+    return getSequence(generations.getLast());
+  }
+
+  boolean hasIdentity(int sourceTimeline, String name) {
+    return timeline == sourceTimeline && getName().equals(name);
+  }
+
+  SourceHistory extendDefinition(SourceDefinition extended, long firstEpoch) {
+    List<String> streams = extended.source().streams();
+    if (!extended.source().service().equals(definition.service())
+        || Collections.indexOfSubList(streams, definition.streams()) != 0) {
+      throw new UsageException(
+          "[[standin]] '"
+              + getName()
+              + "' can only gain streams; keep service '"
+              + definition.service()
+              + "', and start its streams with "
+              + definition.streams());
+    }
+    return new SourceHistory(
+        timeline,
+        extended.source(),
+        extended.agent(),
+        concatenateLists(
+            streamFirstEpochs,
+            Collections.nCopies(streams.size() - streamFirstEpochs.size(), firstEpoch)),
+        generations,
+        breaks,
+        state);
+  }
+
+  SourceHistory applyChange(SourceChange change, long epoch) {
+    if (change.generation() != generations.getLast().firstEpoch()) {
+      return this;
+    }
+    return switch (change) {
+      case StartGeneration start ->
+          state == State.DIVERGED || epoch <= Math.max(start.highestEpoch(), start.generation())
+              ? this
+              : addEvents(
+                  List.of(new Generation(epoch, start.cause(), start.snapshotId())),
+                  List.of(),
+                  State.ACTIVE);
+      case ReportBreak report ->
+          breaks.stream().anyMatch(known -> known.generation() == report.generation())
+              ? this
+              : addEvents(
+                  List.of(),
+                  List.of(
+                      new HistoryBreak(
+                          getName(),
+                          report.generation(),
+                          report.lastClosedEpoch(),
+                          report.detail())),
+                  State.DIVERGED);
+      case RequestReseed _ -> addEvents(List.of(), List.of(), State.RESEED_REQUESTED);
+    };
+  }
+
+  private SourceHistory addEvents(
+      List<Generation> newGenerations, List<HistoryBreak> newBreaks, State newState) {
+    return new SourceHistory(
+        timeline,
+        definition,
+        agent,
+        streamFirstEpochs,
+        concatenateLists(generations, newGenerations),
+        concatenateLists(breaks, newBreaks),
+        newState);
+  }
+
+  private static <T> List<T> concatenateLists(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

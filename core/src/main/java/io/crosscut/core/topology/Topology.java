@@ -1,0 +1,113 @@
+package io.crosscut.core.topology;
+
+import io.crosscut.core.UsageException;
+import io.crosscut.core.topology.TopologyChange.DefineSources;
+import io.crosscut.core.topology.TopologyChange.SourceChange;
+import io.crosscut.core.topology.TopologyChange.SourceDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Which sources, streams and generations every cut covers. Changes only add to it, so a newer
+ * topology also describes all earlier cuts.
+ *
+ * @param epoch the epoch from which the last change applies; with {@code timeline}, the version
+ * @param sources the sources of all timelines, oldest first
+ */
+public record Topology(int timeline, long epoch, List<SourceHistory> sources) {
+  public static final Topology NONE = new Topology(0, 0, List.of());
+
+  /**
+   * Returns the topology after {@code change}, which is committed with the record of {@code
+   * changeEpoch}. Returns this instance if the change is a repetition or does not apply.
+   *
+   * @throws UsageException if the change is invalid
+   */
+  public Topology applyChange(TopologyChange change, int changeTimeline, long changeEpoch) {
+    List<SourceHistory> changed =
+        switch (change) {
+          case DefineSources definition ->
+              defineSources(definition, changeTimeline, sources.isEmpty() ? 1 : changeEpoch);
+          case SourceChange sourceChange ->
+              sources.stream()
+                  .map(
+                      source ->
+                          source.hasIdentity(changeTimeline, sourceChange.source())
+                              ? source.applyChange(sourceChange, changeEpoch)
+                              : source)
+                  .toList();
+        };
+    return changed.equals(sources) ? this : new Topology(changeTimeline, changeEpoch, changed);
+  }
+
+  public boolean isNewerThan(int otherTimeline, long otherEpoch) {
+    return timeline > otherTimeline || (timeline == otherTimeline && epoch > otherEpoch);
+  }
+
+  public Topology getNewest(Topology other) {
+    return other.isNewerThan(timeline, epoch) ? other : this;
+  }
+
+  public Optional<SourceHistory> findSource(int sourceTimeline, String name) {
+    return sources.stream().filter(source -> source.hasIdentity(sourceTimeline, name)).findFirst();
+  }
+
+  public Optional<SourceHistory> findSourceOfAgent(int sourceTimeline, String agent) {
+    return sources.stream()
+        .filter(source -> source.timeline() == sourceTimeline && source.agent().equals(agent))
+        .findFirst();
+  }
+
+  /** Returns the sources of the newest timeline. */
+  public List<SourceHistory> listCurrentSources() {
+    return listSourcesAt(Long.MAX_VALUE);
+  }
+
+  /** Returns the sources of cut {@code cutEpoch}. */
+  public List<SourceHistory> listSourcesAt(long cutEpoch) {
+    List<SourceHistory> added =
+        sources.stream().filter(source -> source.getFirstEpoch() <= cutEpoch).toList();
+    return added.stream()
+        .filter(source -> source.timeline() == added.getLast().timeline())
+        .toList();
+  }
+
+  /** Returns the breaks that flag cut {@code cutEpoch} as possibly not closed. */
+  public List<HistoryBreak> listBreaksBefore(long cutEpoch) {
+    return sources.stream()
+        .flatMap(source -> source.breaks().stream())
+        .filter(historyBreak -> historyBreak.lastClosedEpoch() < cutEpoch)
+        .toList();
+  }
+
+  private List<SourceHistory> defineSources(
+      DefineSources change, int changeTimeline, long firstEpoch) {
+    Map<String, SourceDefinition> definitions = new TreeMap<>();
+    change.sources().forEach(definition -> definitions.put(definition.source().name(), definition));
+    List<SourceHistory> changed = new ArrayList<>();
+    for (SourceHistory source : sources) {
+      if (source.timeline() != changeTimeline) {
+        changed.add(source);
+        continue;
+      }
+      SourceDefinition definition = definitions.remove(source.getName());
+      if (definition == null) {
+        throw new UsageException(
+            "source '"
+                + source.getName()
+                + "' cannot be removed from the backup; restore its [[standin]] and [[agent]]"
+                + " tables");
+      }
+      changed.add(source.extendDefinition(definition, firstEpoch));
+    }
+    definitions
+        .values()
+        .forEach(
+            definition ->
+                changed.add(SourceHistory.create(definition, changeTimeline, firstEpoch)));
+    return changed;
+  }
+}

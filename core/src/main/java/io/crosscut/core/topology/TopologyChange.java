@@ -1,0 +1,54 @@
+package io.crosscut.core.topology;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.SourceTopology;
+import java.util.List;
+
+/** A request to change the {@link Topology}. Repeating one has no effect. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface TopologyChange {
+  /** A source and the name of its agent. */
+  record SourceDefinition(SourceTopology source, String agent) {}
+
+  /**
+   * From an operator, and from the first leader of a timeline: adds the sources and appended
+   * streams that {@code sources}, the complete list, has beyond the timeline's present ones.
+   */
+  record DefineSources(List<SourceDefinition> sources) implements TopologyChange {
+    public static DefineSources fromConfig(ClusterConfig config) {
+      return new DefineSources(
+          config.agents().stream()
+              .map(
+                  agent ->
+                      new SourceDefinition(
+                          config.getStandin(agent.source()).toSourceTopology(), agent.name()))
+              .toList());
+    }
+  }
+
+  /** A change that applies only while {@code generation} is the source's newest. */
+  sealed interface SourceChange extends TopologyChange {
+    String source();
+
+    /** Returns the generation's first epoch. */
+    long generation();
+  }
+
+  /**
+   * From the source's agent, which has opened a snapshot.
+   *
+   * @param snapshotId lets the agent recognize the generation that belongs to its snapshot
+   * @param highestEpoch the highest epoch in the snapshot; the change applies only in a later one
+   */
+  record StartGeneration(
+      String source, long generation, Generation.Cause cause, long snapshotId, long highestEpoch)
+      implements SourceChange {}
+
+  /** From the source's agent: production has lost acknowledged writes. See {@link HistoryBreak}. */
+  record ReportBreak(String source, long generation, long lastClosedEpoch, String detail)
+      implements SourceChange {}
+
+  /** From an operator only: makes the agent start a generation, also after a break. */
+  record RequestReseed(String source, long generation) implements SourceChange {}
+}
