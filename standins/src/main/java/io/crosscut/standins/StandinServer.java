@@ -7,6 +7,8 @@ import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.storage.DataDirectory;
 import io.crosscut.standinclient.ServiceDirectory;
+import io.crosscut.standins.log.ControlBlockDirectory;
+import io.crosscut.standins.log.MappedControlBlockDirectory;
 import io.crosscut.standins.server.CommitThread;
 import io.crosscut.standins.server.ConnectionListener;
 import io.crosscut.standins.server.ServerContext;
@@ -38,9 +40,21 @@ public final class StandinServer implements Closeable {
   /** Locks and recovers the data directory, and returns once the server accepts requests. */
   public static StandinServer start(ClusterConfig config, String name, Clock clock, Disk disk)
       throws IOException {
+    return start(
+        config, name, clock, disk, new MappedControlBlockDirectory(config.getControlDirectory()));
+  }
+
+  /** Starts a server that shares {@code controlBlocks} with its agent. */
+  public static StandinServer start(
+      ClusterConfig config,
+      String name,
+      Clock clock,
+      Disk disk,
+      ControlBlockDirectory controlBlocks)
+      throws IOException {
     StandinServer server = new StandinServer();
     try {
-      server.openResources(config, config.getStandin(name), clock, disk);
+      server.openResources(config, config.getStandin(name), clock, disk, controlBlocks);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -56,7 +70,12 @@ public final class StandinServer implements Closeable {
     return failure.join();
   }
 
-  private void openResources(ClusterConfig config, StandinConfig standin, Clock clock, Disk disk)
+  private void openResources(
+      ClusterConfig config,
+      StandinConfig standin,
+      Clock clock,
+      Disk disk,
+      ControlBlockDirectory controlBlocks)
       throws IOException {
     ServiceDirectory serviceDirectory = ServiceDirectories.fromConfig(config);
     Path directory = standin.dataDirectory();
@@ -65,7 +84,7 @@ public final class StandinServer implements Closeable {
     bindSocket(serverSocket, standin);
     StateStore store = resources.add(DirectoryLayout.update(disk, standin).openStore(directory));
     WritePipeline pipeline =
-        resources.add(new WritePipeline(config, standin.name(), clock, disk, store));
+        resources.add(new WritePipeline(config, standin.name(), clock, disk, controlBlocks, store));
     Service service =
         resources.add(
             switch (ServiceType.of(standin)) {

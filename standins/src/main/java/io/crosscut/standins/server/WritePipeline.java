@@ -12,8 +12,8 @@ import io.crosscut.standinclient.wire.Reply;
 import io.crosscut.standinclient.wire.Request;
 import io.crosscut.standins.log.Checkpoint;
 import io.crosscut.standins.log.CommitLog;
+import io.crosscut.standins.log.ControlBlockDirectory;
 import io.crosscut.standins.log.LogRecord;
-import io.crosscut.standins.log.MappedControlBlockDirectory;
 import io.crosscut.standins.log.RequestIdentity;
 import io.crosscut.standins.server.SessionTable.WriteOutcome;
 import io.crosscut.standins.service.Service;
@@ -36,21 +36,19 @@ public final class WritePipeline implements Closeable {
   private long checkpointPosition;
 
   /** Brings {@code store} and the sessions up to date with the log, and publishes the log. */
-  public WritePipeline(ClusterConfig config, String name, Clock clock, Disk disk, StateStore store)
+  public WritePipeline(
+      ClusterConfig config,
+      String name,
+      Clock clock,
+      Disk disk,
+      ControlBlockDirectory controlBlocks,
+      StateStore store)
       throws IOException {
     stateWriter = store.getWriter();
     sessions = new SessionTable(store);
     Checkpoint checkpoint = store.readCheckpoint();
     checkpointPosition = checkpoint.position();
-    log =
-        new CommitLog(
-            config,
-            name,
-            clock,
-            disk,
-            new MappedControlBlockDirectory(config.getControlDirectory()),
-            checkpoint,
-            this::replayRecord);
+    log = new CommitLog(config, name, clock, disk, controlBlocks, checkpoint, this::replayRecord);
     stateWriter.writeBatch();
   }
 
