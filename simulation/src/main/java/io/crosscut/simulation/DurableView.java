@@ -67,6 +67,11 @@ final class DurableView implements Disk {
   }
 
   @Override
+  public long getFreeBytes(Path directory) {
+    return 0;
+  }
+
+  @Override
   public Optional<Closeable> tryLock(Path file) {
     throw new ReadOnlyFileSystemException();
   }

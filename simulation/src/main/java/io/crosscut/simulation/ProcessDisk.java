@@ -91,6 +91,11 @@ final class ProcessDisk implements Disk {
   }
 
   @Override
+  public long getFreeBytes(Path directory) {
+    return disk.getFreeBytes();
+  }
+
+  @Override
   public Optional<Closeable> tryLock(Path file) throws IOException {
     return disk.tryLock(getOrCreateFile(file), this);
   }

@@ -95,6 +95,10 @@ public final class SimulatedDisk {
     return root.getSize();
   }
 
+  long getFreeBytes() {
+    return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
   public long getSyncCount() {
     return syncCount;
   }

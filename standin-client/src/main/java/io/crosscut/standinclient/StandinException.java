@@ -15,6 +15,10 @@ public final class StandinException extends RuntimeException {
     OVERLOADED,
     /** The server discarded an upload, because its connection ended. */
     UPLOAD_LOST,
+    /** The stream is new, and the backup has not admitted it yet. A retry succeeds once it has. */
+    NOT_ADMITTED,
+    /** The server refuses writes, because it was sealed for a switchover to the standby region. */
+    SEALED,
     /** The server could not read or write a file. */
     STORAGE_FAILURE,
     /** The server did not answer within the outage timeout. A write may have been applied. */

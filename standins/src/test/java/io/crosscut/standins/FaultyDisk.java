@@ -76,6 +76,11 @@ final class FaultyDisk implements Disk {
   }
 
   @Override
+  public long getFreeBytes(Path directory) throws IOException {
+    return disk.getFreeBytes(directory);
+  }
+
+  @Override
   public Optional<Closeable> tryLock(Path file) throws IOException {
     return disk.tryLock(file);
   }

@@ -33,6 +33,9 @@ public interface Disk {
 
   void syncDirectory(Path directory) throws IOException;
 
+  /** Returns how many more bytes fit on the file system of the existing {@code directory}. */
+  long getFreeBytes(Path directory) throws IOException;
+
   /** Locks {@code file} until the result is closed or the process ends; empty if it is locked. */
   Optional<Closeable> tryLock(Path file) throws IOException;
 }

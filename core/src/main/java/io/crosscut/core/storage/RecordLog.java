@@ -11,6 +11,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
  * An append-only log of checksummed entries in segment files, with one writing thread. Service
@@ -61,7 +62,7 @@ public final class RecordLog implements Closeable {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
     disk.createDirectories(directory);
-    basePositions = LogFormat.listBasePositions(disk, directory);
+    basePositions = new ConcurrentSkipListSet<>(LogFormat.listBasePositions(disk, directory));
     if (basePositions.isEmpty()) {
       LogFormat.createSegment(disk, directory, 0, 0);
       basePositions.add(0L);
@@ -156,7 +157,10 @@ public final class RecordLog implements Closeable {
     return fingerprint;
   }
 
-  /** Deletes the segments that hold only entries before {@code position}. */
+  /**
+   * Deletes the segments that hold only entries before {@code position}. It may run on a second
+   * thread, concurrently with the writing thread.
+   */
   public void trimBefore(long position) throws IOException {
     while (basePositions.size() > 1
         && requireNonNull(basePositions.higher(basePositions.first())) <= position) {

@@ -74,6 +74,11 @@ public final class SystemDisk implements Disk {
   }
 
   @Override
+  public long getFreeBytes(Path directory) throws IOException {
+    return Files.getFileStore(directory).getUsableSpace();
+  }
+
+  @Override
   public Optional<Closeable> tryLock(Path file) throws IOException {
     FileChannel channel = FileChannel.open(file, WRITE, CREATE);
     try {
