@@ -6,6 +6,7 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.config.NodeConfig.AgentConfig;
 import io.crosscut.core.config.Role;
+import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
@@ -56,7 +57,12 @@ public final class Agent {
     group =
         new ReplicaGroup(
             config.standbys().stream()
-                .map(standby -> new StandbyLink(platform, standby.getAddressFromPrimary(), hello))
+                .map(
+                    standby ->
+                        new StandbyLink(
+                            platform,
+                            Endpoint.ofStandby(standby.name(), standby.getAddressFromPrimary()),
+                            hello))
                 .toList(),
             config.getEpochInterval());
   }
@@ -139,7 +145,7 @@ public final class Agent {
     shipper.start();
     sendReport();
     for (NodeConfig.CoordinatorConfig coordinator : config.coordinators()) {
-      placer.subscribe(coordinator.address(), hello);
+      placer.subscribe(Endpoint.ofCoordinator(coordinator.name(), coordinator.address()), hello);
     }
   }
 

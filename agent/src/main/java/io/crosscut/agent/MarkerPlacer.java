@@ -1,7 +1,7 @@
 package io.crosscut.agent;
 
 import io.crosscut.core.net.Dialer;
-import io.crosscut.core.platform.Address;
+import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.EpochProtocol.EpochsOpened;
 import io.crosscut.core.protocol.EpochProtocol.SubscribeEpochs;
@@ -70,7 +70,7 @@ final class MarkerPlacer {
    * Subscribes to one coordinator once the source is ready. Any of them can announce, so a failover
    * needs no reconnection.
    */
-  void subscribe(Address coordinator, Hello hello) {
+  void subscribe(Endpoint coordinator, Hello hello) {
     new Subscription(coordinator, hello);
   }
 
@@ -139,7 +139,7 @@ final class MarkerPlacer {
   private final class Subscription implements Dialer.Listener {
     private final Dialer dialer;
 
-    Subscription(Address coordinator, Hello hello) {
+    Subscription(Endpoint coordinator, Hello hello) {
       dialer = new Dialer(platform, coordinator, hello, this);
     }
 

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.net.Dialer;
-import io.crosscut.core.platform.Address;
+import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
@@ -51,13 +51,13 @@ final class StandbyLink {
   private long silenceNanos;
   private long avoidedUntilNanos;
 
-  StandbyLink(Platform platform, Address address, Hello hello) {
+  StandbyLink(Platform platform, Endpoint standby, Hello hello) {
     this.clock = platform.clock();
 
     avoidedUntilNanos = clock.getMonotonicNanos();
-    controlDialer = new Dialer(platform, address, hello, new ControlListener());
+    controlDialer = new Dialer(platform, standby, hello, new ControlListener());
     for (int index = 0; index < DATA_CONNECTION_COUNT; index++) {
-      dataDialers.add(new Dialer(platform, address, hello, new DataListener(index)));
+      dataDialers.add(new Dialer(platform, standby, hello, new DataListener(index)));
     }
   }
 

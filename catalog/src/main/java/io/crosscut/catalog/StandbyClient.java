@@ -2,6 +2,7 @@ package io.crosscut.catalog;
 
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.net.Dialer;
+import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.platform.EventLoop;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.Answer;
@@ -31,7 +32,9 @@ public final class StandbyClient {
   StandbyClient(Platform platform, StandbyConfig config, Hello hello) {
     this.loop = platform.loop();
     this.config = config;
-    dialer = new Dialer(platform, config.address(), hello, new Listener());
+    dialer =
+        new Dialer(
+            platform, Endpoint.ofStandby(config.name(), config.address()), hello, new Listener());
   }
 
   public String getName() {

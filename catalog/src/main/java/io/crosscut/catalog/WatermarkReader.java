@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig;
-import io.crosscut.core.config.Role;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadReport;
@@ -60,7 +59,7 @@ public final class WatermarkReader {
   public WatermarkReader(
       Platform platform, ClusterConfig config, List<NodeConfig.StandbyConfig> standbys) {
     this.platform = platform;
-    Hello hello = Hello.create(config, Role.OPERATOR, "catalog-client");
+    Hello hello = Hello.createOperator(config);
     nodes = standbys.stream().map(standby -> new StandbyClient(platform, standby, hello)).toList();
   }
 

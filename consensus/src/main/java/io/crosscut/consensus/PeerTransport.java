@@ -6,6 +6,7 @@ import io.crosscut.core.codec.Cbor;
 import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.net.Acceptor;
 import io.crosscut.core.net.Dialer;
+import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.ConsensusProtocol.ConsensusEnvelope;
@@ -48,7 +49,7 @@ final class PeerTransport {
                     peer,
                     new Dialer(
                         platform,
-                        address,
+                        new Endpoint(config.self().role(), peer, address),
                         config.self(),
                         new Dialer.Listener() {
                           @Override

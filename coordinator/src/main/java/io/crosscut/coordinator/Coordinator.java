@@ -73,7 +73,14 @@ public final class Coordinator implements Closeable {
     CoordinatorConfig node = config.getCoordinator(name);
     Hello self = Hello.create(config, Role.COORDINATOR, name);
     Coordinator coordinator = new Coordinator(platform, config, node, self);
-    Acceptor.listen(platform, node.address(), self, coordinator::openSession);
+    Acceptor.listen(
+        platform,
+        node.address(),
+        self,
+        (peer, connection) -> {
+          Acceptor.requireTimeline(peer, self.timeline());
+          return coordinator.openSession(peer, connection);
+        });
     platform
         .loop()
         .scheduleRepeatedly(

@@ -2,6 +2,7 @@ package io.crosscut.coordinator;
 
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.net.Dialer;
+import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.ClockReading;
@@ -43,7 +44,7 @@ final class StandbyLinks {
                 standby ->
                     new Dialer(
                         platform,
-                        standby.getAddressFromPrimary(),
+                        Endpoint.ofStandby(standby.name(), standby.getAddressFromPrimary()),
                         self,
                         message -> handleMessage(standby.name(), message)))
             .toList();

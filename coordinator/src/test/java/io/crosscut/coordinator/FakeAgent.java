@@ -4,7 +4,7 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.config.Role;
 import io.crosscut.core.net.Dialer;
-import io.crosscut.core.platform.Address;
+import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.EpochProtocol.EpochsOpened;
 import io.crosscut.core.protocol.EpochProtocol.SubscribeEpochs;
@@ -24,7 +24,10 @@ final class FakeAgent {
   void start(Platform platform, ClusterConfig config, String name, Consumer<EpochRecord> listener) {
     for (NodeConfig.CoordinatorConfig coordinator : config.coordinators()) {
       new Subscriber(
-          platform, coordinator.address(), Hello.create(config, Role.AGENT, name), listener);
+          platform,
+          Endpoint.ofCoordinator(coordinator.name(), coordinator.address()),
+          Hello.create(config, Role.AGENT, name),
+          listener);
     }
   }
 
@@ -32,9 +35,10 @@ final class FakeAgent {
     private final Dialer dialer;
     private final Consumer<EpochRecord> listener;
 
-    Subscriber(Platform platform, Address address, Hello hello, Consumer<EpochRecord> listener) {
+    Subscriber(
+        Platform platform, Endpoint coordinator, Hello hello, Consumer<EpochRecord> listener) {
       this.listener = listener;
-      dialer = new Dialer(platform, address, hello, this);
+      dialer = new Dialer(platform, coordinator, hello, this);
     }
 
     @Override

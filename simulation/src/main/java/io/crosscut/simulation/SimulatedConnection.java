@@ -6,11 +6,13 @@ import io.crosscut.core.codec.Cbor;
 import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.ConnectionHandler;
+import io.crosscut.core.platform.PeerIdentity;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +81,11 @@ final class SimulatedConnection implements Connection {
   @Override
   public long getQueuedBytes() {
     return queuedBytes;
+  }
+
+  @Override
+  public Optional<PeerIdentity> getPeerIdentity() {
+    return Optional.empty();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.crosscut.standby;
 
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.net.Dialer;
+import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairReply;
@@ -34,12 +35,13 @@ final class Peer {
       Hello hello,
       BiConsumer<Peer, RepairReply> repairListener) {
     name = config.name();
-    stateDialer = new Dialer(platform, config.address(), hello, _ -> {});
-    forwardDialer = new Dialer(platform, config.address(), hello, _ -> {});
+    Endpoint endpoint = Endpoint.ofStandby(name, config.address());
+    stateDialer = new Dialer(platform, endpoint, hello, _ -> {});
+    forwardDialer = new Dialer(platform, endpoint, hello, _ -> {});
     repairDialer =
         new Dialer(
             platform,
-            config.address(),
+            endpoint,
             hello,
             message -> {
               if (message instanceof RepairReply reply) {

@@ -8,6 +8,7 @@ import io.crosscut.core.config.Role;
 import io.crosscut.core.config.Topology;
 import io.crosscut.core.frame.Frames;
 import io.crosscut.core.net.Acceptor;
+import io.crosscut.core.net.RefusalException;
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
@@ -108,7 +109,11 @@ public final class Standby {
     peers.values().forEach(peer -> peer.sendState(sharedSnapshot));
   }
 
-  private Optional<Acceptor.Session> openSession(Hello remote, Connection connection) {
+  private Optional<Acceptor.Session> openSession(Hello remote, Connection connection)
+      throws RefusalException {
+    if (remote.role() == Role.AGENT || remote.role() == Role.COORDINATOR) {
+      Acceptor.requireTimeline(remote, config.getTimeline());
+    }
     return switch (remote.role()) {
       case AGENT ->
           config.agents().stream()

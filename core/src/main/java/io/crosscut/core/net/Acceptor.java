@@ -8,6 +8,7 @@ import io.crosscut.core.platform.Address;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.ConnectionHandler;
+import io.crosscut.core.platform.PeerIdentity;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.SessionProtocol.Heartbeat;
@@ -19,7 +20,10 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Accepts connections from {@link Dialer}s, and refuses those of another cluster or timeline. */
+/**
+ * Accepts connections from {@link Dialer}s, and refuses a peer of another cluster, or whose {@link
+ * Hello} differs from its certificate.
+ */
 public final class Acceptor {
   /** Handles one accepted connection on the event loop. */
   public interface Session {
@@ -31,8 +35,12 @@ public final class Acceptor {
   /** Decides what an identified peer may do. */
   @FunctionalInterface
   public interface SessionFactory {
-    /** Returns the handler for {@code peer}, or empty to refuse it. */
-    Optional<Session> openSession(Hello peer, Connection connection);
+    /**
+     * Returns the handler for {@code peer}, or empty if its role and name are not admitted.
+     *
+     * @throws RefusalException to refuse {@code peer} for another reason, such as its timeline
+     */
+    Optional<Session> openSession(Hello peer, Connection connection) throws RefusalException;
   }
 
   private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
@@ -75,24 +83,34 @@ public final class Acceptor {
         });
   }
 
-  private @Nullable Session admitPeer(Hello peer, Connection connection) {
-    String reason;
-    if (peer.protocolVersion() != self.protocolVersion()) {
-      reason =
-          "it uses protocol version " + self.protocolVersion() + ", not " + peer.protocolVersion();
-    } else if (!self.clusterId().equals(peer.clusterId())) {
-      reason = "it belongs to cluster_id " + self.clusterId() + ", not " + peer.clusterId();
-    } else if (peer.timeline() != self.timeline()) {
-      reason = "it is on timeline " + self.timeline() + ", not " + peer.timeline();
-    } else {
-      Optional<Session> session = factory.openSession(peer, connection);
-      if (session.isPresent()) {
-        return session.get();
-      }
-      reason = "its configuration does not admit " + peer.role() + " '" + peer.name() + "'";
+  /** Refuses {@code peer} unless it is on {@code timeline}. Session factories call this. */
+  public static void requireTimeline(Hello peer, int timeline) throws RefusalException {
+    if (peer.timeline() != timeline) {
+      throw new RefusalException("it is on timeline " + timeline + ", not " + peer.timeline());
     }
-    connection.send(new Refusal(reason));
-    return null;
+  }
+
+  private Session admitPeer(Hello peer, Connection connection) throws RefusalException {
+    if (peer.protocolVersion() != self.protocolVersion()) {
+      throw new RefusalException(
+          "it uses protocol version " + self.protocolVersion() + ", not " + peer.protocolVersion());
+    }
+    if (!self.clusterId().equals(peer.clusterId())) {
+      throw new RefusalException(
+          "it belongs to cluster_id " + self.clusterId() + ", not " + peer.clusterId());
+    }
+    PeerIdentity claimed = new PeerIdentity(peer.clusterId(), peer.role(), peer.name());
+    PeerIdentity certified = connection.getPeerIdentity().orElse(claimed);
+    if (!certified.equals(claimed)) {
+      throw new RefusalException(
+          "the client certificate identifies " + certified + ", not " + claimed);
+    }
+    return factory
+        .openSession(peer, connection)
+        .orElseThrow(
+            () ->
+                new RefusalException(
+                    "its configuration does not admit " + peer.role() + " '" + peer.name() + "'"));
   }
 
   private final class Handler implements ConnectionHandler {
@@ -106,8 +124,8 @@ public final class Acceptor {
     @Override
     public void onMessage(Connection connection, Message message) {
       ConnectionState state = requireNonNull(states.get(connection));
-      state.lastReceivedAtNanos = clock.getMonotonicNanos();
       if (state.session != null) {
+        state.lastReceivedAtNanos = clock.getMonotonicNanos();
         if (message instanceof Ping) {
           connection.send(message);
         } else {
@@ -115,7 +133,11 @@ public final class Acceptor {
         }
       } else if (!state.identified && message instanceof Hello peer) {
         state.identified = true;
-        state.session = admitPeer(peer, connection);
+        try {
+          state.session = admitPeer(peer, connection);
+        } catch (RefusalException e) {
+          connection.send(new Refusal(requireNonNull(e.getMessage())));
+        }
       } else if (!state.identified) {
         connection.close();
       }

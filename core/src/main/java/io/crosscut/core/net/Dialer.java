@@ -3,9 +3,9 @@ package io.crosscut.core.net;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.crosscut.core.platform.Address;
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.ConnectionHandler;
+import io.crosscut.core.platform.PeerIdentity;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.SessionProtocol.Heartbeat;
@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps one identified connection to a peer open, and replaces it when it fails or goes silent. */
+/**
+ * Keeps one identified connection to a peer open, and replaces it when it fails or goes silent. The
+ * replacement is opened beside a silent connection, which can stay in TCP retransmission backoff
+ * long after a partition has ended.
+ */
 public final class Dialer {
   /** Receives the events of the current connection on the event loop. */
   public interface Listener {
@@ -34,28 +38,56 @@ public final class Dialer {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Dialer.class);
   private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(50);
-  private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long REFUSAL_DELAY_NANOS = MILLISECONDS.toNanos(500);
+  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(450);
+  private static final long SUSPICION_TIMEOUT_NANOS = MILLISECONDS.toNanos(700);
+  private static final long REPLACEMENT_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
+  /** What is known about the current connection. */
+  private enum Liveness {
+    /** No ping has returned yet, so silence may be a long round trip. */
+    UNCONFIRMED,
+    CONFIRMED,
+    /** It went silent. Only a returned ping shows that both directions work again. */
+    SUSPECTED
+  }
+
   private final Platform platform;
-  private final Address address;
+  private final Endpoint peer;
   private final Hello hello;
   private final Listener listener;
+  private final Connector connector;
   private @Nullable Connection connection;
+  private @Nullable Connection replacement;
   private @Nullable String refusal;
+  private Liveness liveness = Liveness.UNCONFIRMED;
   private long lastReceivedAtNanos;
   private long lastPingAtNanos;
   private long roundTripNanos;
+  private boolean closed;
 
   /** Creates a dialer, which starts connecting in a later task of the event loop. */
-  public Dialer(Platform platform, Address address, Hello hello, Listener listener) {
+  public Dialer(Platform platform, Endpoint peer, Hello hello, Listener listener) {
     this.platform = platform;
-    this.address = address;
+    this.peer = peer;
     this.hello = hello;
     this.listener = listener;
     lastPingAtNanos = platform.clock().getMonotonicNanos();
-    platform.loop().execute(this::connect);
-    platform.loop().scheduleRepeatedly(PING_INTERVAL_NANOS, this::checkLiveness);
+    connector = new Connector(platform, peer.address(), new Handler());
+    connector.startAttempts(0);
+    platform.loop().schedule(CHECK_INTERVAL_NANOS, this::checkLiveness);
+  }
+
+  /** Ends the connection, the timers and reconnection. The listener receives no further event. */
+  public void close() {
+    closed = true;
+    cancelReplacement();
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
   }
 
   /** Sends {@code message}, or drops it if there is no connection. */
@@ -92,57 +124,143 @@ public final class Dialer {
     }
   }
 
-  private void connect() {
-    platform.network().connect(address, new Handler());
-  }
-
   private void checkLiveness() {
+    if (closed) {
+      return;
+    }
+    platform.loop().schedule(CHECK_INTERVAL_NANOS, this::checkLiveness);
     if (connection == null) {
       return;
     }
-    long nowNanos = platform.clock().getMonotonicNanos();
-    if (nowNanos - lastReceivedAtNanos > SILENCE_TIMEOUT_NANOS) {
+    long silenceNanos = platform.clock().getMonotonicNanos() - lastReceivedAtNanos;
+    long marginNanos = liveness == Liveness.UNCONFIRMED ? connector.getSetupNanos() : 0;
+    if (silenceNanos > SILENCE_TIMEOUT_NANOS + marginNanos) {
       connection.close();
-    } else {
-      pingIfOlderThan(0);
+      return;
+    }
+    if (liveness == Liveness.CONFIRMED && silenceNanos > SUSPICION_TIMEOUT_NANOS) {
+      liveness = Liveness.SUSPECTED;
+      connector.startAttempts(0);
+    }
+    pingIfOlderThan(liveness == Liveness.SUSPECTED ? 0 : PING_INTERVAL_NANOS);
+  }
+
+  private void adoptConnection(Connection opened) {
+    connection = opened;
+    replacement = null;
+    liveness = Liveness.UNCONFIRMED;
+    lastReceivedAtNanos = platform.clock().getMonotonicNanos();
+    opened.send(hello);
+    pingIfOlderThan(0);
+    listener.onConnected();
+  }
+
+  /** The delay lets a peer that was only paused answer on {@code suspected}. */
+  private void scheduleReplacement(Connection suspected, Connection opened) {
+    replacement = opened;
+    platform
+        .loop()
+        .schedule(
+            REPLACEMENT_DELAY_NANOS,
+            () -> {
+              if (opened.equals(replacement)) {
+                suspected.close();
+              }
+            });
+  }
+
+  private void cancelReplacement() {
+    connector.stopAttempts();
+    if (replacement != null) {
+      replacement.close();
+      replacement = null;
+    }
+  }
+
+  private boolean needsConnection() {
+    return !closed
+        && (connection == null || (liveness == Liveness.SUSPECTED && replacement == null));
+  }
+
+  private void handleRefusal(Connection refused, String reason) {
+    if (!closed && !reason.equals(refusal)) {
+      LOGGER.error("the connection to {} is refused, because {}", peer, reason);
+    }
+    refusal = reason;
+    refused.close();
+    if (needsConnection()) {
+      connector.stopAttempts();
+      connector.startAttempts(REFUSAL_DELAY_NANOS);
     }
   }
 
   private final class Handler implements ConnectionHandler {
     @Override
     public void onOpen(Connection opened) {
-      connection = opened;
-      lastReceivedAtNanos = platform.clock().getMonotonicNanos();
-      opened.send(hello);
-      pingIfOlderThan(0);
-      listener.onConnected();
+      PeerIdentity expected = new PeerIdentity(hello.clusterId(), peer.role(), peer.name());
+      PeerIdentity actual = opened.getPeerIdentity().orElse(expected);
+      if (!needsConnection()) {
+        opened.close();
+      } else if (!actual.equals(expected)) {
+        handleRefusal(opened, "its certificate identifies " + actual + ", not " + expected);
+      } else {
+        connector.stopAttempts();
+        if (connection == null) {
+          adoptConnection(opened);
+        } else {
+          scheduleReplacement(connection, opened);
+        }
+      }
+    }
+
+    @Override
+    public void onProgress(Connection sender) {
+      if (sender.equals(connection)) {
+        lastReceivedAtNanos = platform.clock().getMonotonicNanos();
+      }
     }
 
     @Override
     public void onMessage(Connection sender, Message message) {
-      lastReceivedAtNanos = platform.clock().getMonotonicNanos();
-      switch (message) {
-        case Refusal received -> {
-          if (!received.reason().equals(refusal)) {
-            LOGGER.error("{} refuses this node: {}", address, received.reason());
-          }
-          refusal = received.reason();
-        }
-        case Heartbeat _ -> refusal = null;
-        case Ping ping -> roundTripNanos = lastReceivedAtNanos - ping.sentAtNanos();
-        default -> listener.onMessage(message);
+      if (!sender.equals(connection)) {
+        return;
+      }
+      onProgress(sender);
+      if (message instanceof Refusal(String reason)) {
+        handleRefusal(sender, reason);
+        return;
+      }
+      refusal = null;
+      if (message instanceof Ping(long sentAtNanos)) {
+        roundTripNanos = lastReceivedAtNanos - sentAtNanos;
+        liveness = Liveness.CONFIRMED;
+        cancelReplacement();
+      } else if (!(message instanceof Heartbeat)) {
+        listener.onMessage(message);
       }
     }
 
     @Override
-    public void onClose(Connection closed) {
-      if (connection != null) {
+    public void onAuthenticationFailure(Connection failed, String reason) {
+      handleRefusal(failed, reason);
+    }
+
+    @Override
+    public void onClose(Connection ended) {
+      if (ended.equals(connection)) {
         connection = null;
         listener.onDisconnected();
-      } else {
+        if (replacement != null) {
+          adoptConnection(replacement);
+        }
+      } else if (ended.equals(replacement)) {
+        replacement = null;
+      } else if (!closed && connection == null) {
         listener.onConnectFailed();
       }
-      platform.loop().schedule(RECONNECT_DELAY_NANOS, Dialer.this::connect);
+      if (needsConnection()) {
+        connector.startAttempts(refusal == null ? RECONNECT_DELAY_NANOS : REFUSAL_DELAY_NANOS);
+      }
     }
   }
 }

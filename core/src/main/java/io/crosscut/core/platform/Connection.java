@@ -1,6 +1,7 @@
 package io.crosscut.core.platform;
 
 import io.crosscut.core.protocol.Message;
+import java.util.Optional;
 
 /** One end of a connection. Messages arrive in order; closing can lose any suffix of them. */
 public interface Connection {
@@ -9,6 +10,9 @@ public interface Connection {
 
   /** Returns the bytes that the operating system has not yet accepted. Senders must bound it. */
   long getQueuedBytes();
+
+  /** Returns the identity in the peer's certificate. Only a simulated network has none. */
+  Optional<PeerIdentity> getPeerIdentity();
 
   /** Closes the connection. {@code onClose} follows in a later task. */
   void close();

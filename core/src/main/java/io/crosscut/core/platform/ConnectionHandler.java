@@ -8,6 +8,12 @@ public interface ConnectionHandler {
 
   void onMessage(Connection connection, Message message);
 
+  /** Reports the TCP handshake, once before {@code onOpen}, and later any part of a message. */
+  default void onProgress(Connection connection) {}
+
+  /** One side has rejected the other's certificate. {@code onClose} follows. */
+  default void onAuthenticationFailure(Connection connection, String reason) {}
+
   /** Called exactly once for each connection, as its last event. */
   void onClose(Connection connection);
 }

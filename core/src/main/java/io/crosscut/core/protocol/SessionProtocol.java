@@ -14,6 +14,11 @@ public sealed interface SessionProtocol extends Message {
     public static Hello create(ClusterConfig config, Role role, String name) {
       return new Hello(VERSION, config.clusterId(), config.getTimeline(), role, name);
     }
+
+    /** Identifies a command as the operator whose certificate it uses. */
+    public static Hello createOperator(ClusterConfig config) {
+      return create(config, Role.OPERATOR, "admin");
+    }
   }
 
   /** Rejects a {@link Hello}. Later messages on the connection are ignored. */

@@ -4,6 +4,7 @@ import io.crosscut.core.codec.Cbor;
 import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.ConnectionHandler;
+import io.crosscut.core.platform.PeerIdentity;
 import io.crosscut.core.protocol.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
@@ -15,6 +16,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +73,11 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   @Override
   public long getQueuedBytes() {
     return queuedBytes;
+  }
+
+  @Override
+  public Optional<PeerIdentity> getPeerIdentity() {
+    return Optional.empty();
   }
 
   @Override

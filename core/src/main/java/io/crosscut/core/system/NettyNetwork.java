@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /** Message connections over TCP. */
 final class NettyNetwork implements Network {
-  private static final int CONNECT_TIMEOUT_MS = 900;
+  private static final int CONNECT_TIMEOUT_MS = 2000;
 
   private final SystemEventLoop loop;
   private final EventLoopGroup group;

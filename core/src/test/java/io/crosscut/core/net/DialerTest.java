@@ -81,7 +81,7 @@ class DialerTest {
             dialer =
                 new Dialer(
                     platform,
-                    address,
+                    new Endpoint(Role.AGENT, "node", address),
                     createHello(clusterId),
                     new Dialer.Listener() {
                       @Override

@@ -1,9 +1,13 @@
 package io.crosscut.testkit.emulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.ConnectionHandler;
 import io.crosscut.core.platform.EventLoop;
+import io.crosscut.core.platform.PeerIdentity;
 import io.crosscut.core.protocol.Message;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +51,11 @@ final class EmulatedConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public Optional<PeerIdentity> getPeerIdentity() {
+    return requireNonNull(socket).getPeerIdentity();
+  }
+
+  @Override
   public void close() {
     if (!closed) {
       closed = true;
@@ -70,6 +79,22 @@ final class EmulatedConnection implements Connection, ConnectionHandler {
     }
     if (!closed) {
       incoming.submitMessage(message, this::deliverMessage);
+    }
+  }
+
+  @Override
+  public void onProgress(Connection sender) {
+    if (socket == null) {
+      handler.onProgress(sender);
+    } else if (!closed && !incoming.isBlocked()) {
+      handler.onProgress(this);
+    }
+  }
+
+  @Override
+  public void onAuthenticationFailure(Connection sender, String reason) {
+    if (!closed) {
+      handler.onAuthenticationFailure(this, reason);
     }
   }
 

@@ -1,0 +1,12 @@
+package io.crosscut.core.platform;
+
+import io.crosscut.core.config.Role;
+import java.util.UUID;
+
+/** The node or operator that a certificate identifies. */
+public record PeerIdentity(UUID clusterId, Role role, String name) {
+  @Override
+  public String toString() {
+    return role + " '" + name + "' of cluster_id " + clusterId;
+  }
+}
