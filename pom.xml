@@ -26,6 +26,7 @@
     <module>workload</module>
     <module>testkit</module>
     <module>cli</module>
+    <module>promise-check</module>
     <module>system-tests</module>
   </modules>
 

@@ -1,0 +1,111 @@
+package io.crosscut.promisecheck.observer;
+
+import io.crosscut.promisecheck.history.Event.Phase;
+import io.crosscut.promisecheck.history.Event.Retention;
+import io.crosscut.promisecheck.history.EventLog;
+import io.crosscut.promisecheck.history.HistoryDirectory;
+import io.crosscut.promisecheck.support.ClusterFile;
+import io.crosscut.promisecheck.support.Datagram.ClockQuery;
+import io.crosscut.promisecheck.support.Datagram.ObserverAnswer;
+import io.crosscut.promisecheck.support.Datagram.PhaseNotice;
+import io.crosscut.promisecheck.support.DatagramPort;
+import io.crosscut.promisecheck.support.LoopGroup;
+import io.crosscut.promisecheck.support.MonotonicClock;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Records what the backup announces, and serves the run's reference clock. */
+@Command(
+    name = "observe",
+    description =
+        "Starts a run, and records the status and the cuts that the backup announces. Run it beside"
+            + " the standbys, on a machine that does not fail.",
+    footer =
+        "%nExample:%n  promise-check observe --config crosscut.toml --history history \\%n   "
+            + " --listen 0.0.0.0:7900")
+public final class ObserveCommand implements Callable<Integer> {
+  private static final int WATCHER_COUNT = 2;
+  private static final int SAMPLER_COUNT = 2;
+
+  @Mixin ClusterFile cluster;
+  @Mixin HistoryDirectory history;
+
+  @Option(
+      names = "--listen",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "The UDP address for clock queries and phases.")
+  InetSocketAddress listenAddress;
+
+  @Option(
+      names = "--duration-s",
+      paramLabel = "SECONDS",
+      defaultValue = "7200",
+      description = "Stops after this time. A signal is safe too. Default: ${DEFAULT-VALUE}.")
+  long durationSeconds;
+
+  private final String runId = "pc%08x-".formatted(ThreadLocalRandom.current().nextInt());
+  private @Nullable PhaseNotice currentPhase;
+
+  @Override
+  public Integer call() throws IOException {
+    Long retentionSeconds = cluster.readRetentionSeconds();
+    try (var port = new DatagramPort(listenAddress);
+        EventLog log = history.createLog(HistoryDirectory.OBSERVER, runId)) {
+      if (retentionSeconds != null) {
+        log.appendEvent(new Retention(retentionSeconds));
+      }
+      var cli = new CrosscutCli(cluster.getPath());
+      var sampler = new CutSampler(cli, log);
+      var loops = new LoopGroup();
+      loops.startLoop("datagrams", () -> answerDatagram(port, log));
+      loops.startLoop("listing", sampler::revisitCuts);
+      for (int index = 0; index < SAMPLER_COUNT; index++) {
+        loops.startLoop("sampler", sampler::showNextCut);
+      }
+      for (int index = 0; index < WATCHER_COUNT; index++) {
+        int watcher = index;
+        loops.startLoop(
+            "watcher",
+            () -> {
+              Thread.sleep(100 + 1000L * watcher / WATCHER_COUNT);
+              long startUs = MonotonicClock.readMicros();
+              StatusWatcher.readLines(
+                  cli.startStatusWatch(),
+                  watcher,
+                  startUs,
+                  reading -> {
+                    log.appendEvent(reading);
+                    sampler.addAnnouncedEpoch(reading.savedEpoch());
+                  });
+            });
+      }
+      loops.runFor(durationSeconds);
+    }
+    return 0;
+  }
+
+  private void answerDatagram(DatagramPort port, EventLog log) throws IOException {
+    DatagramPort.Delivery delivery = port.receiveDatagram();
+    long timeUs = MonotonicClock.readMicros();
+    switch (delivery) {
+      case DatagramPort.Delivery(ClockQuery query, SocketAddress sender) ->
+          port.sendDatagram(new ObserverAnswer(runId, query.sentUs(), timeUs), sender);
+      case DatagramPort.Delivery(PhaseNotice notice, SocketAddress sender) -> {
+        if (!notice.equals(currentPhase)) {
+          currentPhase = notice;
+          log.appendEvent(new Phase(timeUs, notice.name(), notice.kind(), notice.blockedStreams()));
+        }
+        port.sendDatagram(new ObserverAnswer(runId, 0, timeUs), sender);
+      }
+      case null, default -> {}
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package io.crosscut.promisecheck.observer;
+
+import io.crosscut.promisecheck.history.Event;
+import io.crosscut.promisecheck.history.Event.CutListing;
+import io.crosscut.promisecheck.history.Event.Restore;
+import io.crosscut.promisecheck.history.Event.RestoreFailure;
+import io.crosscut.promisecheck.history.Event.UnsavedRestore;
+import io.crosscut.promisecheck.history.EventLog;
+import io.crosscut.promisecheck.history.HistoryDirectory;
+import io.crosscut.promisecheck.support.ClusterFile;
+import io.crosscut.promisecheck.support.InputException;
+import io.crosscut.promisecheck.support.Json;
+import io.crosscut.promisecheck.support.MonotonicClock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** Restores and dumps sampled cuts. It only records; the verdict judges. */
+@Command(
+    name = "restore",
+    description =
+        "Restores announced cuts, records their content, and tries a cut that is not saved. Run it"
+            + " on the observer's machine, while the chosen standbys are up.",
+    footer =
+        "%nExample:%n  promise-check restore --config crosscut.toml --history history \\%n   "
+            + " --scratch /var/tmp --cut newest,random:2")
+public final class RestoreCommand implements Callable<Integer> {
+  private static final int LISTING_LIMIT = 10_000;
+  private static final long DISTANT_EPOCH_COUNT = 1_000_000;
+
+  @Mixin ClusterFile cluster;
+  @Mixin HistoryDirectory history;
+
+  @Option(
+      names = "--scratch",
+      required = true,
+      paramLabel = "DIR",
+      description = "An existing directory that holds each restore until it is dumped.")
+  Path scratchDirectory;
+
+  @Option(
+      names = "--cut",
+      split = ",",
+      paramLabel = "SELECTOR",
+      defaultValue = "newest,random:2",
+      description =
+          "newest, random:COUNT, again:COUNT (cuts restored earlier) or phase:NAME (a cut announced"
+              + " in that phase). Default: ${DEFAULT-VALUE}.")
+  List<String> selectors;
+
+  @Option(
+      names = "--from",
+      paramLabel = "NAME,NAME",
+      description =
+          "Restores each cut from this pair of standbys; repeatable. Default: two different pairs"
+              + " for each cut.")
+  List<String> standbyPairs = new ArrayList<>();
+
+  @Option(
+      names = "--parallel",
+      paramLabel = "COUNT",
+      defaultValue = "1",
+      description = "Concurrent restores. Default: ${DEFAULT-VALUE}.")
+  int parallelism;
+
+  @Option(
+      names = "--timeout-s",
+      paramLabel = "SECONDS",
+      defaultValue = "1800",
+      description = "A restore or dump that takes longer has failed. Default: ${DEFAULT-VALUE}.")
+  long timeoutSeconds;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    if (!Files.isDirectory(scratchDirectory)) {
+      throw new InputException("--scratch " + scratchDirectory + " is not a directory; create it");
+    }
+    if (parallelism < 1 || timeoutSeconds < 1) {
+      throw new InputException(
+          "--parallel %d and --timeout-s %d must both be at least 1"
+              .formatted(parallelism, timeoutSeconds));
+    }
+    List<String> standbys = cluster.readStandbyNames();
+    List<Event> events = history.readObservations();
+    String runId = HistoryDirectory.getRunId(events);
+    var cli = new CrosscutCli(cluster.getPath());
+    try (EventLog log =
+            history.createLog(
+                HistoryDirectory.RESTORES_PREFIX + MonotonicClock.readMicros(), runId);
+        ExecutorService executor = Executors.newFixedThreadPool(parallelism)) {
+      try {
+        CutListing listing = cli.listCuts(LISTING_LIMIT);
+        log.appendEvent(listing);
+        var selector = new CutSelector(events, listing.range().first());
+        List<Long> epochs =
+            selectors.stream()
+                .flatMap(text -> selector.selectEpochs(text).stream())
+                .distinct()
+                .toList();
+        List<Callable<Event>> restores = new ArrayList<>();
+        for (int index = 0; index < epochs.size(); index++) {
+          long epoch = epochs.get(index);
+          for (String pair : selectPairs(standbys, index)) {
+            restores.add(() -> reportEvent(log, restoreCut(cli, log, runId, epoch, pair)));
+          }
+        }
+        boolean failed = false;
+        for (Future<Event> result : executor.invokeAll(restores)) {
+          failed |= result.get() instanceof RestoreFailure;
+        }
+        reportEvent(
+            log,
+            restoreUnsavedCut(cli, listing.range().last(), selectPairs(standbys, 0).getFirst()));
+        return failed ? 1 : 0;
+      } catch (CrosscutCli.CommandFailedException exception) {
+        long newestEpoch = new CutSelector(events, 1).selectEpochs("newest").getFirst();
+        reportEvent(
+            log,
+            new RestoreFailure(
+                MonotonicClock.readMicros(),
+                newestEpoch,
+                String.join(",", standbys),
+                exception.toString()));
+        return 1;
+      }
+    }
+  }
+
+  private List<String> selectPairs(List<String> standbys, int cutIndex) {
+    return standbyPairs.isEmpty()
+        ? IntStream.of(cutIndex, cutIndex + 1)
+            .mapToObj(
+                index ->
+                    standbys.get(index % standbys.size())
+                        + ","
+                        + standbys.get((index + 1) % standbys.size()))
+            .toList()
+        : standbyPairs;
+  }
+
+  private Event restoreCut(CrosscutCli cli, EventLog log, String runId, long epoch, String pair)
+      throws IOException {
+    long startUs = MonotonicClock.readMicros();
+    Path outputDirectory = Files.createTempDirectory(scratchDirectory, "restore-");
+    try {
+      log.appendEvent(cli.showCut(epoch));
+      JsonNode result = cli.restoreCut(epoch, pair, outputDirectory, timeoutSeconds);
+      DumpExtract dump = cli.dumpDirectory(outputDirectory, runId, timeoutSeconds);
+      history.writeDump(dump.sha256(), runId, dump.elements());
+      return new Restore(
+          epoch,
+          result.required("epoch").asLong(),
+          pair,
+          result.required("digest").asString(),
+          dump.sha256(),
+          dump.lineCount(),
+          (MonotonicClock.readMicros() - startUs) / 1000);
+    } catch (CrosscutCli.CommandFailedException exception) {
+      return new RestoreFailure(MonotonicClock.readMicros(), epoch, pair, exception.toString());
+    } finally {
+      deleteDirectory(outputDirectory);
+    }
+  }
+
+  /**
+   * Tries the very next cut if none was saved since {@code earlierSavedEpoch}, or else a distant
+   * one.
+   */
+  private Event restoreUnsavedCut(CrosscutCli cli, long earlierSavedEpoch, String pair)
+      throws IOException, CrosscutCli.CommandFailedException {
+    long savedEpoch = cli.listCuts(1).range().last();
+    long epoch = savedEpoch + (savedEpoch == earlierSavedEpoch ? 1 : DISTANT_EPOCH_COUNT);
+    Path outputDirectory = Files.createTempDirectory(scratchDirectory, "restore-");
+    boolean accepted = true;
+    try {
+      cli.restoreCut(epoch, pair, outputDirectory, timeoutSeconds);
+    } catch (CrosscutCli.CommandFailedException _) {
+      accepted = false;
+    } finally {
+      deleteDirectory(outputDirectory);
+    }
+    return new UnsavedRestore(epoch, accepted, cli.listCuts(1).range().last());
+  }
+
+  private static Event reportEvent(EventLog log, Event event) {
+    log.appendEvent(event);
+    System.out.println(Json.MAPPER.writeValueAsString(event));
+    return event;
+  }
+
+  private static void deleteDirectory(Path directory) throws IOException {
+    new ProcessBuilder("rm", "-rf", "--", directory.toString()).start().onExit().join();
+  }
+}

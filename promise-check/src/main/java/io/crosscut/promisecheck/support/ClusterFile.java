@@ -1,0 +1,82 @@
+package io.crosscut.promisecheck.support;
+
+import io.crosscut.standinclient.ServiceDirectory;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** The {@code --config} option, and the documented keys of that file that the checker needs. */
+public final class ClusterFile {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The cluster's crosscut.toml.")
+  Path path;
+
+  public static InetSocketAddress parseAddress(String address) {
+    if (!address.matches(".+:[0-9]{1,5}")) {
+      throw new TypeConversionException("address '" + address + "' must have the form HOST:PORT");
+    }
+    int colonIndex = address.lastIndexOf(':');
+    var parsed =
+        new InetSocketAddress(
+            address.substring(0, colonIndex), Integer.parseInt(address.substring(colonIndex + 1)));
+    if (parsed.isUnresolved()) {
+      throw new TypeConversionException("the host of address '" + address + "' is unknown");
+    }
+    return parsed;
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  public ServiceDirectory readServiceDirectory() {
+    return readValue(
+        config -> {
+          Map<String, InetSocketAddress> addressesByStream = new HashMap<>();
+          for (JsonNode standin : config.required("standin")) {
+            InetSocketAddress address = parseAddress(standin.required("address").asString());
+            standin
+                .required("streams")
+                .forEach(stream -> addressesByStream.put(stream.asString(), address));
+          }
+          return new ServiceDirectory(
+              UUID.fromString(config.required("cluster_id").asString()),
+              config.path("timeline").asInt(1),
+              addressesByStream);
+        });
+  }
+
+  public List<String> readStandbyNames() {
+    return readValue(config -> config.required("standby").findValuesAsString("name"));
+  }
+
+  /** Returns the retention of cuts, or null for the default, which outlasts any run. */
+  public @Nullable Long readRetentionSeconds() {
+    JsonNode retention = readValue(config -> config.path("retention_s"));
+    return retention.isNumber() ? retention.asLong() : null;
+  }
+
+  private <T> T readValue(Function<JsonNode, T> parser) {
+    try {
+      return parser.apply(new TomlMapper().readTree(path));
+    } catch (JacksonException | IllegalArgumentException | TypeConversionException exception) {
+      throw new InputException(
+          "cannot use --config %s: %s; validate it with 'crosscut config check'"
+              .formatted(path, exception.getMessage()),
+          exception);
+    }
+  }
+}
