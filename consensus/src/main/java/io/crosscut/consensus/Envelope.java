@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
  * The content of a {@code ConsensusEnvelope}. An incarnation is a random number that identifies one
  * run of a member.
  *
+ * @param groupId see {@link GroupSelector}; 0 if the sender has none yet
  * @param receiverIncarnation the latest one that the sender has heard from, or 0
  * @param writeCount the sender's high-water mark, or 0 until it has the receiver's report
  * @param verified whether the sender has applied a new command since it started
  */
 record Envelope(
+    long groupId,
     long senderIncarnation,
     long receiverIncarnation,
     long writeCount,
@@ -28,7 +30,12 @@ record Envelope(
    * @param receiverWriteCount the greatest high-water mark that the receiver has ever shown
    * @param latencyNanos the sender's recent worst time to process a batch of messages
    */
-  record Report(int term, LogPosition lastPosition, long receiverWriteCount, long latencyNanos)
+  record Report(
+      int term,
+      LogPosition lastPosition,
+      StateHolder.Checksum checksum,
+      long receiverWriteCount,
+      long latencyNanos)
       implements Body {}
 
   record RequestVote(int term, boolean preVote, LogPosition lastPosition) implements Body {}

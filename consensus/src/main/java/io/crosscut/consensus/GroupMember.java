@@ -20,22 +20,30 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One member of a Raft group of three, which replicates a {@link StateMachine}. Its public methods
  * and its listener run on the event loop. All other state is confined to the consensus thread.
  */
 public final class GroupMember<S> implements Closeable {
-  /** Receives the member's status and the committed state whenever either changes. */
+  /**
+   * Receives the member's status and the committed state whenever either changes. The state goes
+   * back, with the status {@code RECOVERING}, only if the group has lost this member's history.
+   */
   @FunctionalInterface
   public interface Listener<S> {
     void onChange(MemberStatus status, S state);
   }
 
-  /** Keeps a full batch of 1,001 entries within one message. */
-  public static final int MAX_COMMAND_BYTES = 16 << 10;
+  /** The limit of one command, and of the commands in one message. */
+  public static final int MAX_COMMAND_BYTES = 4 << 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupMember.class);
 
   private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long HIGH_WATER_MARK_FLUSH_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -48,15 +56,20 @@ public final class GroupMember<S> implements Closeable {
   private final Clock clock;
   private final GroupConfig config;
   private final Listener<S> listener;
-  private final long incarnation;
+  private final StateMachine<S> stateMachine;
+  private final RandomGenerator random;
+  private final GroupSelector groupSelector;
   private final RaftStorage storage;
-  private final RestartGate gate;
+
   private final RaftTiming timing;
-  private final StateHolder<S> stateHolder;
+
   private final ConsensusThread thread;
   private final PeerTransport transport;
   private final Map<String, Peer> peers = new TreeMap<>();
   private final List<Outgoing> outbox = new ArrayList<>();
+  private long incarnation;
+  private RestartGate gate;
+  private StateHolder<S> stateHolder;
   private @Nullable RaftDriver raft;
   private boolean electedAfterRestart;
   private MemberStatus publishedStatus = MemberStatus.INITIAL;
@@ -69,12 +82,12 @@ public final class GroupMember<S> implements Closeable {
     this.config = config;
     this.listener = listener;
     clock = platform.clock();
-    incarnation = platform.random().nextLong(1, Long.MAX_VALUE);
+    this.stateMachine = stateMachine;
+    random = new SplittableRandom(platform.random().nextLong());
     storage = new RaftStorage(platform.disk(), config.directory());
-    gate = new RestartGate(storage, clock, config);
+    groupSelector = new GroupSelector(config, clock, random);
     timing = new RaftTiming(clock, new SplittableRandom(platform.random().nextLong()));
-    stateHolder =
-        new StateHolder<>(stateMachine, index -> gate.recordCommand(storage.getPosition(index)));
+    startIncarnation();
     publishedState = stateHolder.getState();
     thread = new ConsensusThread(platform, this::finishBatch);
     transport = new PeerTransport(platform, config, new TransportListener());
@@ -120,14 +133,53 @@ public final class GroupMember<S> implements Closeable {
     storage.close();
   }
 
+  private void startIncarnation() {
+    incarnation = random.nextLong(1, Long.MAX_VALUE);
+    gate = new RestartGate(storage, clock, config);
+    stateHolder =
+        new StateHolder<>(stateMachine, index -> gate.recordCommand(storage.getPosition(index)));
+  }
+
+  /** Continues like a new process on the same disk. */
+  private void restartMember() throws IOException {
+    if (raft != null) {
+      raft.stop();
+      raft = null;
+    }
+    outbox.clear();
+    startIncarnation();
+    publishChange(MemberStatus.INITIAL);
+    config.peers().keySet().forEach(this::sendReport);
+  }
+
+  private void discardContradictedLog(String leader) throws IOException {
+    LOGGER.warn(
+        "leader {} contradicts the committed entries in {}, so another member's disk was rolled"
+            + " back; discarding the log to catch up with both peers",
+        leader,
+        config.directory());
+    storage.discardLog(storage.getGroupId());
+    restartMember();
+  }
+
   private void handleEnvelope(String peer, Envelope envelope) throws IOException {
-    storage.raisePeerWriteCount(peer, envelope.writeCount());
+    boolean sameGroup = isOwnGroup(envelope);
+    if (sameGroup) {
+      storage.raisePeerWriteCount(peer, envelope.writeCount());
+    }
     if (envelope.body() instanceof Report report) {
       handleReport(peer, envelope, report);
     } else if (raft != null
+        && sameGroup
         && envelope.receiverIncarnation() == incarnation
         && envelope.senderIncarnation() == getIncarnation(peer)
+        // A lower high-water mark comes from an instance that has been replaced.
+        && envelope.writeCount() == storage.getPeerWriteCount(peer)
         && passesGate(peer, envelope.body())) {
+      if (envelope.body() instanceof Append append && raft.contradictsCommit(append)) {
+        discardContradictedLog(peer);
+        return;
+      }
       boolean wasElected = raft.isElected();
       raft.handleMessage(peer, envelope.body());
       if (!wasElected && raft.isElected()) {
@@ -144,10 +196,48 @@ public final class GroupMember<S> implements Closeable {
     // Only a report that names this incarnation is certain to postdate the restart.
     boolean current = envelope.receiverIncarnation() == incarnation;
     if (current) {
-      gate.recordReport(peer, envelope.senderIncarnation(), report);
+      if (isOwnGroup(envelope)) {
+        compareHistories(peer, envelope.senderIncarnation(), report);
+      }
+      joinGroup(groupSelector.selectGroup(storage.getGroupId(), peer, envelope.groupId()));
     }
     if (restarted || !current) {
       sendReport(peer);
+    }
+  }
+
+  private boolean isOwnGroup(Envelope envelope) {
+    return envelope.groupId() != 0 && envelope.groupId() == storage.getGroupId();
+  }
+
+  private void compareHistories(String peer, long peerIncarnation, Report report)
+      throws IOException {
+    if (gate.isSuperseded(peer, report)) {
+      LOGGER.warn(
+          "{} has worked with another instance of this member; catching up with both peers", peer);
+      storage.flush();
+      restartMember();
+    } else if (raft != null
+        && raft.isFollowerOf(peer)
+        && report.term() == storage.getTerm()
+        && stateHolder.contradicts(report.checksum())) {
+      // After a rollback, different entries can have the same term and index.
+      discardContradictedLog(peer);
+    } else {
+      gate.recordReport(peer, peerIncarnation, report);
+    }
+  }
+
+  private void joinGroup(long groupId) throws IOException {
+    if (groupId != storage.getGroupId()) {
+      if (storage.getGroupId() != 0) {
+        LOGGER.warn(
+            "{} is from before a loss of all members' disks; discarding the log to catch up with"
+                + " both peers",
+            config.directory());
+      }
+      storage.discardLog(groupId);
+      restartMember();
     }
   }
 
@@ -178,6 +268,7 @@ public final class GroupMember<S> implements Closeable {
             new Report(
                 storage.getTerm(),
                 storage.getLastPosition(),
+                stateHolder.getChecksum(),
                 storage.getPeerWriteCount(peer),
                 thread.getLatencyNanos())));
   }
@@ -201,7 +292,7 @@ public final class GroupMember<S> implements Closeable {
     if (raft != null) {
       raft.checkRunning();
       gate.updateProgress();
-      publishChange(raft);
+      publishChange(computeStatus(raft));
     }
     releaseOutbox();
   }
@@ -215,6 +306,7 @@ public final class GroupMember<S> implements Closeable {
       long writeCount = gate.hasReportFrom(outgoing.peer) ? storage.getWriteCount() : 0;
       Envelope envelope =
           new Envelope(
+              storage.getGroupId(),
               incarnation,
               getIncarnation(outgoing.peer),
               writeCount,
@@ -225,14 +317,16 @@ public final class GroupMember<S> implements Closeable {
     outbox.clear();
   }
 
-  @SuppressWarnings("ReferenceEquality") // States are immutable, and can be large.
-  private void publishChange(RaftDriver driver) throws IOException {
-    S state = stateHolder.getState();
+  private MemberStatus computeStatus(RaftDriver driver) {
     int term = storage.getTerm();
-    MemberStatus status =
-        driver.isElected() && driver.getCommitPosition().term() == term
-            ? new MemberStatus(State.LEADER, term, electedAfterRestart)
-            : new MemberStatus(gate.isCaughtUp() ? State.FOLLOWER : State.RECOVERING, term, false);
+    return driver.isElected() && driver.getCommitPosition().term() == term
+        ? new MemberStatus(State.LEADER, term, electedAfterRestart)
+        : new MemberStatus(gate.isCaughtUp() ? State.FOLLOWER : State.RECOVERING, term, false);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // States are immutable, and can be large.
+  private void publishChange(MemberStatus status) throws IOException {
+    S state = stateHolder.getState();
     if (state != publishedState || !status.equals(publishedStatus)) {
       publishedState = state;
       publishedStatus = status;

@@ -18,10 +18,10 @@ import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.io.IOException;
-import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * A started MicroRaft node, confined to the consensus thread. This is the only class that uses
@@ -35,6 +35,7 @@ final class RaftDriver {
   private final RaftStorage storage;
   private final RaftModels models;
   private final RaftNodeImpl node;
+  private boolean stopped;
 
   RaftDriver(
       GroupConfig config,
@@ -59,7 +60,7 @@ final class RaftDriver {
                         .build())
                 .setStore(storage)
                 .setStateMachine(stateHolder)
-                .setExecutor(new ThreadExecutor(thread, timing, config.getMemberIndex()))
+                .setExecutor(new ThreadExecutor(thread, timing))
                 .setTransport(new BodyTransport(sender))
                 .setClock(timing)
                 // RaftTiming adds the jitter that matters.
@@ -68,14 +69,18 @@ final class RaftDriver {
     node.start();
   }
 
-  void handleMessage(String peer, Body body) throws IOException {
+  /** Cancels the node's timers and deferred tasks, so that it never uses the storage again. */
+  void stop() {
+    stopped = true;
+  }
+
+  void handleMessage(String peer, Body body) {
     switch (body) {
-      case Append append -> checkCommittedPrefix(peer, append);
       case AppendFailure failure -> rewindFollower(peer, failure);
       // MicroRaft ignores this term, so the member with the longest log could be rejected forever.
       case Vote vote when vote.preVote() && vote.term() > storage.getTerm() + 1 ->
           node.toFollower(vote.term());
-      // Only a follower that will fail checkCommittedPrefix can claim more than the leader has.
+      // Only a follower whose committed entries were lost can claim more than the leader has.
       case AppendSuccess success when success.lastIndex() > storage.getLastPosition().index() -> {
         return;
       }
@@ -147,32 +152,35 @@ final class RaftDriver {
     }
   }
 
-  /**
-   * Stops a member whose committed entries the other two have lost, so that it serves no other
-   * history.
-   */
-  private void checkCommittedPrefix(String leader, Append append) throws IOException {
+  /** Returns whether the log of a current leader cannot contain this member's last commit. */
+  boolean contradictsCommit(Append append) {
     LogPosition committed = getCommitPosition();
-    if (append.term() >= storage.getTerm()
-        && append.previous().index() == committed.index()
-        && append.previous().term() != committed.term()) {
-      throw new IOException(
-          String.format(
-              Locale.ROOT,
-              "leader %s contradicts committed entry %d, so another member's disk was rolled back;"
-                  + " restart this node, and remove %s if the error repeats",
-              leader,
-              committed.index(),
-              config.directory()));
-    }
+    // Terms never decrease along a log.
+    return append.term() >= storage.getTerm()
+        && Stream.concat(
+                Stream.of(append.previous()), append.entries().stream().map(Entry::getPosition))
+            .anyMatch(
+                position ->
+                    (position.index() <= committed.index() && position.term() > committed.term())
+                        || (position.index() >= committed.index()
+                            && position.term() < committed.term()));
   }
 
-  private record ThreadExecutor(ConsensusThread thread, RaftTiming timing, int memberIndex)
-      implements RaftNodeExecutor {
+  private final class ThreadExecutor implements RaftNodeExecutor {
+    private final ConsensusThread thread;
+    private final RaftTiming timing;
+
+    ThreadExecutor(ConsensusThread thread, RaftTiming timing) {
+      this.thread = thread;
+      this.timing = timing;
+    }
+
     /** MicroRaft calls this only from its public methods, which already run on the right thread. */
     @Override
     public void execute(Runnable task) {
-      task.run();
+      if (!stopped) {
+        task.run();
+      }
     }
 
     /**
@@ -180,14 +188,14 @@ final class RaftDriver {
      */
     @Override
     public void submit(Runnable task) {
-      thread.defer(task::run);
+      thread.defer(() -> execute(task));
     }
 
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
       // Members retry a tied vote in a fixed order, so that it does not tie again.
-      int multiplier = task instanceof LeaderElectionTimeoutTask ? memberIndex + 1 : 1;
-      thread.schedule(multiplier * timing.toDelayNanos(unit.toMillis(delay)), task::run);
+      int multiplier = task instanceof LeaderElectionTimeoutTask ? config.getMemberIndex() + 1 : 1;
+      thread.schedule(multiplier * timing.toDelayNanos(unit.toMillis(delay)), () -> execute(task));
     }
   }
 

@@ -27,6 +27,7 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.microraft.persistence.RestoredRaftState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -118,7 +119,7 @@ final class RaftModels {
           new Append(
               term,
               new LogPosition(request.getPreviousLogTerm(), request.getPreviousLogIndex()),
-              request.getLogEntries().stream().map(RaftModels::toEntry).toList(),
+              toEntryBatch(request.getLogEntries()),
               request.getCommitIndex(),
               request.getFlowControlSequenceNumber());
       case AppendEntriesSuccessResponse response ->
@@ -241,6 +242,21 @@ final class RaftModels {
               .build();
       case Report _ -> throw new IllegalArgumentException("a report is not a Raft message");
     };
+  }
+
+  /** MicroRaft limits a batch by count only. It continues after the last acknowledged entry. */
+  private static List<Entry> toEntryBatch(List<LogEntry> logEntries) {
+    List<Entry> batch = new ArrayList<>();
+    long batchBytes = 0;
+    for (LogEntry logEntry : logEntries) {
+      Entry entry = toEntry(logEntry);
+      batchBytes += entry.content().length;
+      if (batchBytes > GroupMember.MAX_COMMAND_BYTES) {
+        break;
+      }
+      batch.add(entry);
+    }
+    return batch;
   }
 
   private List<LogEntry> toLogEntries(List<Entry> entries) {

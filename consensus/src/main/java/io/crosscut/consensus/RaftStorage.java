@@ -34,11 +34,13 @@ final class RaftStorage implements RaftStore, Closeable {
   /**
    * Everything but the log entries.
    *
+   * @param groupId see {@link GroupSelector}; 0 on an empty disk
    * @param writeCount the high-water mark: it grows with each flush of a term, vote or entry
    * @param stale whether the disk is known to be empty or old, and has not yet caught up
    * @param peerWriteCounts the greatest high-water mark that each peer has shown
    */
   record Header(
+      long groupId,
       int term,
       @Nullable String votedFor,
       long writeCount,
@@ -51,8 +53,9 @@ final class RaftStorage implements RaftStore, Closeable {
   /** The state that the updates from {@code replayPosition} modify. */
   record Checkpoint(Entry snapshot, Update update, long replayPosition) {}
 
-  private static final FileFormat CHECKPOINT_FORMAT = new FileFormat("XRFT", 1);
+  private static final FileFormat CHECKPOINT_FORMAT = new FileFormat("XRFT", 2);
   private static final long SEGMENT_BYTES = 1 << 20;
+  private static final Entry NO_SNAPSHOT = new Entry(0, 0, new byte[0]);
 
   private final Disk disk;
   private final Path checkpointPath;
@@ -60,7 +63,8 @@ final class RaftStorage implements RaftStore, Closeable {
   private final NavigableMap<Long, Entry> entries = new TreeMap<>();
   private final List<Entry> unflushedEntries = new ArrayList<>();
   private final Map<String, Long> peerWriteCounts = new TreeMap<>();
-  private Entry snapshot = new Entry(0, 0, new byte[0]);
+  private Entry snapshot = NO_SNAPSHOT;
+  private long groupId;
   private int term;
   private @Nullable String votedFor;
   private long writeCount;
@@ -86,6 +90,23 @@ final class RaftStorage implements RaftStore, Closeable {
             SEGMENT_BYTES,
             checkpoint.map(Checkpoint::replayPosition).orElse(0L),
             record -> replayUpdate(Cbor.decode(record.body(), Update.class)));
+  }
+
+  long getGroupId() {
+    return groupId;
+  }
+
+  /** Atomically replaces everything with an empty, stale log of the group {@code newGroupId}. */
+  void discardLog(long newGroupId) throws IOException {
+    groupId = newGroupId;
+    snapshot = NO_SNAPSHOT;
+    entries.clear();
+    unflushedEntries.clear();
+    peerWriteCounts.clear();
+    term = 0;
+    votedFor = null;
+    stale = true;
+    writeCheckpoint();
   }
 
   int getTerm() {
@@ -186,14 +207,7 @@ final class RaftStorage implements RaftStore, Closeable {
     Entry lastCovered = entries.get(snapshot.index());
     boolean matchesLog = lastCovered != null && lastCovered.term() == snapshot.term();
     (matchesLog ? entries.headMap(snapshot.index(), true) : entries).clear();
-    writeCount++;
-    AtomicFiles.writeValue(
-        disk,
-        checkpointPath,
-        CHECKPOINT_FORMAT,
-        new Checkpoint(snapshot, new Update(createHeader(), listEntries()), log.getEndPosition()));
-    // Keeps the last update, whose fingerprint the log reads when it opens.
-    log.trimBefore(log.getEndPosition() - 1);
+    writeCheckpoint();
   }
 
   @Override
@@ -225,8 +239,19 @@ final class RaftStorage implements RaftStore, Closeable {
     log.close();
   }
 
+  private void writeCheckpoint() throws IOException {
+    writeCount++;
+    AtomicFiles.writeValue(
+        disk,
+        checkpointPath,
+        CHECKPOINT_FORMAT,
+        new Checkpoint(snapshot, new Update(createHeader(), listEntries()), log.getEndPosition()));
+    // Keeps the last update, whose fingerprint the log reads when it opens.
+    log.trimBefore(log.getEndPosition() - 1);
+  }
+
   private Header createHeader() {
-    return new Header(term, votedFor, writeCount, stale, peerWriteCounts);
+    return new Header(groupId, term, votedFor, writeCount, stale, peerWriteCounts);
   }
 
   private void writeUpdate() throws IOException {
@@ -238,6 +263,7 @@ final class RaftStorage implements RaftStore, Closeable {
   }
 
   private void replayUpdate(Update update) throws CorruptDataException {
+    groupId = update.header.groupId;
     term = update.header.term;
     votedFor = update.header.votedFor;
     writeCount = update.header.writeCount;

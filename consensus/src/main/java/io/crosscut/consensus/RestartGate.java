@@ -23,6 +23,9 @@ final class RestartGate {
   /** How long a peer must be silent to count as unreachable. */
   static final long PEER_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
+  /** Exceeds the flushes that an earlier instance can have made without a peer's knowledge. */
+  private static final long WRITE_COUNT_MARGIN = 1 << 20;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(RestartGate.class);
 
   /** What one peer has reported since this member started. */
@@ -63,7 +66,8 @@ final class RestartGate {
           initialWriteCount,
           peer,
           report.receiverWriteCount());
-      reportedWriteCount = Math.max(reportedWriteCount, report.receiverWriteCount());
+      reportedWriteCount =
+          Math.max(reportedWriteCount, report.receiverWriteCount() + WRITE_COUNT_MARGIN);
       storage.writeStale(true, reportedWriteCount);
     }
     Witness witness = witnesses.computeIfAbsent(peer, _ -> new Witness());
@@ -74,6 +78,11 @@ final class RestartGate {
     }
     witness.term = Math.max(witness.term, report.term());
     witness.receivedAtNanos = clock.getMonotonicNanos();
+  }
+
+  /** Returns whether {@code peer} has worked with another instance of this member meanwhile. */
+  boolean isSuperseded(String peer, Report report) {
+    return hasReportFrom(peer) && report.receiverWriteCount() > storage.getWriteCount();
   }
 
   boolean hasReportFrom(String peer) {
@@ -88,9 +97,14 @@ final class RestartGate {
             && clock.getMonotonicNanos() - startedAtNanos > PEER_TIMEOUT_NANOS);
   }
 
-  /** Adopts the peers' highest term with its vote already used, in case an earlier run used it. */
+  /**
+   * Adopts the peers' highest term with its vote already used, in case an earlier run used it. With
+   * a report missing, it takes the next term, so that any leader is elected after this restart.
+   */
   void fenceTerm() throws IOException {
-    int term = witnesses.values().stream().mapToInt(witness -> witness.term).max().orElseThrow();
+    int term =
+        witnesses.values().stream().mapToInt(witness -> witness.term).max().orElseThrow()
+            + (hasAllReports() ? 0 : 1);
     if (term > storage.getTerm() || (term == storage.getTerm() && storage.getVotedFor() == null)) {
       storage.setTerm(term, config.self().name());
       storage.flush();

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -112,10 +114,10 @@ class RestartGateTest {
 
   /** No member that is reachable can tell this old disk from an intact one. */
   @Test
-  void undetectableRollbackIsFlaggedAndStopsTheContradictedMember() {
+  void undetectableRollbackIsFlaggedAndTheContradictedMemberCatchesUp() {
     commitWithoutLaggingFollower(NAMES);
     group.conflictsAllowed = true;
-    simulation.setFailureHandler((_, _) -> {});
+
     group.getNode(leader).process.pause();
     simulation.getHost(follower).rollBackDisk(oldDisk);
     network.healAll();
@@ -125,10 +127,64 @@ class RestartGateTest {
         .anyMatch(MemberStatus::electedAfterRestart);
 
     group.getNode(leader).process.resume();
+    assertStatesConverge();
+  }
+
+  @Test
+  void memberWithADiskOfALostGroupCatchesUp() {
+    replaceGroup();
+    simulation.getHost(follower).rollBackDisk(oldDisk);
+    group.startNode(follower);
+    group.runUntilConverged();
+  }
+
+  @Test
+  void diskOfALostGroupFormsNoMajorityWithAMemberOfTheNewGroup() {
+    replaceGroup();
+    simulation.getHost(leader).losePower();
+    simulation.getHost(follower).rollBackDisk(oldDisk);
+    assertWaitsForLeader();
+  }
+
+  /** Both histories continue from the same disks, so they reuse terms and indexes. */
+  @Test
+  void checksumExposesDifferentCommandsAtTheSameLogPositions() {
+    group.conflictsAllowed = true;
+    NAMES.forEach(name -> simulation.getHost(name).losePower());
+    Map<String, SimulatedDisk.Snapshot> commonDisks = takeSnapshots();
+    NAMES.forEach(group::startNode);
+    int lostTerm = group.getNode(group.runUntilConverged()).status.term();
+    Map<String, SimulatedDisk.Snapshot> lostDisks = takeSnapshots();
+
+    commonDisks.forEach((name, disk) -> simulation.getHost(name).rollBackDisk(disk));
+    NAMES.forEach(group::startNode);
+    String newLeader = group.runUntilConverged();
+    assertThat(group.getNode(newLeader).status.term()).isEqualTo(lostTerm);
+    String name = SimulatedGroup.listPeers(newLeader).getFirst();
+    simulation.getHost(name).rollBackDisk(lostDisks.get(name));
+    group.startNode(name);
+    assertStatesConverge();
+  }
+
+  private Map<String, SimulatedDisk.Snapshot> takeSnapshots() {
+    Map<String, SimulatedDisk.Snapshot> snapshots = new TreeMap<>();
+    NAMES.forEach(name -> snapshots.put(name, simulation.getHost(name).getDisk().takeSnapshot()));
+    return snapshots;
+  }
+
+  private void replaceGroup() {
+    NAMES.forEach(name -> simulation.getHost(name).wipeDisk());
+    group.resetHistory();
+    NAMES.forEach(group::startNode);
+    group.runUntilConverged();
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private void assertStatesConverge() {
     simulation.runFor(LONGER_THAN_ALL_TIMEOUTS);
-    assertThat(group.getNode(leader).process.getFailure().orElseThrow())
-        .hasMessageContaining("contradicts committed entry");
-    group.startNode(leader);
+    group.resetHistory();
+    group.conflictsAllowed = false;
+    simulation.runFor(Duration.ofSeconds(1));
     group.runUntilConverged();
   }
 

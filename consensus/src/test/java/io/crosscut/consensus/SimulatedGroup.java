@@ -88,6 +88,12 @@ final class SimulatedGroup {
     return committed.length;
   }
 
+  /** Makes the checks ignore all earlier commands and leaders. */
+  void resetHistory() {
+    committed = new long[0];
+    leadersByTerm.clear();
+  }
+
   /** Starts the member unless it is running. */
   void startNode(String name) {
     if (nodes.containsKey(name) && getNode(name).process.isRunning()) {
