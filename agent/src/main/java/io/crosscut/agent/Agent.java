@@ -3,7 +3,6 @@ package io.crosscut.agent;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.core.config.ClusterConfig;
-import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.config.NodeConfig.AgentConfig;
 import io.crosscut.core.config.Role;
 import io.crosscut.core.net.Endpoint;
@@ -144,9 +143,7 @@ public final class Agent {
 
     shipper.start();
     sendReport();
-    for (NodeConfig.CoordinatorConfig coordinator : config.coordinators()) {
-      placer.subscribe(Endpoint.ofCoordinator(coordinator.name(), coordinator.address()), hello);
-    }
+    placer.subscribe(config, self);
   }
 
   private void sendReport() {

@@ -1,23 +1,22 @@
 package io.crosscut.agent;
 
-import io.crosscut.core.net.Dialer;
-import io.crosscut.core.net.Endpoint;
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.NodeConfig.AgentConfig;
+import io.crosscut.core.epoch.EpochFeed;
 import io.crosscut.core.platform.Platform;
-import io.crosscut.core.protocol.EpochProtocol.EpochsOpened;
-import io.crosscut.core.protocol.EpochProtocol.SubscribeEpochs;
 import io.crosscut.core.protocol.EpochRecord;
-import io.crosscut.core.protocol.Message;
-import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.MarkerEntry;
 import io.crosscut.core.source.MarkerJournal;
 import io.crosscut.core.source.Source;
+import io.crosscut.core.topology.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 
 /** Receives epoch records from the coordinators, and places and journals a marker for each. */
 final class MarkerPlacer {
@@ -66,12 +65,9 @@ final class MarkerPlacer {
     return observedSourceEpoch > announcedEpoch;
   }
 
-  /**
-   * Subscribes to one coordinator once the source is ready. Any of them can announce, so a failover
-   * needs no reconnection.
-   */
-  void subscribe(Endpoint coordinator, Hello hello) {
-    new Subscription(coordinator, hello);
+  /** Subscribes to the coordinators once the source is ready. */
+  void subscribe(ClusterConfig config, AgentConfig self) {
+    new EpochFeed(platform, config, self, markerEpoch, new Subscription());
   }
 
   private void acceptRecords(List<EpochRecord> records) {
@@ -136,31 +132,18 @@ final class MarkerPlacer {
     return lastEpoch;
   }
 
-  private final class Subscription implements Dialer.Listener {
-    private final Dialer dialer;
-
-    Subscription(Endpoint coordinator, Hello hello) {
-      dialer = new Dialer(platform, coordinator, hello, this);
+  private final class Subscription implements EpochFeed.Listener {
+    @Override
+    public void readSourceEpoch(LongConsumer callback) {
+      access.submit(source::getHighestEpoch, callback::accept);
     }
 
     @Override
-    public void onConnected() {
-      access.submit(
-          source::getHighestEpoch,
-          sourceEpoch -> {
-            long highestEpoch =
-                Math.max(
-                    Math.max(sourceEpoch, announcedEpoch), markerEpoch == 0 ? 0 : markerEpoch + 1);
-            dialer.send(
-                new SubscribeEpochs(Math.max(markerEpoch + 2, announcedEpoch + 1), highestEpoch));
-          });
-    }
+    public void onTopology(Topology topology) {}
 
     @Override
-    public void onMessage(Message message) {
-      if (message instanceof EpochsOpened(List<EpochRecord> records)) {
-        acceptRecords(records);
-      }
+    public void onRecords(List<EpochRecord> records) {
+      acceptRecords(records);
     }
   }
 }

@@ -7,7 +7,6 @@ import io.crosscut.consensus.GroupMember;
 import io.crosscut.consensus.MemberStatus;
 import io.crosscut.core.codec.Cbor;
 import io.crosscut.core.config.ClusterConfig;
-import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.core.config.Role;
 import io.crosscut.core.net.Acceptor;
@@ -17,6 +16,8 @@ import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.storage.DataDirectory;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.core.topology.TopologyChange;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Locale;
@@ -27,33 +28,31 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One of the three nodes that open epochs through Raft and announce them to the agents. */
+/** One of the three nodes that commit epochs and the topology through Raft, and announce them. */
 public final class Coordinator implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
   private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final int SNAPSHOT_INTERVAL = 2048;
 
   private final Platform platform;
-  private final long intervalNanos;
-  private final long topologyId;
+  private final ClusterConfig config;
   private final Closeable directoryLock;
   private final AgentSubscriptions agents;
   private final StandbyLinks standbys;
-  private final GroupMember<EpochHistory> member;
+  private final GroupMember<CoordinatorState> member;
+  private final OperatorSessions operators;
   private MemberStatus status = MemberStatus.INITIAL;
-  private long openEpoch;
+  private CoordinatorState state = CoordinatorState.INITIAL;
   private @Nullable EpochOpener opener;
 
   private Coordinator(Platform platform, ClusterConfig config, CoordinatorConfig node, Hello self)
       throws IOException {
     this.platform = platform;
-    intervalNanos = config.getEpochInterval().toNanos();
-    topologyId = config.getTopology().computeId();
+    this.config = config;
     directoryLock =
         DataDirectory.lock(platform.disk(), node.dataDirectory(), config.getIdentity(node));
-    agents =
-        new AgentSubscriptions(
-            platform.loop(), config.agents().stream().map(NodeConfig::name).toList());
+    agents = new AgentSubscriptions(platform.loop(), config.getTimeline(), new AgentListener());
+    operators = new OperatorSessions(this::submitChange);
     standbys = new StandbyLinks(platform, config, self);
     Map<String, Address> peers =
         config.coordinators().stream()
@@ -92,7 +91,7 @@ public final class Coordinator implements Closeable {
   /** Returns what this coordinator tells the standbys about itself. Call it on the event loop. */
   public CoordinatorReport createReport() {
     return new CoordinatorReport(
-        status.state().name().toLowerCase(Locale.ROOT), status.term(), openEpoch);
+        status.state().name().toLowerCase(Locale.ROOT), status.term(), state.getLastEpoch());
   }
 
   /** Releases the data directory. The platform's event loop must have stopped. */
@@ -106,24 +105,44 @@ public final class Coordinator implements Closeable {
   private Optional<Acceptor.Session> openSession(Hello peer, Connection connection) {
     return switch (peer.role()) {
       case COORDINATOR -> member.openSession(peer.name(), connection);
-      case AGENT -> agents.openSession(peer.name(), connection);
+      case AGENT -> Optional.of(agents.openSession(peer.name(), connection));
+      case OPERATOR -> Optional.of(operators.openSession(connection));
       default -> Optional.empty();
     };
   }
 
-  private void handleChange(MemberStatus newStatus, EpochHistory history) {
-    openEpoch = history.getLastEpoch();
-    agents.publishHistory(history);
+  private void handleChange(MemberStatus newStatus, CoordinatorState newState) {
+    state = newState;
+    agents.publishState(state);
+    publishTopology();
+    operators.publishTopology(
+        newStatus.isLeader() && state.topology().timeline() == config.getTimeline()
+            ? state.topology()
+            : Topology.NONE);
     if (!newStatus.equals(status)) {
       changeStatus(newStatus);
     } else if (opener != null) {
-      opener.recordCommit(openEpoch);
+      opener.recordCommit(state);
+    }
+  }
+
+  /** Standbys get only a topology that an agent has stored, which no later incarnation can lose. */
+  private void publishTopology() {
+    if (state.topology().equals(agents.getShownTopology())) {
+      standbys.publishTopology(state.topology());
+    }
+  }
+
+  private void submitChange(TopologyChange change, Connection requester) {
+    if (opener != null) {
+      opener.submitChange(change, requester);
     }
   }
 
   private void changeStatus(MemberStatus newStatus) {
     if (newStatus.state() != status.state()) {
-      LOGGER.info("{} in term {} at epoch {}", newStatus.state(), newStatus.term(), openEpoch);
+      LOGGER.info(
+          "{} in term {} at epoch {}", newStatus.state(), newStatus.term(), state.getLastEpoch());
     }
     status = newStatus;
     if (opener != null) {
@@ -134,12 +153,30 @@ public final class Coordinator implements Closeable {
       opener =
           new EpochOpener(
               platform,
-              intervalNanos,
-              topologyId,
+              config,
               agents,
               standbys,
               command -> member.propose(newStatus.term(), Cbor.encode(command)));
-      opener.start(openEpoch, newStatus.electedAfterRestart());
+      opener.start(state, newStatus.electedAfterRestart());
+    }
+  }
+
+  private final class AgentListener implements AgentSubscriptions.Listener {
+    @Override
+    public void onTopologyShown() {
+      publishTopology();
+    }
+
+    @Override
+    public void onChangeRequest(TopologyChange change, Connection connection) {
+      submitChange(change, connection);
+    }
+
+    @Override
+    public void onEpochQuery(long epoch, Connection connection) {
+      if (opener != null) {
+        opener.submitQuery(epoch, connection);
+      }
     }
   }
 }

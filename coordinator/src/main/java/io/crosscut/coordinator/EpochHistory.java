@@ -14,8 +14,8 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /**
- * The replicated state: the most recent epoch records. Older records are kept in compressed blocks,
- * so that a snapshot only copies about one megabyte.
+ * The most recent epoch records. Older records are kept in compressed blocks, so that a snapshot
+ * only copies about one megabyte.
  *
  * @param recentRecords the records after the last block; empty only before the first epoch
  */

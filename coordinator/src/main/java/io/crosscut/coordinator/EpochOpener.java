@@ -1,15 +1,19 @@
 package io.crosscut.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.coordinator.EpochStateMachine.OpenEpoch;
+import io.crosscut.coordinator.IncarnationStart.Baseline;
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.EpochProtocol.EpochNotOpened;
 import io.crosscut.core.protocol.EpochRecord;
-import java.util.List;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.core.topology.TopologyChange;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The leader's work during one term: it proposes one epoch at once, and then one at each multiple
@@ -17,118 +21,129 @@ import org.slf4j.LoggerFactory;
  * numbers.
  */
 final class EpochOpener {
-  private static final Logger LOGGER = LoggerFactory.getLogger(EpochOpener.class);
+  /** A query for {@code epoch} that arrived when the last proposal was {@code proposedEpoch}. */
+  private record Query(long epoch, long proposedEpoch) {}
+
   private static final long EVIDENCE_POLL_NANOS = MILLISECONDS.toNanos(10);
-  private static final long EVIDENCE_WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
-  private static final long BEACON_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   private final Platform platform;
-  private final long intervalNanos;
-  private final long topologyId;
+  private final ClusterConfig config;
   private final AgentSubscriptions agents;
   private final StandbyLinks standbys;
   private final Consumer<OpenEpoch> proposer;
-  private long committedEpoch;
+  private final ChangeQueue changes;
+  private final Map<Connection, Query> queries = new LinkedHashMap<>();
+  private CoordinatorState state = CoordinatorState.INITIAL;
   private long proposedEpoch;
   private long dueAtNanos;
+  private boolean startingIncarnation;
   private boolean stopped;
 
   EpochOpener(
       Platform platform,
-      long intervalNanos,
-      long topologyId,
+      ClusterConfig config,
       AgentSubscriptions agents,
       StandbyLinks standbys,
       Consumer<OpenEpoch> proposer) {
     this.platform = platform;
-    this.intervalNanos = intervalNanos;
-    this.topologyId = topologyId;
+    this.config = config;
     this.agents = agents;
     this.standbys = standbys;
     this.proposer = proposer;
+    changes = new ChangeQueue(config, agents);
   }
 
-  /** Starts after {@code lastEpoch}, and first asks the agents if the log may lack epochs. */
-  void start(long lastEpoch, boolean electedAfterRestart) {
-    committedEpoch = lastEpoch;
-    proposedEpoch = lastEpoch;
-    long nowNanos = platform.clock().getMonotonicNanos();
-    if (electedAfterRestart || lastEpoch == 0) {
-      agents.requestReports();
-      pollEvidence(nowNanos, nowNanos);
-    } else {
-      dueAtNanos = nowNanos;
-      proposeEpoch();
-    }
+  /** Continues after {@code committed}, in a new incarnation if the log may lack epochs. */
+  void start(CoordinatorState committed, boolean electedAfterRestart) {
+    dueAtNanos = platform.clock().getMonotonicNanos();
+    scheduleProposal(committed, electedAfterRestart);
   }
 
   void stop() {
     stopped = true;
   }
 
-  void recordCommit(long lastEpoch) {
-    if (committedEpoch < proposedEpoch && lastEpoch >= proposedEpoch) {
-      committedEpoch = lastEpoch;
-      platform
-          .loop()
-          .schedule(
-              Math.max(0, dueAtNanos - platform.clock().getMonotonicNanos()), this::proposeEpoch);
+  void submitChange(TopologyChange change, Connection requester) {
+    changes.addRequest(change, requester);
+  }
+
+  /** Tells {@code requester} if {@code epoch} is unopened, once a later commit proves it. */
+  void submitQuery(long epoch, Connection requester) {
+    if (epoch > proposedEpoch && !startingIncarnation) {
+      queries.putIfAbsent(requester, new Query(epoch, proposedEpoch));
     }
   }
 
-  /** Waiting for an absent agent delays no cut, because every cut needs that agent's markers. */
-  private void pollEvidence(long startedAtNanos, long warnedAtNanos) {
-    if (stopped) {
-      return;
+  void recordCommit(CoordinatorState committed) {
+    if (state.getLastEpoch() < proposedEpoch && committed.getLastEpoch() >= proposedEpoch) {
+      answerQueries();
+      scheduleProposal(committed, false);
     }
-    long nowNanos = platform.clock().getMonotonicNanos();
-    List<String> unreportedAgents = agents.listUnreportedAgents();
-    boolean awaitsBeacons =
-        !standbys.hasBeaconMajority()
-            && (committedEpoch == 0 || nowNanos - startedAtNanos < BEACON_TIMEOUT_NANOS);
-    if (unreportedAgents.isEmpty() && !awaitsBeacons) {
-      dueAtNanos = nowNanos;
-      proposeEpoch();
-      return;
+  }
+
+  private void answerQueries() {
+    for (var iterator = queries.entrySet().iterator(); iterator.hasNext(); ) {
+      Map.Entry<Connection, Query> query = iterator.next();
+      if (query.getValue().proposedEpoch < proposedEpoch) {
+        query.getKey().send(new EpochNotOpened(query.getValue().epoch));
+        iterator.remove();
+      }
     }
-    boolean warn = nowNanos - warnedAtNanos >= EVIDENCE_WARNING_INTERVAL_NANOS;
-    if (warn) {
-      LOGGER.warn(
-          "no epoch opens until these nodes report their highest epoch: agents {}{}",
-          unreportedAgents,
-          awaitsBeacons ? " and two standbys" : "");
+  }
+
+  /** Runs directly after a commit, when other nodes cannot be ahead because of a newer leader. */
+  private void scheduleProposal(CoordinatorState committed, boolean mayLackEpochs) {
+    state = committed;
+    proposedEpoch = state.getLastEpoch();
+    IncarnationStart start = new IncarnationStart(platform, config, agents, standbys, state);
+    startingIncarnation = mayLackEpochs || start.isRequired();
+    if (startingIncarnation) {
+      pollEvidence(start);
+    } else {
+      Baseline baseline = new Baseline(state.incarnation(), proposedEpoch, state.topology(), false);
+      scheduleTask(
+          Math.max(0, dueAtNanos - platform.clock().getMonotonicNanos()),
+          () -> proposeEpoch(baseline));
     }
+  }
+
+  private void pollEvidence(IncarnationStart start) {
+    dueAtNanos = platform.clock().getMonotonicNanos();
+    start
+        .pollBaseline()
+        .ifPresentOrElse(
+            this::proposeEpoch, () -> scheduleTask(EVIDENCE_POLL_NANOS, () -> pollEvidence(start)));
+  }
+
+  private void scheduleTask(long delayNanos, Runnable task) {
     platform
         .loop()
         .schedule(
-            EVIDENCE_POLL_NANOS,
-            () -> pollEvidence(startedAtNanos, warn ? nowNanos : warnedAtNanos));
+            delayNanos,
+            () -> {
+              if (!stopped) {
+                task.run();
+              }
+            });
   }
 
-  private void proposeEpoch() {
-    if (stopped) {
-      return;
-    }
-    long shownEpoch = Math.max(agents.getHighestEpoch(), standbys.getHighestEpoch());
-    boolean afterGap = shownEpoch > committedEpoch;
-    // A new service writes in epoch 1 before any record exists, which is no gap to warn about.
-    if (afterGap && shownEpoch > 1) {
-      LOGGER.warn(
-          "an agent or standby shows epoch {}, but the log ends at epoch {}; proposing to skip the"
-              + " epochs between",
-          shownEpoch,
-          committedEpoch);
-    }
-    proposedEpoch = Math.max(committedEpoch, shownEpoch) + 1;
+  private void proposeEpoch(Baseline baseline) {
+    proposedEpoch = baseline.lastEpoch() + 1;
+    long intervalNanos = config.getEpochInterval().toNanos();
     long lateNanos = Math.max(0, platform.clock().getMonotonicNanos() - dueAtNanos);
     dueAtNanos += (lateNanos / intervalNanos + 1) * intervalNanos;
+    Topology topology = changes.applyChanges(baseline.topology(), proposedEpoch);
     proposer.accept(
         new OpenEpoch(
+            state.incarnation(),
+            state.getLastEpoch(),
+            baseline.incarnation(),
             new EpochRecord(
                 proposedEpoch,
                 platform.clock().getWallMicros(),
-                topologyId,
+                topology.epoch(),
                 standbys.listClockReadings()),
-            afterGap));
+            topology.equals(state.topology()) ? null : topology,
+            baseline.discardsRecords()));
   }
 }

@@ -1,40 +1,57 @@
 package io.crosscut.coordinator;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.crosscut.consensus.StateMachine;
 import io.crosscut.core.codec.Cbor;
 import io.crosscut.core.protocol.EpochRecord;
+import io.crosscut.core.topology.Topology;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
-/** Accepts only the record of the next epoch, so that a number never gets a second content. */
-final class EpochStateMachine implements StateMachine<EpochHistory> {
+/** Applies a command only to the state for which it was proposed. */
+final class EpochStateMachine implements StateMachine<CoordinatorState> {
   /**
-   * The only command.
+   * The only command, so a topology change commits atomically with the epoch from which it applies.
    *
-   * @param afterGap whether the leader skips numbers that were opened but are missing from the log
+   * @param topology null if it does not change
+   * @param discardsRecords whether the earlier records may differ from those that agents accepted
    */
-  record OpenEpoch(EpochRecord record, boolean afterGap) {}
+  record OpenEpoch(
+      long previousIncarnation,
+      long previousEpoch,
+      long incarnation,
+      EpochRecord record,
+      @Nullable Topology topology,
+      boolean discardsRecords) {}
 
   @Override
-  public EpochHistory createInitialState() {
-    return EpochHistory.EMPTY;
+  public CoordinatorState createInitialState() {
+    return CoordinatorState.INITIAL;
   }
 
   @Override
-  public EpochHistory applyCommand(EpochHistory history, byte[] bytes) throws IOException {
+  public CoordinatorState applyCommand(CoordinatorState state, byte[] bytes) throws IOException {
     OpenEpoch command = Cbor.decode(bytes, OpenEpoch.class);
-    long step = command.record.epoch() - history.getLastEpoch();
-    return step == 1 || (command.afterGap && step > 1)
-        ? history.appendRecord(command.record)
-        : history;
+    if (command.previousIncarnation != state.incarnation()
+        || command.previousEpoch != state.getLastEpoch()
+        || command.record.epoch() <= state.getLastEpoch()) {
+      return state;
+    }
+    return new CoordinatorState(
+        command.incarnation,
+        requireNonNullElse(command.topology, state.topology()),
+        (command.discardsRecords ? EpochHistory.EMPTY : state.history())
+            .appendRecord(command.record));
   }
 
   @Override
-  public byte[] encodeState(EpochHistory history) {
-    return Cbor.encode(history);
+  public byte[] encodeState(CoordinatorState state) {
+    return Cbor.encode(state);
   }
 
   @Override
-  public EpochHistory decodeState(byte[] snapshot) throws IOException {
-    return Cbor.decode(snapshot, EpochHistory.class);
+  public CoordinatorState decodeState(byte[] snapshot) throws IOException {
+    return Cbor.decode(snapshot, CoordinatorState.class);
   }
 }

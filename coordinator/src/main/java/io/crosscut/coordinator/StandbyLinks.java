@@ -1,6 +1,9 @@
 package io.crosscut.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.net.Dialer;
 import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.platform.Clock;
@@ -10,6 +13,8 @@ import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
 import io.crosscut.core.protocol.EpochProtocol.StandbyBeacon;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
+import io.crosscut.core.protocol.TopologyProtocol.TopologyUpdate;
+import io.crosscut.core.topology.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,30 +37,41 @@ final class StandbyLinks {
   }
 
   private final Clock clock;
-  private final List<Dialer> dialers;
+  private final Map<String, Dialer> dialers = new TreeMap<>();
+  private final Map<String, StandbyBeacon> beacons = new TreeMap<>();
   private final Map<String, ClockBound> clockBounds = new TreeMap<>();
   private long highestEpoch;
+  private Topology shownTopology = Topology.NONE;
+  private Topology publishedTopology = Topology.NONE;
 
   StandbyLinks(Platform platform, ClusterConfig config, Hello self) {
     clock = platform.clock();
-    dialers =
-        config.standbys().stream()
-            .map(
-                standby ->
-                    new Dialer(
-                        platform,
-                        Endpoint.ofStandby(standby.name(), standby.getAddressFromPrimary()),
-                        self,
-                        message -> handleMessage(standby.name(), message)))
-            .toList();
+    for (StandbyConfig standby : config.standbys()) {
+      dialers.put(
+          standby.name(),
+          new Dialer(
+              platform,
+              Endpoint.ofStandby(standby.name(), standby.getAddressFromPrimary()),
+              self,
+              message -> handleMessage(standby.name(), message)));
+    }
   }
 
   void sendReport(CoordinatorReport report) {
-    for (Dialer dialer : dialers) {
-      if (dialer.getQueuedBytes() < MAX_QUEUED_BYTES) {
-        dialer.send(report);
-      }
+    dialers.keySet().forEach(standby -> sendMessage(standby, report));
+  }
+
+  /** Sends {@code topology} to each standby that has an older one, now and after each beacon. */
+  void publishTopology(Topology topology) {
+    if (topology.isNewerThan(publishedTopology.timeline(), publishedTopology.epoch())) {
+      publishedTopology = topology;
+      beacons.forEach(this::updateTopology);
     }
+  }
+
+  /** Returns the newest topology that a standby has sent. */
+  Topology getShownTopology() {
+    return shownTopology;
   }
 
   /**
@@ -75,9 +91,27 @@ final class StandbyLinks {
     return highestEpoch;
   }
 
+  private void sendMessage(String standby, Message message) {
+    Dialer dialer = requireNonNull(dialers.get(standby));
+    if (dialer.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      dialer.send(message);
+    }
+  }
+
+  private void updateTopology(String standby, StandbyBeacon beacon) {
+    if (publishedTopology.isNewerThan(beacon.topologyTimeline(), beacon.topologyEpoch())) {
+      sendMessage(standby, new TopologyUpdate(publishedTopology));
+    }
+  }
+
   private void handleMessage(String standby, Message message) {
-    if (message instanceof StandbyBeacon(ClockReading reading, long beaconEpoch, _, _)) {
-      highestEpoch = Math.max(highestEpoch, beaconEpoch);
+    if (message instanceof TopologyUpdate(Topology topology)) {
+      shownTopology = shownTopology.getNewest(topology);
+    } else if (message instanceof StandbyBeacon beacon) {
+      beacons.put(standby, beacon);
+      updateTopology(standby, beacon);
+      highestEpoch = Math.max(highestEpoch, beacon.highestEpoch());
+      ClockReading reading = beacon.reading();
       long nowNanos = clock.getMonotonicNanos();
       ClockBound best = clockBounds.get(standby);
       if (best == null

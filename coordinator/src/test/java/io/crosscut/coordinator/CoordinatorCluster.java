@@ -26,7 +26,7 @@ final class CoordinatorCluster {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
   final Simulation simulation;
-  final ClusterConfig config;
+  ClusterConfig config;
   final NavigableMap<Long, EpochRecord> records = new TreeMap<>();
   final Map<String, FakeAgent> agents = new TreeMap<>();
   final Map<String, FakeStandby> standbys = new TreeMap<>();
@@ -68,6 +68,7 @@ final class CoordinatorCluster {
                 name,
                 platform -> {
                   if (agents.containsKey(name)) {
+                    platform.disk().createDirectories(config.getAgent(name).dataDirectory());
                     agents
                         .get(name)
                         .start(

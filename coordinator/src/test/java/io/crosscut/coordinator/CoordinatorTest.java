@@ -4,6 +4,7 @@ import static io.crosscut.simulation.SimulatedClusters.COORDINATORS;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.core.config.NodeConfig.AgentConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
 import io.crosscut.simulation.SimulatedDisk;
@@ -14,6 +15,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorTest {
   private static final Duration SECOND = Duration.ofSeconds(1);
@@ -30,8 +33,7 @@ class CoordinatorTest {
     assertThat(
             cluster.records.get(1001L).openedAtMicros() - cluster.records.get(1L).openedAtMicros())
         .isBetween(10_000_000L, 10_000_300L);
-    assertThat(cluster.records.get(1L).topologyEpoch())
-        .isEqualTo(cluster.config.getTopology().computeId());
+    assertThat(cluster.records.get(1L).topologyEpoch()).isOne();
     assertThat(cluster.standbys.get("standby-0").reports.values())
         .extracting(CoordinatorReport::state)
         .containsExactlyInAnyOrder("leader", "follower", "follower");
@@ -114,7 +116,32 @@ class CoordinatorTest {
   }
 
   @Test
-  void agentsExposeARollbackThatNoCoordinatorCanDetect() {
+  void leaderConfirmsOnlyAnEpochThatItHasNotOpened() {
+    String leader = cluster.runUntilConverged();
+    FakeAgent agent = cluster.agents.get("agent-0");
+    simulation
+        .getNetwork()
+        .partitionOneWay(COORDINATORS, List.of(cluster.config.getAgent("agent-0").source()));
+    cluster.runUntilEpochsOpen(3);
+    agent.feed.checkSourceEpoch(cluster.getLastEpoch());
+    cluster.runUntilEpochsOpen(3);
+    simulation.getNetwork().healAll();
+    cluster.runUntilConverged();
+    assertThat(agent.feed.getUnopenedEpoch()).isZero();
+
+    agent.sourceEpoch = Long.MAX_VALUE;
+    agent.feed.checkSourceEpoch(agent.sourceEpoch);
+    cluster.runUntilConverged();
+    assertThat(agent.feed.getUnopenedEpoch()).isEqualTo(Long.MAX_VALUE);
+    COORDINATORS.forEach(name -> cluster.getProcess(name).kill());
+    cluster.startStoppedNodes();
+    cluster.runUntilConverged();
+    assertThat(cluster.findReport(leader).orElseThrow().openEpoch()).isLessThan(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void agentsExposeARollbackThatNoCoordinatorCanDetect(boolean recordsInFlight) {
     String leader = cluster.runUntilConverged();
     String follower = CoordinatorCluster.listPeers(leader).get(0);
     String laggingFollower = CoordinatorCluster.listPeers(leader).get(1);
@@ -123,15 +150,28 @@ class CoordinatorTest {
     simulation.getNetwork().partition(List.of(laggingFollower), List.of(follower));
     cluster.runUntilEpochsOpen(10);
     simulation.getNetwork().partition(List.of(laggingFollower), COORDINATORS);
-    cluster.runUntilEpochsOpen(300);
+List<String> sourceHosts = cluster.config.agents().stream().map(AgentConfig::source).toList();
+simulation.getNetwork().partition(List.of(follower), sourceHosts);
+cluster.runUntilEpochsOpen(300);
     // The lost records can include one that only some agents have received.
     cluster.gapsAllowed = true;
-    simulation.getHost(leader).losePower();
+    if (recordsInFlight) {
+      simulation
+          .getNetwork()
+          .partitionOneWay(
+              List.of(leader), sourceHosts);
+      simulation.runFor(Duration.ofMillis(50));
+    } else {
+      simulation.getHost(leader).losePower();
+    }
     simulation.getHost(follower).rollBackDisk(oldDisk);
     simulation.getNetwork().resetConnections(COORDINATORS, COORDINATORS);
-    simulation.getNetwork().heal(List.of(laggingFollower), List.of(follower));
+    simulation.getNetwork().heal(List.of(laggingFollower), List.of(follower)); simulation.getNetwork().heal(List.of(follower), sourceHosts);
     cluster.startNode(follower);
     cluster.runUntilEpochsOpen(10);
+    simulation.getNetwork().healAll();
+    cluster.startStoppedNodes();
+    cluster.runUntilConverged();
     assertThat(cluster.records).hasSize((int) cluster.getLastEpoch());
   }
 }

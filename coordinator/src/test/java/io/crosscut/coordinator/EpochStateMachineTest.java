@@ -19,28 +19,30 @@ class EpochStateMachineTest {
   private final EpochStateMachine stateMachine = new EpochStateMachine();
 
   @Test
-  void acceptsOnlyTheNextEpochOrADeclaredGap() throws IOException {
-    EpochHistory history = openEpoch(EpochHistory.EMPTY, 1, false);
-    assertThat(openEpoch(history, 1, false)).isSameAs(history);
-    assertThat(openEpoch(history, 1, true)).isSameAs(history);
-    assertThat(openEpoch(history, 3, false)).isSameAs(history);
-    assertThat(openEpoch(history, 2, false).getLastEpoch()).isEqualTo(2);
-    assertThat(openEpoch(history, 9, true).listRecords(2))
+  void acceptsOnlyALaterEpochThatWasProposedForThisState() throws IOException {
+    CoordinatorState state = openEpoch(CoordinatorState.INITIAL, 0, 1);
+    assertThat(openEpoch(state, 0, 1)).isSameAs(state);
+    assertThat(openEpoch(state, 1, 1)).isSameAs(state);
+    assertThat(openEpoch(state, 2, 3)).isSameAs(state);
+    assertThat(openEpoch(state, 1, 2).getLastEpoch()).isEqualTo(2);
+    CoordinatorState otherIncarnation = new CoordinatorState(5, state.topology(), state.history());
+    assertThat(openEpoch(otherIncarnation, 1, 2)).isSameAs(otherIncarnation);
+    assertThat(openEpoch(state, 1, 9).history().listRecords(2))
         .extracting(EpochRecord::epoch)
         .containsExactly(9L);
   }
 
   @Test
   void keepsAnHourOfRecordsInASmallSnapshot() throws IOException {
-    EpochHistory history = EpochHistory.EMPTY;
+    CoordinatorState state = CoordinatorState.INITIAL;
     for (long epoch = 1; epoch <= 40_000; epoch++) {
-      history = openEpoch(history, epoch, false);
+      state = openEpoch(state, epoch - 1, epoch);
     }
-    byte[] snapshot = stateMachine.encodeState(history);
+    byte[] snapshot = stateMachine.encodeState(state);
     System.out.println("a full snapshot has " + snapshot.length + " bytes");
     assertThat(snapshot.length).isLessThan(2 << 20);
 
-    EpochHistory restored = stateMachine.decodeState(snapshot);
+    EpochHistory restored = stateMachine.decodeState(snapshot).history();
     long nextEpoch = restored.listRecords(1).getFirst().epoch();
     assertThat(nextEpoch).isBetween(3_000L, 4_000L);
     while (nextEpoch <= 40_000) {
@@ -52,10 +54,10 @@ class EpochStateMachineTest {
     }
   }
 
-  private EpochHistory openEpoch(EpochHistory history, long epoch, boolean afterGap)
+  private CoordinatorState openEpoch(CoordinatorState state, long previousEpoch, long epoch)
       throws IOException {
     return stateMachine.applyCommand(
-        history, Cbor.encode(new OpenEpoch(createRecord(epoch), afterGap)));
+        state, Cbor.encode(new OpenEpoch(0, previousEpoch, 0, createRecord(epoch), null, false)));
   }
 
   private static EpochRecord createRecord(long epoch) {

@@ -82,6 +82,7 @@ class FailoverBenchmark {
   @Timeout(900)
   void measureCommitsAndFailovers() throws Exception {
     ClusterConfig config = createConfig();
+    Files.createDirectories(config.getAgent("agent").dataDirectory());
     Files.write(directory.resolve("config"), Cbor.encode(config));
     try (SystemEventLoop loop = new SystemEventLoop()) {
       Platform platform = loop.createPlatform(clock, new SystemDisk());

@@ -1,20 +1,30 @@
 package io.crosscut.coordinator;
 
 import io.crosscut.core.config.ClusterConfig;
-import io.crosscut.core.config.NodeConfig;
-import io.crosscut.core.config.Role;
-import io.crosscut.core.net.Dialer;
-import io.crosscut.core.net.Endpoint;
+import io.crosscut.core.epoch.EpochFeed;
+import io.crosscut.core.platform.Address;
+import io.crosscut.core.platform.Connection;
+import io.crosscut.core.platform.ConnectionHandler;
+import io.crosscut.core.platform.ForwardingConnectionHandler;
+import io.crosscut.core.platform.Network;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.EpochProtocol.EpochsOpened;
-import io.crosscut.core.protocol.EpochProtocol.SubscribeEpochs;
 import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.protocol.Message;
-import io.crosscut.core.protocol.SessionProtocol.Hello;
+import io.crosscut.core.topology.Topology;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
-/** Subscribes to all coordinators, and passes every record that it receives to a listener. */
-final class FakeAgent {
+/**
+ * Runs the production subscription, and passes every record that arrives from any coordinator to a
+ * listener, including duplicates.
+ */
+final class FakeAgent implements EpochFeed.Listener {
+  EpochFeed feed;
+  Topology topology = Topology.NONE;
+  long sourceEpoch;
+
   private long highestEpoch;
 
   long getHighestEpoch() {
@@ -22,36 +32,62 @@ final class FakeAgent {
   }
 
   void start(Platform platform, ClusterConfig config, String name, Consumer<EpochRecord> listener) {
-    for (NodeConfig.CoordinatorConfig coordinator : config.coordinators()) {
-      new Subscriber(
-          platform,
-          Endpoint.ofCoordinator(coordinator.name(), coordinator.address()),
-          Hello.create(config, Role.AGENT, name),
-          listener);
+    Network network =
+        new Network() {
+          @Override
+          public void listen(Address address, ConnectionHandler handler) {
+            throw new AssertionError("an agent does not listen");
+          }
+
+          @Override
+          public void connect(Address address, ConnectionHandler handler) {
+            platform.network().connect(address, new RecordObserver(handler, listener));
+          }
+        };
+    feed =
+        new EpochFeed(
+            new Platform(
+                platform.clock(), platform.loop(), network, platform.disk(), platform.random()),
+            config,
+            config.getAgent(name),
+            Math.max(0, highestEpoch - 1),
+            this);
+  }
+
+  @Override
+  public void readSourceEpoch(LongConsumer callback) {
+    callback.accept(Math.max(sourceEpoch, highestEpoch));
+  }
+
+  @Override
+  public void onTopology(Topology newTopology) {
+    topology = newTopology;
+  }
+
+  @Override
+  public void onRecords(List<EpochRecord> records) {
+    if (records.getLast().topologyEpoch() > topology.epoch()) {
+      throw new AssertionError(records.getLast() + " precedes its topology");
     }
   }
 
-  private final class Subscriber implements Dialer.Listener {
-    private final Dialer dialer;
+  private final class RecordObserver extends ForwardingConnectionHandler {
     private final Consumer<EpochRecord> listener;
 
-    Subscriber(
-        Platform platform, Endpoint coordinator, Hello hello, Consumer<EpochRecord> listener) {
+    RecordObserver(ConnectionHandler delegate, Consumer<EpochRecord> listener) {
+      super(delegate);
       this.listener = listener;
-      dialer = new Dialer(platform, coordinator, hello, this);
     }
 
     @Override
-    public void onConnected() {
-      dialer.send(new SubscribeEpochs(highestEpoch + 1, highestEpoch));
-    }
-
-    @Override
-    public void onMessage(Message message) {
-      for (EpochRecord record : ((EpochsOpened) message).records()) {
-        listener.accept(record);
-        highestEpoch = Math.max(highestEpoch, record.epoch());
+    public void onMessage(Connection connection, Message message) {
+      if (message instanceof EpochsOpened(List<EpochRecord> records)) {
+        for (EpochRecord record : records) {
+          listener.accept(record);
+          highestEpoch = Math.max(highestEpoch, record.epoch());
+        }
       }
+      super.onMessage(connection, message);
     }
   }
 }

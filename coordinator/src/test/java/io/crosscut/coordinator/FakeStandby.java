@@ -11,6 +11,8 @@ import io.crosscut.core.protocol.ClockReading;
 import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
 import io.crosscut.core.protocol.EpochProtocol.StandbyBeacon;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
+import io.crosscut.core.protocol.TopologyProtocol.TopologyUpdate;
+import io.crosscut.core.topology.Topology;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -20,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class FakeStandby {
   final Map<String, CoordinatorReport> reports = new ConcurrentHashMap<>();
   long highestEpoch;
+  Topology topology = Topology.NONE;
 
   void start(Platform platform, ClusterConfig config, String name) {
     Map<String, Connection> connections = new TreeMap<>();
@@ -29,7 +32,15 @@ final class FakeStandby {
         Hello.create(config, Role.STANDBY, name),
         (peer, connection) -> {
           connections.put(peer.name(), connection);
-          return Optional.of(message -> reports.put(peer.name(), (CoordinatorReport) message));
+          connection.send(new TopologyUpdate(topology));
+          return Optional.of(
+              message -> {
+                if (message instanceof TopologyUpdate update) {
+                  topology = topology.getNewest(update.topology());
+                } else {
+                  reports.put(peer.name(), (CoordinatorReport) message);
+                }
+              });
         });
     platform
         .loop()
@@ -43,7 +54,9 @@ final class FakeStandby {
                   .values()
                   .forEach(
                       connection ->
-                          connection.send(new StandbyBeacon(reading, highestEpoch, 0, 0)));
+                          connection.send(
+                              new StandbyBeacon(
+                                  reading, highestEpoch, topology.timeline(), topology.epoch())));
             });
   }
 }

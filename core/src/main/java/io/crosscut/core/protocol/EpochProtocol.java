@@ -9,10 +9,26 @@ public sealed interface EpochProtocol extends Message {
   /**
    * From an agent to every coordinator, once on each connection, when its source is ready.
    *
-   * @param nextEpoch the first epoch whose record the agent needs
-   * @param highestEpoch the greatest epoch that the source or its marker journal shows
+   * @param announcedEpoch the last epoch whose record the agent has accepted, or 0
+   * @param sourceEpoch the greatest epoch that the source shows
+   * @param promisedIncarnation the only incarnation whose coordinators may answer
+   * @param acceptedIncarnation the last incarnation from which the agent has accepted anything
    */
-  record SubscribeEpochs(long nextEpoch, long highestEpoch) implements EpochProtocol {}
+  record SubscribeEpochs(
+      long announcedEpoch, long sourceEpoch, long promisedIncarnation, long acceptedIncarnation)
+      implements EpochProtocol {}
+
+  /**
+   * Asks an agent to accept nothing more from lower incarnations. An incarnation is one unbroken
+   * history of the coordinators' log. The agent stores its promise and subscribes again.
+   */
+  record RequestPromise(long incarnation) implements EpochProtocol {}
+
+  /** From an agent whose source shows {@code epoch} before it has been announced. */
+  record QueryEpoch(long epoch) implements EpochProtocol {}
+
+  /** From the leader: it had not proposed {@code epoch} when it received the query. */
+  record EpochNotOpened(long epoch) implements EpochProtocol {}
 
   /**
    * Committed records in order, from any coordinator to its subscribers. Records are consecutive,

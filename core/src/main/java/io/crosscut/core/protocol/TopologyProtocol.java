@@ -1,16 +1,17 @@
 package io.crosscut.core.protocol;
 
-import io.crosscut.core.config.Topology;
+import io.crosscut.core.topology.Topology;
 import io.crosscut.core.topology.TopologyChange;
+import java.util.List;
 
 /** Messages that change and distribute the topology. */
 public sealed interface TopologyProtocol extends Message {
   /**
    * A committed topology; the receiver keeps the newest. A coordinator sends it to an agent on
    * subscription and before any record that refers to it, and to a standby whose beacon shows an
-   * older one. An agent sends its own before it subscribes, and a standby its own before the first
-   * beacon on a connection, so that coordinators without a log recover it. Standbys also send it to
-   * each other.
+   * older one. An agent sends its own before it subscribes and whenever it has stored a newer one,
+   * and a standby its own before the first beacon on a connection, so that coordinators without a
+   * log recover it. Standbys also send it to each other.
    */
   record TopologyUpdate(Topology topology) implements TopologyProtocol {}
 
@@ -19,4 +20,7 @@ public sealed interface TopologyProtocol extends Message {
 
   /** From the leader to the operator whose change is invalid. */
   record ChangeRefused(String reason) implements TopologyProtocol {}
+
+  /** From the leader to the operator whose change adds agents that have not yet connected. */
+  record ChangeDeferred(List<String> absentAgents) implements TopologyProtocol {}
 }

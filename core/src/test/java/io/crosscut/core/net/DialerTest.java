@@ -65,7 +65,7 @@ class DialerTest {
 
   @Test
   void reportsRefusalByAnotherCluster() throws InterruptedException {
-    dialAndSend(UUID.randomUUID(), new SubscribeEpochs(1, 1));
+    dialAndSend(UUID.randomUUID(), new SubscribeEpochs(1, 1, 0, 0));
     Optional<String> refusal = Optional.empty();
     while (refusal.isEmpty()) {
       Thread.sleep(10);

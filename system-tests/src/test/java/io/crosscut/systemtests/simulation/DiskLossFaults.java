@@ -59,13 +59,7 @@ final class DiskLossFaults {
       return false;
     }
     recordCoordinatorDiskLoss();
-    for (String name : COORDINATORS) {
-      SimulatedHost host = system.simulation.getHost(name);
-      host.wipeDisk();
-      // Known limit: Raft cannot tell a disk of the lost group from one of the new group, because
-      // terms start again. See journal/simulation.md.
-      snapshots.put(name, host.getDisk().takeSnapshot());
-    }
+    COORDINATORS.forEach(name -> system.simulation.getHost(name).wipeDisk());
     return true;
   }
 

@@ -1,0 +1,92 @@
+package io.crosscut.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.consensus.GroupMember;
+import io.crosscut.core.UsageException;
+import io.crosscut.core.codec.Cbor;
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.platform.Connection;
+import io.crosscut.core.protocol.TopologyProtocol.ChangeDeferred;
+import io.crosscut.core.protocol.TopologyProtocol.ChangeRefused;
+import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.core.topology.TopologyChange;
+import io.crosscut.core.topology.TopologyChange.DefineSources;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The topology changes that wait for the leader's next proposal. Requesters repeat lost ones. */
+final class ChangeQueue {
+  private record Request(TopologyChange change, Connection requester) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChangeQueue.class);
+  private static final int MAX_REQUESTS = 1024;
+  private static final int MAX_TOPOLOGY_BYTES = GroupMember.MAX_COMMAND_BYTES / 2;
+
+  private final ClusterConfig config;
+  private final AgentSubscriptions agents;
+  private final Set<Request> requests = new LinkedHashSet<>();
+
+  ChangeQueue(ClusterConfig config, AgentSubscriptions agents) {
+    this.config = config;
+    this.agents = agents;
+  }
+
+  void addRequest(TopologyChange change, Connection requester) {
+    if (requests.size() < MAX_REQUESTS) {
+      requests.add(new Request(change, requester));
+    }
+  }
+
+  /** Empties the queue, and returns the topology of {@code epoch}. */
+  Topology applyChanges(Topology previous, long epoch) {
+    Topology topology =
+        previous.timeline() < config.getTimeline()
+            ? previous.applyChange(DefineSources.fromConfig(config), config.getTimeline(), epoch)
+            : previous;
+    for (Request request : requests) {
+      try {
+        topology = applyRequest(topology, request, epoch);
+      } catch (UsageException e) {
+        request.requester.send(new ChangeRefused(requireNonNull(e.getMessage())));
+      }
+    }
+    requests.clear();
+    return topology;
+  }
+
+  private Topology applyRequest(Topology topology, Request request, long epoch) {
+    Topology changed = topology.applyChange(request.change, config.getTimeline(), epoch);
+    if (changed.equals(topology)) {
+      return topology;
+    }
+    int byteCount = Cbor.encode(changed).length;
+    if (byteCount > MAX_TOPOLOGY_BYTES) {
+      throw new UsageException(
+          "the topology would take "
+              + byteCount
+              + " bytes, above the limit of "
+              + MAX_TOPOLOGY_BYTES
+              + "; use fewer streams, or start a new backup");
+    }
+    // A source cannot be removed, and no cut is saved without its agent.
+    List<String> absentAgents =
+        changed.listCurrentSources().stream()
+            .map(SourceHistory::agent)
+            .filter(
+                agent ->
+                    topology.findSourceOfAgent(config.getTimeline(), agent).isEmpty()
+                        && agents.listSubscriptions(Set.of(agent)).isEmpty())
+            .toList();
+    if (!absentAgents.isEmpty()) {
+      request.requester.send(new ChangeDeferred(absentAgents));
+      return topology;
+    }
+    LOGGER.info("proposing {} from epoch {}", request.change, epoch);
+    return changed;
+  }
+}

@@ -1,0 +1,246 @@
+package io.crosscut.core.epoch;
+
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.NodeConfig.AgentConfig;
+import io.crosscut.core.config.NodeConfig.CoordinatorConfig;
+import io.crosscut.core.config.Role;
+import io.crosscut.core.net.Dialer;
+import io.crosscut.core.net.Endpoint;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.platform.Worker;
+import io.crosscut.core.protocol.EpochProtocol.EpochNotOpened;
+import io.crosscut.core.protocol.EpochProtocol.EpochsOpened;
+import io.crosscut.core.protocol.EpochProtocol.QueryEpoch;
+import io.crosscut.core.protocol.EpochProtocol.RequestPromise;
+import io.crosscut.core.protocol.EpochProtocol.SubscribeEpochs;
+import io.crosscut.core.protocol.EpochRecord;
+import io.crosscut.core.protocol.Message;
+import io.crosscut.core.protocol.SessionProtocol.Hello;
+import io.crosscut.core.protocol.TopologyProtocol.ChangeRefused;
+import io.crosscut.core.protocol.TopologyProtocol.ChangeTopology;
+import io.crosscut.core.protocol.TopologyProtocol.TopologyUpdate;
+import io.crosscut.core.storage.AtomicFiles;
+import io.crosscut.core.storage.FileFormat;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.core.topology.TopologyChange;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An agent's subscription to all coordinators. Any of them can announce, so a failover needs no
+ * reconnection.
+ *
+ * <p>Coordinators that may have lost part of their log start a new incarnation, and first obtain
+ * every agent's promise to accept nothing more from earlier ones. So no epoch and no topology
+ * version gets a second content. See journal/coordinator-incarnations.md.
+ */
+public final class EpochFeed {
+  /** The agent. All calls happen on the event loop. */
+  public interface Listener {
+    /** Passes the source's highest epoch to {@code callback}, or 0 if it cannot be read. */
+    void readSourceEpoch(LongConsumer callback);
+
+    /** Receives each newer topology, once it is durable and before any record that refers to it. */
+    void onTopology(Topology topology);
+
+    /** Receives each record once, in order. Those that no coordinator has are omitted. */
+    void onRecords(List<EpochRecord> records);
+  }
+
+  /** The content of the file {@value #FILE_NAME} in the agent's data directory. */
+  record StoredState(long promisedIncarnation, long acceptedIncarnation, Topology topology) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(EpochFeed.class);
+  private static final String FILE_NAME = "subscription";
+  private static final FileFormat FORMAT = new FileFormat("XSUB", 1);
+
+  private final Platform platform;
+  private final ClusterConfig config;
+  private final AgentConfig self;
+  private final Listener listener;
+  private final Worker worker;
+  private final List<Dialer> dialers = new ArrayList<>();
+  private StoredState state = new StoredState(0, 0, Topology.NONE);
+  private long announcedEpoch;
+  private long queriedEpoch;
+  private long unopenedEpoch;
+  private int pendingTaskCount;
+
+  /**
+   * Subscribes to the records that the markers after {@code markerEpoch} need. The caller must have
+   * locked the agent's data directory.
+   */
+  public EpochFeed(
+      Platform platform,
+      ClusterConfig config,
+      AgentConfig self,
+      long markerEpoch,
+      Listener listener) {
+    this.platform = platform;
+    this.config = config;
+    this.self = self;
+    this.listener = listener;
+    announcedEpoch = markerEpoch == 0 ? 0 : markerEpoch + 1;
+    worker = platform.loop().createWorker("subscription");
+    worker.submit(
+        () -> AtomicFiles.readValue(platform.disk(), getPath(), FORMAT, StoredState.class),
+        stored -> {
+          state = stored.orElse(state);
+          if (!state.topology.equals(Topology.NONE)) {
+            listener.onTopology(state.topology);
+          }
+          connectToCoordinators();
+        });
+  }
+
+  /** Sends {@code change} once. Repeat it until a topology shows the result. */
+  public void sendChange(TopologyChange change) {
+    broadcastMessage(new ChangeTopology(change));
+  }
+
+  /** Asks the leader whether it has opened {@code sourceEpoch}, unless that is already known. */
+  public void checkSourceEpoch(long sourceEpoch) {
+    if (sourceEpoch > Math.max(announcedEpoch, queriedEpoch)) {
+      queriedEpoch = sourceEpoch;
+      broadcastMessage(new QueryEpoch(sourceEpoch));
+    }
+  }
+
+  /** Returns the last epoch that the source certainly showed before it was opened, or 0. */
+  public long getUnopenedEpoch() {
+    return unopenedEpoch;
+  }
+
+  private Path getPath() {
+    return self.dataDirectory().resolve(FILE_NAME);
+  }
+
+  private void connectToCoordinators() {
+    config.coordinators().forEach(coordinator -> dialers.add(new Subscription(coordinator).dialer));
+  }
+
+  private void broadcastMessage(Message message) {
+    dialers.forEach(dialer -> dialer.send(message));
+  }
+
+  /** Closing the connections discards what earlier incarnations still have in flight. */
+  private void promiseIncarnation(long incarnation) {
+    if (incarnation > state.promisedIncarnation) {
+      dialers.forEach(Dialer::close);
+      dialers.clear();
+      storeState(
+          new StoredState(incarnation, state.acceptedIncarnation, state.topology),
+          this::connectToCoordinators);
+    }
+  }
+
+  private void acceptTopology(Topology topology) {
+    if (topology.isNewerThan(state.topology.timeline(), state.topology.epoch())) {
+      storeAcceptance(
+          topology,
+          () -> {
+            broadcastMessage(new TopologyUpdate(topology));
+            listener.onTopology(topology);
+          });
+    }
+  }
+
+  private void acceptRecords(List<EpochRecord> records) {
+    List<EpochRecord> newRecords =
+        records.stream().filter(record -> record.epoch() > announcedEpoch).toList();
+    if (!newRecords.isEmpty()) {
+      announcedEpoch = newRecords.getLast().epoch();
+      // An unanswered query may have been lost, so it is repeated once in each epoch.
+      queriedEpoch = unopenedEpoch;
+      storeAcceptance(state.topology, () -> listener.onRecords(newRecords));
+    }
+  }
+
+  private void reportUnopenedEpoch(long epoch) {
+    if (epoch > unopenedEpoch) {
+      unopenedEpoch = epoch;
+      LOGGER.warn(
+          "source '{}' showed epoch {} before the coordinators opened it, so a client has sent a"
+              + " forged causal token; no cut claims freshness from that epoch",
+          self.source(),
+          epoch);
+    }
+  }
+
+  private void storeAcceptance(Topology topology, Runnable callback) {
+    storeState(
+        new StoredState(state.promisedIncarnation, state.promisedIncarnation, topology), callback);
+  }
+
+  /** Runs {@code callback} when {@code newState} is durable, and after all earlier callbacks. */
+  private void storeState(StoredState newState, Runnable callback) {
+    boolean changed = !newState.equals(state);
+    state = newState;
+    if (!changed && pendingTaskCount == 0) {
+      callback.run();
+      return;
+    }
+    pendingTaskCount++;
+    worker.submit(
+        () -> {
+          if (changed) {
+            AtomicFiles.writeValue(platform.disk(), getPath(), FORMAT, newState);
+          }
+          return newState;
+        },
+        _ -> {
+          pendingTaskCount--;
+          callback.run();
+        });
+  }
+
+  private final class Subscription implements Dialer.Listener {
+    private final Dialer dialer;
+
+    Subscription(CoordinatorConfig coordinator) {
+      dialer =
+          new Dialer(
+              platform,
+              Endpoint.ofCoordinator(coordinator.name(), coordinator.address()),
+              Hello.create(config, Role.AGENT, self.name()),
+              this);
+    }
+
+    @Override
+    public void onConnected() {
+      listener.readSourceEpoch(this::sendSubscription);
+    }
+
+    private void sendSubscription(long sourceEpoch) {
+      StoredState shown = state;
+      storeState(
+          shown,
+          () -> {
+            dialer.send(new TopologyUpdate(shown.topology));
+            dialer.send(
+                new SubscribeEpochs(
+                    announcedEpoch,
+                    sourceEpoch,
+                    shown.promisedIncarnation,
+                    shown.acceptedIncarnation));
+          });
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      switch (message) {
+        case RequestPromise(long incarnation) -> promiseIncarnation(incarnation);
+        case TopologyUpdate(Topology topology) -> acceptTopology(topology);
+        case EpochsOpened(List<EpochRecord> records) -> acceptRecords(records);
+        case EpochNotOpened(long epoch) -> reportUnopenedEpoch(epoch);
+        case ChangeRefused(String reason) ->
+            LOGGER.error("the coordinators refuse a topology change: {}", reason);
+        default -> {}
+      }
+    }
+  }
+}
