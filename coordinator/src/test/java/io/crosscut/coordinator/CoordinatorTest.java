@@ -150,23 +150,21 @@ class CoordinatorTest {
     simulation.getNetwork().partition(List.of(laggingFollower), List.of(follower));
     cluster.runUntilEpochsOpen(10);
     simulation.getNetwork().partition(List.of(laggingFollower), COORDINATORS);
-List<String> sourceHosts = cluster.config.agents().stream().map(AgentConfig::source).toList();
-simulation.getNetwork().partition(List.of(follower), sourceHosts);
-cluster.runUntilEpochsOpen(300);
+    List<String> sourceHosts = cluster.config.agents().stream().map(AgentConfig::source).toList();
+    simulation.getNetwork().partition(List.of(follower), sourceHosts);
+    cluster.runUntilEpochsOpen(300);
     // The lost records can include one that only some agents have received.
     cluster.gapsAllowed = true;
     if (recordsInFlight) {
-      simulation
-          .getNetwork()
-          .partitionOneWay(
-              List.of(leader), sourceHosts);
+      simulation.getNetwork().partitionOneWay(List.of(leader), sourceHosts);
       simulation.runFor(Duration.ofMillis(50));
     } else {
       simulation.getHost(leader).losePower();
     }
     simulation.getHost(follower).rollBackDisk(oldDisk);
     simulation.getNetwork().resetConnections(COORDINATORS, COORDINATORS);
-    simulation.getNetwork().heal(List.of(laggingFollower), List.of(follower)); simulation.getNetwork().heal(List.of(follower), sourceHosts);
+    simulation.getNetwork().heal(List.of(laggingFollower), List.of(follower));
+    simulation.getNetwork().heal(List.of(follower), sourceHosts);
     cluster.startNode(follower);
     cluster.runUntilEpochsOpen(10);
     simulation.getNetwork().healAll();
