@@ -19,6 +19,17 @@
     </dependency>
     <dependency>
       <groupId>io.crosscut</groupId>
+      <artifactId>crosscut-consensus</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.crosscut</groupId>
+      <artifactId>crosscut-catalog</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.crosscut</groupId>
       <artifactId>crosscut-simulation</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

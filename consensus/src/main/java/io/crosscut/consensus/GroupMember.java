@@ -86,7 +86,9 @@ public final class GroupMember<S> implements Closeable {
     random = new SplittableRandom(platform.random().nextLong());
     storage = new RaftStorage(platform.disk(), config.directory());
     groupSelector = new GroupSelector(config, clock, random);
-    timing = new RaftTiming(clock, new SplittableRandom(platform.random().nextLong()));
+    timing =
+        new RaftTiming(
+            clock, new SplittableRandom(platform.random().nextLong()), config.timerScale());
     startIncarnation();
     publishedState = stateHolder.getState();
     thread = new ConsensusThread(platform, this::finishBatch);

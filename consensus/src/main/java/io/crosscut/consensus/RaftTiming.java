@@ -11,8 +11,9 @@ import java.util.random.RandomGenerator;
 
 /**
  * MicroRaft's clock and timer delays. Its heartbeat settings are whole seconds, so its time runs 40
- * times as fast as real time. Timeouts grow with the latency of the fastest majority, so that slow
- * disks or processors delay elections instead of repeating them. See journal/raft-library.md.
+ * times as fast as real time at a {@code timerScale} of 1. Timeouts grow with the latency of the
+ * fastest majority, so that slow disks or processors delay elections instead of repeating them. See
+ * journal/raft-library.md.
  */
 final class RaftTiming extends java.time.Clock {
   private static final long NANOS_PER_RAFT_MILLI = 25_000;
@@ -38,13 +39,15 @@ final class RaftTiming extends java.time.Clock {
 
   private final Clock clock;
   private final RandomGenerator random;
+  private final long minNanosPerRaftMilli;
   private long readAtNanos;
   private long minTimeoutNanos;
 
   /** MicroRaft initially assumes a heartbeat at time 0, which must already have timed out. */
   private double raftMillis = HEARTBEAT_TIMEOUT_RAFT_MILLIS;
 
-  RaftTiming(Clock clock, RandomGenerator random) {
+  RaftTiming(Clock clock, RandomGenerator random, int timerScale) {
+    minNanosPerRaftMilli = NANOS_PER_RAFT_MILLI * timerScale;
     this.clock = clock;
     this.random = random;
     readAtNanos = clock.getMonotonicNanos();
@@ -71,7 +74,7 @@ final class RaftTiming extends java.time.Clock {
    * Adds up to 50% of jitter, so that members rarely time out together. MicroRaft's own is 2.5 ms.
    */
   long toDelayNanos(long delayRaftMillis) {
-    long delayNanos = delayRaftMillis * NANOS_PER_RAFT_MILLI;
+    long delayNanos = delayRaftMillis * minNanosPerRaftMilli;
     if (delayRaftMillis >= ELECTION_TIMEOUT_RAFT_MILLIS) {
       delayNanos = Math.max(delayNanos, minTimeoutNanos);
     }
@@ -85,7 +88,9 @@ final class RaftTiming extends java.time.Clock {
   public long millis() {
     long nowNanos = clock.getMonotonicNanos();
     double nanosPerRaftMilli =
-        Math.max(NANOS_PER_RAFT_MILLI, (double) minTimeoutNanos / HEARTBEAT_TIMEOUT_RAFT_MILLIS);
+        Math.max(
+            (double) minNanosPerRaftMilli,
+            (double) minTimeoutNanos / HEARTBEAT_TIMEOUT_RAFT_MILLIS);
     raftMillis += (nowNanos - readAtNanos) / nanosPerRaftMilli;
     readAtNanos = nowNanos;
     return (long) raftMillis;

@@ -29,7 +29,7 @@ class ArchitectureTest {
           Map.entry("consensus", List.of("core")),
           Map.entry("coordinator", List.of("core", "consensus")),
           Map.entry("agent", List.of("core")),
-          Map.entry("standby", List.of("core")),
+          Map.entry("standby", List.of("core", "consensus")),
           Map.entry("catalog", List.of("core")),
           Map.entry("restore", List.of("core", "catalog")),
           Map.entry("standins", List.of("core", "client", "standinclient")),

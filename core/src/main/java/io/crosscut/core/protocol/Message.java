@@ -11,7 +11,8 @@ public sealed interface Message
         TopologyProtocol,
         ShippingProtocol,
         ReplicationProtocol,
-        CatalogProtocol {
+        CatalogProtocol,
+        DecisionProtocol {
   /** The largest encoded message. */
   int MAX_BYTES = 32 << 20;
 }

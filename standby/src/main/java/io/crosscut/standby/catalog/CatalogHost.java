@@ -42,4 +42,10 @@ public interface CatalogHost {
    * unseals it when it hears two standbys and none requests it.
    */
   void setSealRequested(boolean requested);
+
+  /**
+   * Returns whether the flag is set, and every agent of the timeline has told this node that it has
+   * seen the flag since it was last cleared.
+   */
+  boolean isSealAcknowledged();
 }

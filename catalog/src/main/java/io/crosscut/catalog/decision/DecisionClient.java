@@ -1,0 +1,73 @@
+package io.crosscut.catalog.decision;
+
+import io.crosscut.catalog.Futures;
+import io.crosscut.catalog.decision.DecisionSession.PromotionRequest;
+import io.crosscut.core.UsageException;
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.DecisionProtocol.CatalogView;
+import io.crosscut.core.protocol.DecisionProtocol.Promotion;
+import io.crosscut.core.system.SystemClock;
+import io.crosscut.core.system.SystemDisk;
+import io.crosscut.core.system.SystemEventLoop;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The blocking, thread-safe form of {@link DecisionSession}. Its methods throw a {@link
+ * UsageException} if the catalog refuses, and a {@link CatalogUnavailableException} if it does not
+ * answer.
+ */
+public final class DecisionClient implements Closeable {
+  private final SystemEventLoop loop;
+  private final DecisionSession session;
+
+  public DecisionClient(ClusterConfig config) {
+    if (config.standbys().isEmpty()) {
+      throw new UsageException(
+          "the configuration has no [[standby]] table; use the file of the cluster that is backed"
+              + " up");
+    }
+    loop = new SystemEventLoop();
+    Platform platform = loop.createPlatform(new SystemClock(), new SystemDisk());
+    session =
+        CompletableFuture.supplyAsync(() -> new DecisionSession(platform, config), loop).join();
+  }
+
+  public CatalogView readCatalog() throws IOException {
+    return callSession(DecisionSession::readCatalog);
+  }
+
+  public CatalogView holdCut(long epoch) throws IOException {
+    return callSession(decisions -> decisions.holdCut(epoch));
+  }
+
+  /** See {@link DecisionSession#releaseHold}. */
+  public boolean releaseHold(long epoch) throws IOException {
+    return callSession(decisions -> decisions.releaseHold(epoch));
+  }
+
+  /** See {@link DecisionSession#acquireLease}. */
+  public Lease acquireLease(long cutEpoch, String purpose) throws IOException {
+    return new Lease(
+        this, loop, callSession(decisions -> decisions.acquireLease(cutEpoch, purpose)));
+  }
+
+  /** See {@link DecisionSession#promoteTimeline}. */
+  public Promotion promoteTimeline(PromotionRequest request) throws IOException {
+    return callSession(decisions -> decisions.promoteTimeline(request));
+  }
+
+  /** Runs {@code call} on the event loop, and waits for its result. */
+  <T> T callSession(Function<DecisionSession, CompletableFuture<T>> call) throws IOException {
+    return Futures.awaitResult(
+        CompletableFuture.completedFuture(session).thenComposeAsync(call, loop));
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+}

@@ -1,0 +1,158 @@
+package io.crosscut.catalog.decision;
+
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.DecisionProtocol.CatalogView;
+import io.crosscut.core.protocol.DecisionProtocol.CheckCut;
+import io.crosscut.core.protocol.DecisionProtocol.CheckPromotion;
+import io.crosscut.core.protocol.DecisionProtocol.CommitPromotion;
+import io.crosscut.core.protocol.DecisionProtocol.Confirmed;
+import io.crosscut.core.protocol.DecisionProtocol.Fence;
+import io.crosscut.core.protocol.DecisionProtocol.Fenced;
+import io.crosscut.core.protocol.DecisionProtocol.LogOperation;
+import io.crosscut.core.protocol.DecisionProtocol.Operation;
+import io.crosscut.core.protocol.DecisionProtocol.Outcome;
+import io.crosscut.core.protocol.DecisionProtocol.PlaceHold;
+import io.crosscut.core.protocol.DecisionProtocol.Promotion;
+import io.crosscut.core.protocol.DecisionProtocol.PutLease;
+import io.crosscut.core.protocol.DecisionProtocol.ReadCatalog;
+import io.crosscut.core.protocol.DecisionProtocol.ReleaseHold;
+import io.crosscut.core.protocol.SessionProtocol.Hello;
+import io.crosscut.core.protocol.Watermark;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator's side of the catalog protocol. It never blocks, and all calls and completions happen
+ * on the event loop. Results fail as {@link QuorumCall#collectOutcomes} describes.
+ */
+public final class DecisionSession {
+  /**
+   * What {@link #promoteTimeline} needs. See {@link Promotion}.
+   *
+   * @param seal null unless the switchover is planned
+   * @param timeout the limit for each step
+   */
+  public record PromotionRequest(
+      int timeline, UUID ownerId, String location, @Nullable SealEvidence seal, Duration timeout) {}
+
+  static final int QUORUM = 2;
+
+  static final Duration LOG_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Platform platform;
+  private final List<DecisionChannel> channels;
+
+  public DecisionSession(Platform platform, ClusterConfig config) {
+    this.platform = platform;
+    Hello hello = Hello.createOperator(config);
+    channels =
+        config.standbys().stream()
+            .map(standby -> new DecisionChannel(platform, standby, hello))
+            .toList();
+  }
+
+  public CompletableFuture<CatalogView> readCatalog() {
+    return commitOperation(new ReadCatalog());
+  }
+
+  public CompletableFuture<CatalogView> holdCut(long epoch) {
+    return commitOperation(new PlaceHold(epoch));
+  }
+
+  /** Removes the hold on cut {@code epoch}, and returns whether there was one. */
+  public CompletableFuture<Boolean> releaseHold(long epoch) {
+    return readCatalog()
+        .thenApply(CatalogView::retention)
+        .thenCompose(
+            retention ->
+                commitOperation(new ReleaseHold(epoch, retention.version()))
+                    .thenApply(_ -> retention.heldEpochs().contains(epoch)));
+  }
+
+  /** Keeps cut {@code cutEpoch} from expiring and the floor from moving. */
+  public CompletableFuture<LeaseRenewer> acquireLease(long cutEpoch, String purpose) {
+    long id = platform.random().nextLong();
+    return commitOperation(new PutLease(id, cutEpoch, null, purpose))
+        .thenApply(
+            view -> new LeaseRenewer(platform.loop(), this, view.findLease(id).orElseThrow()));
+  }
+
+  /** Asks the agents of {@code timeline} to seal their sources until the result is cancelled. */
+  public SealRequester requestSeal(int timeline) {
+    return new SealRequester(platform, this, channels, timeline);
+  }
+
+  /**
+   * Performs rule 16, and returns the timeline's promotion, which is another owner's if that was
+   * committed first. A repetition continues from any point of failure.
+   */
+  public CompletableFuture<Promotion> promoteTimeline(PromotionRequest request) {
+    int timeline = request.timeline();
+    // The read also keeps a catalog that cannot commit from being fenced.
+    return commitOperation(new ReadCatalog(), request.timeout())
+        .thenCompose(
+            view ->
+                view.findPromotion(timeline).isPresent()
+                    ? CompletableFuture.completedFuture(view)
+                    : fenceQuorum(request)
+                        .thenCompose(watermark -> commitFinalCut(request, watermark)))
+        .thenCompose(
+            view ->
+                confirmAtQuorum(new CheckPromotion(timeline), request.timeout())
+                    .thenApply(_ -> view.findPromotion(timeline).orElseThrow()));
+  }
+
+  /** An announced watermark is on two nodes, so one of any two fenced nodes has it. */
+  private CompletableFuture<Watermark> fenceQuorum(PromotionRequest request) {
+    SealEvidence seal = request.seal();
+    return callNodes(
+            node -> new Fence(request.timeline(), seal == null ? null : seal.getSealId(node)),
+            Fenced.class,
+            QUORUM,
+            request.timeout())
+        .thenApply(
+            nodes ->
+                nodes.stream()
+                    .map(Fenced::watermark)
+                    .reduce(Watermark.NONE, Watermark::getMaximum));
+  }
+
+  private CompletableFuture<CatalogView> commitFinalCut(
+      PromotionRequest request, Watermark watermark) {
+    Promotion promotion =
+        new Promotion(
+            request.timeline(),
+            watermark,
+            request.ownerId(),
+            request.location(),
+            request.seal() != null);
+    return confirmAtQuorum(new CheckCut(watermark.epoch()), request.timeout())
+        .thenCompose(_ -> commitOperation(new CommitPromotion(promotion), request.timeout()));
+  }
+
+  private CompletableFuture<CatalogView> commitOperation(LogOperation operation) {
+    return commitOperation(operation, LOG_TIMEOUT);
+  }
+
+  CompletableFuture<CatalogView> commitOperation(LogOperation operation, Duration timeout) {
+    return callNodes(_ -> operation, CatalogView.class, 1, timeout).thenApply(List::getFirst);
+  }
+
+  CompletableFuture<List<Confirmed>> confirmAtQuorum(Operation operation, Duration timeout) {
+    return callNodes(_ -> operation, Confirmed.class, QUORUM, timeout);
+  }
+
+  <T extends Outcome> CompletableFuture<List<T>> callNodes(
+      Function<String, Operation> operationByNode,
+      Class<T> outcomeType,
+      int requiredCount,
+      Duration timeout) {
+    return new QuorumCall<>(platform.loop(), channels, operationByNode, outcomeType, requiredCount)
+        .collectOutcomes(timeout);
+  }
+}

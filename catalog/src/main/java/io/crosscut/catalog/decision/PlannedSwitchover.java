@@ -1,0 +1,87 @@
+package io.crosscut.catalog.decision;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.crosscut.catalog.CatalogClient;
+import io.crosscut.catalog.WatermarkReader.Reading;
+import io.crosscut.core.UsageException;
+import io.crosscut.core.platform.Clock;
+import io.crosscut.core.protocol.ClockReading;
+import io.crosscut.core.system.SystemClock;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps production's sources sealed until it is closed, or until this process stops running. */
+public final class PlannedSwitchover implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PlannedSwitchover.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  private final Clock clock = new SystemClock();
+  private final CatalogClient catalog;
+  private final DecisionClient decisions;
+  private final SealRequester requester;
+
+  /** Starts to seal the sources of {@code timeline}. */
+  public PlannedSwitchover(CatalogClient catalog, DecisionClient decisions, int timeline)
+      throws IOException {
+    this.catalog = catalog;
+    this.decisions = decisions;
+    requester = decisions.callSession(session -> completedFuture(session.requestSeal(timeline)));
+  }
+
+  /**
+   * Waits until a saved cut has every write that production can acknowledge while the seal lasts.
+   * Returns the evidence for the fence, or empty after {@code timeout}.
+   */
+  public Optional<SealEvidence> awaitSealedCut(Duration timeout)
+      throws IOException, InterruptedException {
+    long startedAtNanos = clock.getMonotonicNanos();
+    while (clock.getMonotonicNanos() - startedAtNanos < timeout.toNanos()) {
+      Optional<SealEvidence> evidence =
+          decisions.callSession(_ -> completedFuture(requester.findEvidence()));
+      if (evidence.isPresent() && isNewestCutFinal(evidence.get())) {
+        return evidence;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return Optional.empty();
+  }
+
+  private boolean isNewestCutFinal(SealEvidence evidence) throws IOException {
+    Reading reading = catalog.readWatermark();
+    long epoch = reading.watermark().epoch();
+    if (evidence.fenced()) {
+      if (!isCutSealed(epoch)) {
+        throw new UsageException(
+            "an unplanned promotion has fenced the standbys at cut "
+                + epoch
+                + "; finish it without --planned");
+      }
+      return true;
+    }
+    // An older cut may be sealed by a cancelled switchover, after which production resumed.
+    long nowNanos = clock.getMonotonicNanos();
+    return reading.confirmed()
+        && reading.computeProvenAgeNanos(nowNanos).orElse(Long.MAX_VALUE)
+            < ClockReading.subtractDriftMargin(nowNanos - evidence.acknowledgedAtNanos())
+        && isCutSealed(epoch);
+  }
+
+  private boolean isCutSealed(long epoch) throws IOException {
+    return catalog.listCuts(epoch, epoch).getFirst().sealed();
+  }
+
+  /** Lets production resume unless the standbys are fenced. */
+  @Override
+  public void close() {
+    try {
+      decisions.callSession(_ -> requester.cancelSeal());
+    } catch (IOException e) {
+      LOGGER.warn("the seal request was not withdrawn, and lapses by itself: {}", e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package io.crosscut.catalog.decision;
+
+import java.util.Map;
+
+/**
+ * The seal requests of at least two standbys. No agent can unseal its source after {@code
+ * acknowledgedAtNanos} while two of them last or are followed by a fence.
+ *
+ * @param acknowledgedAtNanos the operator's clock after every agent had seen all these requests
+ * @param fenced whether two standbys are already fenced, so that no further cut can be saved
+ */
+public record SealEvidence(
+    Map<String, Long> sealIdsByNode, long acknowledgedAtNanos, boolean fenced) {
+  /** Matches no seal, so only a node that is already fenced accepts a fence with it. */
+  static final long NO_SEAL = 0;
+
+  long getSealId(String node) {
+    return sealIdsByNode.getOrDefault(node, NO_SEAL);
+  }
+}

@@ -1,0 +1,27 @@
+package io.crosscut.standby.catalog;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.crosscut.core.protocol.DecisionProtocol.LogOperation;
+import java.util.List;
+
+/**
+ * An entry of the catalog log. The leader proposes one at a time, so a command applies to the state
+ * against which it was validated.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+sealed interface CatalogCommand {
+  /** Returns the {@link CatalogClock} time of the proposal. */
+  long timeMs();
+
+  /** Applies an operator's valid request. */
+  record Execute(long timeMs, LogOperation operation) implements CatalogCommand {}
+
+  /** Records the newest announced cut, removes lapsed leases and sets the floor. */
+  record Tick(
+      long timeMs,
+      long retentionMs,
+      long announcedEpoch,
+      List<Long> lapsedLeaseIds,
+      long floorEpoch)
+      implements CatalogCommand {}
+}

@@ -1,0 +1,43 @@
+package io.crosscut.standby.catalog;
+
+import io.crosscut.core.protocol.DecisionProtocol.CatalogView;
+import io.crosscut.core.protocol.DecisionProtocol.LeaseGrant;
+import io.crosscut.core.protocol.DecisionProtocol.Promotion;
+import io.crosscut.core.protocol.Retention;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The replicated state of the catalog log. Its collections are never modified.
+ *
+ * @param version the number of applied commands
+ * @param timeMs the catalog time of the last command
+ * @param holdVersions by held epoch, the version at which the hold was last placed
+ */
+record CatalogState(
+    long version,
+    long timeMs,
+    AnnouncementHistory announcements,
+    Retention retention,
+    NavigableMap<Long, Long> holdVersions,
+    NavigableMap<Long, RenewedLease> leasesById,
+    List<Promotion> promotions) {
+  /** A lease and the catalog time of its last renewal. */
+  record RenewedLease(LeaseGrant grant, long renewedAtMs) {}
+
+  static final CatalogState INITIAL =
+      new CatalogState(
+          0,
+          0,
+          AnnouncementHistory.EMPTY,
+          Retention.NONE,
+          new TreeMap<>(),
+          new TreeMap<>(),
+          List.of());
+
+  CatalogView createView() {
+    return new CatalogView(
+        retention, leasesById.values().stream().map(RenewedLease::grant).toList(), promotions);
+  }
+}

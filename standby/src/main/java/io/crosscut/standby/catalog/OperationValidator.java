@@ -1,0 +1,120 @@
+package io.crosscut.standby.catalog;
+
+import io.crosscut.consensus.GroupMember;
+import io.crosscut.core.codec.Cbor;
+import io.crosscut.core.protocol.DecisionProtocol.CatalogView;
+import io.crosscut.core.protocol.DecisionProtocol.CommitPromotion;
+import io.crosscut.core.protocol.DecisionProtocol.LogOperation;
+import io.crosscut.core.protocol.DecisionProtocol.Outcome;
+import io.crosscut.core.protocol.DecisionProtocol.PlaceHold;
+import io.crosscut.core.protocol.DecisionProtocol.Promotion;
+import io.crosscut.core.protocol.DecisionProtocol.PutLease;
+import io.crosscut.core.protocol.DecisionProtocol.ReadCatalog;
+import io.crosscut.core.protocol.DecisionProtocol.Refused;
+import io.crosscut.core.protocol.DecisionProtocol.ReleaseHold;
+import io.crosscut.core.protocol.DecisionProtocol.ReleaseLease;
+import io.crosscut.core.protocol.DecisionProtocol.Unavailable;
+import io.crosscut.core.protocol.Retention;
+import java.util.Optional;
+
+/** Decides whether a {@link LogOperation} may be applied to the committed state. */
+final class OperationValidator {
+  /** Each hold below the floor costs every standby a base of all live data. */
+  static final int MAX_HOLD_COUNT = 256;
+
+  private static final int MAX_LEASE_COUNT = 256;
+  private static final int MAX_PURPOSE_LENGTH = 256;
+
+  /** Leaves room for the other fields of a command. */
+  private static final int MAX_OPERATION_BYTES = GroupMember.MAX_COMMAND_BYTES - 128;
+
+  private OperationValidator() {}
+
+  /** Returns the reply to an operation that must not be applied. */
+  static Optional<Outcome> findRejection(
+      LogOperation operation, CatalogView view, CatalogHost host) {
+    int byteCount = Cbor.encode(operation).length;
+    if (byteCount > MAX_OPERATION_BYTES) {
+      return createRefusal(
+          "the request has " + byteCount + " bytes; the limit is " + MAX_OPERATION_BYTES);
+    }
+    return switch (operation) {
+      case PlaceHold hold -> validateHold(hold.epoch(), view.retention(), host);
+      case PutLease lease -> validateLease(lease, view);
+      case CommitPromotion commit -> validatePromotion(commit.promotion(), view);
+      case ReadCatalog _, ReleaseHold _, ReleaseLease _ -> Optional.empty();
+    };
+  }
+
+  private static Optional<Outcome> validateHold(long epoch, Retention retention, CatalogHost host) {
+    if (isExpired(epoch, retention)) {
+      return refuseExpiredCut(epoch, retention);
+    }
+    if (retention.heldEpochs().size() >= MAX_HOLD_COUNT
+        && !retention.heldEpochs().contains(epoch)) {
+      return createRefusal(
+          "the limit of "
+              + MAX_HOLD_COUNT
+              + " holds is reached; remove one with 'crosscut cuts release'");
+    }
+    // The other two nodes can announce a cut before the leader learns of it.
+    return epoch <= host.getAnnouncedEpoch() && host.getWatermark().savedEpochs().contains(epoch)
+        ? Optional.empty()
+        : Optional.of(new Unavailable("does not know cut " + epoch + " as saved"));
+  }
+
+  /** The cut need not be known as saved: the floor cannot pass it, so no base is built for it. */
+  private static Optional<Outcome> validateLease(PutLease lease, CatalogView view) {
+    Retention retention = view.retention();
+    Long floorLimit = lease.floorLimit();
+    if (lease.purpose().length() > MAX_PURPOSE_LENGTH) {
+      return createRefusal(
+          "the lease's purpose has "
+              + lease.purpose().length()
+              + " characters; the limit is "
+              + MAX_PURPOSE_LENGTH);
+    }
+    if (isExpired(lease.cutEpoch(), retention)) {
+      return refuseExpiredCut(lease.cutEpoch(), retention);
+    }
+    if (floorLimit != null && floorLimit < retention.floorEpoch()) {
+      return refuseExpiredCut(floorLimit, retention);
+    }
+    if (floorLimit != null && floorLimit > Math.max(lease.cutEpoch(), retention.floorEpoch())) {
+      return createRefusal("floorLimit " + floorLimit + " exceeds cutEpoch " + lease.cutEpoch());
+    }
+    if (view.leases().size() >= MAX_LEASE_COUNT && view.findLease(lease.id()).isEmpty()) {
+      return createRefusal(
+          "the limit of "
+              + MAX_LEASE_COUNT
+              + " leases is reached; wait until a restore or follow ends");
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<Outcome> validatePromotion(Promotion promotion, CatalogView view) {
+    int timeline = promotion.timeline();
+    boolean hasStarted =
+        promotion.finalWatermark().timeline() >= timeline
+            || view.promotions().stream().anyMatch(other -> other.timeline() > timeline);
+    return hasStarted && view.findPromotion(timeline).isEmpty()
+        ? createRefusal(
+            "the standbys are already beyond timeline "
+                + (timeline - 1)
+                + "; use the configuration of the services that they back up")
+        : Optional.empty();
+  }
+
+  private static boolean isExpired(long epoch, Retention retention) {
+    return epoch < retention.floorEpoch() && !retention.listBaseEpochs().contains(epoch);
+  }
+
+  private static Optional<Outcome> refuseExpiredCut(long epoch, Retention retention) {
+    return createRefusal(
+        "cut " + epoch + " has expired; choose a cut from " + retention.floorEpoch() + " on");
+  }
+
+  private static Optional<Outcome> createRefusal(String reason) {
+    return Optional.of(new Refused(reason));
+  }
+}
