@@ -62,8 +62,7 @@ public final class Agent {
                             platform,
                             Endpoint.ofStandby(standby.name(), standby.getAddressFromPrimary()),
                             hello))
-                .toList(),
-            config.getEpochInterval());
+                .toList());
   }
 
   /** Starts an agent, as a spare if another process is running it. Call it on the event loop. */

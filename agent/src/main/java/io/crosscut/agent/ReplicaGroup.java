@@ -4,9 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.net.Dialer;
+import io.crosscut.core.net.StripeSelector;
 import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -20,34 +21,39 @@ final class ReplicaGroup {
   static final int QUORUM = 2;
 
   private static final long HEARD_RECENTLY_NANOS = MILLISECONDS.toNanos(40);
-  private static final long SILENCE_THRESHOLD_NANOS = MILLISECONDS.toNanos(100);
-  private static final long SLOW_NODE_MARGIN_NANOS = MILLISECONDS.toNanos(100);
+  private static final long SILENCE_THRESHOLD_NANOS = MILLISECONDS.toNanos(80);
 
-  private static final Duration MAX_LAG = Duration.ofMillis(200);
+  /** Smaller delays are explained by the intervals of acknowledgements and timers. */
+  private static final long SLOW_NODE_MARGIN_NANOS = MILLISECONDS.toNanos(60);
+
+  /** Exceeds the round trip, so that a node still has frames to forward when sending resumes. */
+  private static final long MAX_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(150);
 
   private final List<StandbyLink> links;
-  private final List<Route> routes = new ArrayList<>();
-  private final long maxLagEpochs;
-  private int rotation;
+  private final StripeSelector<Route> routeSelector;
 
-  ReplicaGroup(List<StandbyLink> links, Duration epochInterval) {
-    maxLagEpochs = 1 + MAX_LAG.dividedBy(epochInterval);
+  ReplicaGroup(List<StandbyLink> links) {
     this.links = links;
+    List<Route> routes = new ArrayList<>();
     for (int index = 0; index < links.getFirst().getDataDialers().size(); index++) {
       for (StandbyLink link : links) {
         routes.add(new Route(link, link.getDataDialers().get(index)));
       }
     }
+    routeSelector = new StripeSelector<>(routes, Route::dialer);
   }
 
   List<StandbyLink> getLinks() {
     return links;
   }
 
+  /** Updates each node's silence and recent delay, {@code elapsedNanos} after the last call. */
   void countSilence(long elapsedNanos) {
     if (links.stream().anyMatch(link -> link.wasHeardWithin(HEARD_RECENTLY_NANOS))) {
       links.forEach(link -> link.addSilence(elapsedNanos));
     }
+    long bestRoundTripNanos = findRoundTripNanos();
+    links.forEach(link -> link.updateRecentDelay(elapsedNanos, bestRoundTripNanos));
   }
 
   static boolean isSilent(StandbyLink link) {
@@ -111,31 +117,28 @@ final class ReplicaGroup {
   }
 
   /**
-   * Returns the next idle connection to a node that {@code isEligible} accepts. A node that is
-   * slow, avoided or busy catching up is used only if no better one is connected.
+   * Returns an idle connection to a node that {@code lacksFrame}. The slowest node is left out, so
+   * that the other two get every frame without it. A frame that no node has waits while the
+   * remaining nodes are behind with forwarding.
    */
-  Optional<Route> selectRoute(Predicate<StandbyLink> isEligible) {
-    long slowRoundTripNanos = findRoundTripNanos() + SLOW_NODE_MARGIN_NANOS;
-    long laggingEpoch = findReplicatedEpoch().orElse(0) - maxLagEpochs;
-    Predicate<Route> isUsable =
-        route ->
-            route.dialer().isConnected()
-                && !isSilent(route.link())
-                && isEligible.test(route.link());
-    Predicate<Route> isPreferred =
-        isUsable.and(
-            route ->
-                !route.link().isAvoided()
-                    && route.link().getInventory().getCompleteThrough() >= laggingEpoch
-                    && route.link().getRoundTripNanos() < slowRoundTripNanos);
-    Predicate<Route> isCandidate = routes.stream().anyMatch(isPreferred) ? isPreferred : isUsable;
-    for (int step = 0; step < routes.size(); step++) {
-      rotation = (rotation + 1) % routes.size();
-      Route route = routes.get(rotation);
-      if (route.dialer().getQueuedBytes() == 0 && isCandidate.test(route)) {
-        return Optional.of(route);
-      }
+  Optional<Route> selectRoute(int frameBytes, Predicate<StandbyLink> lacksFrame) {
+    List<StandbyLink> candidates = new ArrayList<>(links);
+    candidates.removeIf(
+        link -> isSilent(link) || link.getDataDialers().stream().noneMatch(Dialer::isConnected));
+    Optional<StandbyLink> slowLink = candidates.size() > QUORUM ? findSlowLink() : Optional.empty();
+    boolean stored = candidates.removeIf(lacksFrame.negate());
+    if (candidates.size() > 1) {
+      slowLink.ifPresent(candidates::remove);
     }
-    return Optional.empty();
+    if (!stored) {
+      candidates.removeIf(link -> link.getForwardingDelayNanos() > MAX_FORWARDING_DELAY_NANOS);
+    }
+    return routeSelector.selectStripe(frameBytes, route -> candidates.contains(route.link()));
+  }
+
+  private Optional<StandbyLink> findSlowLink() {
+    return links.stream()
+        .filter(link -> link.getRecentDelayNanos() > SLOW_NODE_MARGIN_NANOS)
+        .max(Comparator.comparingLong(StandbyLink::getRecentDelayNanos));
   }
 }

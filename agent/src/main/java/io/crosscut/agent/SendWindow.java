@@ -18,17 +18,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * The frames that two standbys do not have yet. Each crosses the link once, unless its node goes
  * silent, its connection closes, or frames sent much later are acknowledged first. There is no
- * plain timeout, because a congested link would then carry everything twice.
+ * plain timeout, because a congested link would then carry everything twice. Overload also reorders
+ * frames, so early retransmissions have a budget.
  */
 final class SendWindow {
   static final long MAX_BYTES = 64 << 20;
 
   private static final int MAX_FRAME_COUNT = 2048;
   private static final long REORDERING_MARGIN_NANOS = MILLISECONDS.toNanos(200);
-  private static final long SECOND_COPY_TIMEOUT_NANOS = SECONDS.toNanos(1);
-  private static final long FORWARDING_MARGIN_NANOS = MILLISECONDS.toNanos(100);
-  private static final long AVOIDANCE_NANOS = SECONDS.toNanos(1);
+  private static final long FORWARDING_MARGIN_NANOS = MILLISECONDS.toNanos(80);
+
+  /** After this delay a frame is sent again whatever the budget. It doubles with each attempt. */
+  private static final long LOSS_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
   private static final int MAX_BACKOFF_SHIFT = 4;
+
+  /** Covers one node's share of the frames in flight at a fault. */
+  private static final long MAX_BUDGET_BYTES = 8 << 20;
+
+  private static final int SENT_BYTES_PER_BUDGET_BYTE = 50;
 
   private record FrameKey(FrameSetId set, int index) {}
 
@@ -44,6 +52,10 @@ final class SendWindow {
       this.frame = frame;
       this.epoch = epoch;
     }
+
+    boolean isStoredBy(StandbyLink link) {
+      return link.hasFrame(epoch, frame.set(), frame.index());
+    }
   }
 
   private final Clock clock;
@@ -51,6 +63,7 @@ final class SendWindow {
   private final Map<FrameKey, PendingFrame> frames = new LinkedHashMap<>();
   private final Deque<PendingFrame> unsentFrames = new ArrayDeque<>();
   private long byteCount;
+  private long budgetBytes = MAX_BUDGET_BYTES;
 
   /** When the newest frame was sent that has reached two nodes without a retransmission. */
   private long deliveredSendTimeNanos;
@@ -88,6 +101,9 @@ final class SendWindow {
       PendingFrame pending = new PendingFrame(frame, epoch);
       frames.put(new FrameKey(frame.set(), frame.index()), pending);
       byteCount += frame.payload().length;
+      budgetBytes =
+          Math.min(
+              MAX_BUDGET_BYTES, budgetBytes + frame.payload().length / SENT_BYTES_PER_BUDGET_BYTE);
       unsentFrames.addLast(pending);
       sendFrames();
     }
@@ -116,6 +132,7 @@ final class SendWindow {
                 return false;
               }
               byteCount -= pending.frame.payload().length;
+              group.getLinks().forEach(link -> link.awaitFrame(pending::isStoredBy));
               if (pending.route == null) {
                 unsentFrames.remove(pending);
               } else if (pending.sendCount == 1
@@ -137,26 +154,33 @@ final class SendWindow {
   void requeueLostFrames(long elapsedNanos) {
     // A congested node has the frame in its write queue, where a second one would not help.
     boolean secondCopyDue = group.hasUncongestedQuorum();
+    group.getLinks().forEach(link -> link.setForwardingDelayNanos(0));
     for (PendingFrame pending : frames.values()) {
       Route route = pending.route;
       if (route == null) {
         continue;
       }
-      int copyCount = countCopies(pending);
-      pending.singleCopyNanos += copyCount > 0 && secondCopyDue ? elapsedNanos : 0;
-      // A frame with one copy has left its connection's queue, so any later frame can overtake it.
-      long reorderingNanos =
-          copyCount == 0 ? REORDERING_MARGIN_NANOS + 2 * route.dialer().getRoundTripNanos() : 0;
-      boolean overtaken =
-          deliveredSendTimeNanos - pending.sentAtNanos > reorderingNanos
-              && (copyCount == 0 || pending.singleCopyNanos > FORWARDING_MARGIN_NANOS);
-      boolean notForwarded =
-          pending.singleCopyNanos
-              > SECOND_COPY_TIMEOUT_NANOS << Math.min(pending.sendCount - 1, MAX_BACKOFF_SHIFT);
-      if (overtaken || notForwarded) {
-        route.link().avoidFor(AVOIDANCE_NANOS);
-      }
-      if (overtaken || notForwarded || (copyCount == 0 && ReplicaGroup.isSilent(route.link()))) {
+      StandbyLink link = route.link();
+      boolean stored = pending.isStoredBy(link);
+      pending.singleCopyNanos += countCopies(pending) > 0 && secondCopyDue ? elapsedNanos : 0;
+      link.setForwardingDelayNanos(
+          Math.max(link.getForwardingDelayNanos(), stored ? pending.singleCopyNanos : 0));
+      // A frame that its node has stored has left its connection's queue, so any later frame can
+      // overtake it.
+      long overtakenNanos =
+          deliveredSendTimeNanos
+              - pending.sentAtNanos
+              - (stored ? 0 : 2 * route.dialer().getRoundTripNanos());
+      long delayNanos = stored ? pending.singleCopyNanos : overtakenNanos;
+      link.recordDelay(delayNanos);
+      if (ReplicaGroup.isSilent(link)
+          || Math.max(delayNanos, pending.singleCopyNanos)
+              > LOSS_TIMEOUT_NANOS << Math.min(pending.sendCount - 1, MAX_BACKOFF_SHIFT)) {
+        requeueFrame(pending);
+      } else if (budgetBytes > 0
+          && overtakenNanos > 0
+          && delayNanos > (stored ? FORWARDING_MARGIN_NANOS : REORDERING_MARGIN_NANOS)) {
+        budgetBytes -= pending.frame.payload().length;
         requeueFrame(pending);
       }
     }
@@ -167,8 +191,7 @@ final class SendWindow {
     for (int remaining = unsentFrames.size(); remaining > 0; remaining--) {
       PendingFrame pending = unsentFrames.removeFirst();
       Optional<Route> route =
-          group.selectRoute(
-              link -> !link.hasFrame(pending.epoch, pending.frame.set(), pending.frame.index()));
+          group.selectRoute(pending.frame.payload().length, link -> !pending.isStoredBy(link));
       if (route.isEmpty()) {
         unsentFrames.addLast(pending);
         continue;

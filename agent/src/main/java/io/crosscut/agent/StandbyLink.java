@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +40,12 @@ final class StandbyLink {
 
   private static final int DATA_CONNECTION_COUNT = 4;
   private static final long ROUND_TRIP_MAX_AGE_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** A delay counts against a node for this many times its length. */
+  private static final int DELAY_DECAY_DIVISOR = 4;
 
   private final Clock clock;
-
   private final Dialer controlDialer;
   private final List<Dialer> dataDialers = new ArrayList<>();
   private @Nullable Acknowledgement acknowledgement;
@@ -49,12 +53,13 @@ final class StandbyLink {
   private Listener listener = new Listener() {};
   private long acknowledgedAtNanos;
   private long silenceNanos;
-  private long avoidedUntilNanos;
+  private long forwardingDelayNanos;
+  private long receivingDelayNanos;
+  private long recentDelayNanos;
+  private @Nullable Predicate<StandbyLink> hasAwaitedFrame;
 
   StandbyLink(Platform platform, Endpoint standby, Hello hello) {
     this.clock = platform.clock();
-
-    avoidedUntilNanos = clock.getMonotonicNanos();
     controlDialer = new Dialer(platform, standby, hello, new ControlListener());
     for (int index = 0; index < DATA_CONNECTION_COUNT; index++) {
       dataDialers.add(new Dialer(platform, standby, hello, new DataListener(index)));
@@ -113,12 +118,46 @@ final class StandbyLink {
     return acknowledgement == null || silenceNanos >= nanos;
   }
 
-  void avoidFor(long nanos) {
-    avoidedUntilNanos = clock.getMonotonicNanos() + nanos;
+  /** Returns the age of the oldest frame that only this node has. */
+  long getForwardingDelayNanos() {
+    return forwardingDelayNanos;
   }
 
-  boolean isAvoided() {
-    return clock.getMonotonicNanos() - avoidedUntilNanos < 0;
+  void setForwardingDelayNanos(long nanos) {
+    forwardingDelayNanos = nanos;
+  }
+
+  /** Times the arrival of a frame that the other nodes have, unless one is being timed already. */
+  void awaitFrame(Predicate<StandbyLink> hasFrame) {
+    if (hasAwaitedFrame == null && !hasFrame.test(this)) {
+      hasAwaitedFrame = hasFrame;
+    }
+  }
+
+  /** Returns the decaying maximum of the time by which this node was slower than the others. */
+  long getRecentDelayNanos() {
+    return recentDelayNanos;
+  }
+
+  void recordDelay(long nanos) {
+    recentDelayNanos = Math.clamp(nanos, recentDelayNanos, MAX_DELAY_NANOS);
+  }
+
+  /** Updates the recent delay, {@code elapsedNanos} after the last call. */
+  void updateRecentDelay(long elapsedNanos, long bestRoundTripNanos) {
+    if (hasAwaitedFrame == null
+        || hasAwaitedFrame.test(this)
+        || receivingDelayNanos >= MAX_DELAY_NANOS) {
+      hasAwaitedFrame = null;
+      receivingDelayNanos = 0;
+    } else {
+      receivingDelayNanos += elapsedNanos;
+    }
+    recentDelayNanos = Math.max(0, recentDelayNanos - elapsedNanos / DELAY_DECAY_DIVISOR);
+    recordDelay(silenceNanos);
+    recordDelay(forwardingDelayNanos);
+    recordDelay(receivingDelayNanos);
+    recordDelay(getRoundTripNanos() - bestRoundTripNanos);
   }
 
   private final class ControlListener implements Dialer.Listener {

@@ -19,14 +19,11 @@ import java.util.function.BiConsumer;
  * The connections to another standby. Each purpose has its own, so that none queues behind another.
  */
 final class Peer {
-  /** A peer that falls further behind misses frames, and requests them when it has recovered. */
-  private static final long MAX_QUEUED_FORWARD_BYTES = 16 << 20;
-
   private static final long MAX_QUEUED_STATE_BYTES = 64 << 10;
 
   private final String name;
   private final Dialer stateDialer;
-  private final Dialer forwardDialer;
+  private final FrameForwarder forwarder;
   private final Dialer repairDialer;
 
   Peer(
@@ -37,7 +34,7 @@ final class Peer {
     name = config.name();
     Endpoint endpoint = Endpoint.ofStandby(name, config.address());
     stateDialer = new Dialer(platform, endpoint, hello, _ -> {});
-    forwardDialer = new Dialer(platform, endpoint, hello, _ -> {});
+    forwarder = new FrameForwarder(platform, endpoint, hello);
     repairDialer =
         new Dialer(
             platform,
@@ -74,9 +71,12 @@ final class Peer {
   }
 
   void forwardFrame(Frame frame) {
-    if (forwardDialer.getQueuedBytes() < MAX_QUEUED_FORWARD_BYTES) {
-      forwardDialer.send(frame);
-    }
+    forwarder.forwardFrame(frame);
+  }
+
+  /** Estimates how long a forwarded frame currently takes to reach this peer. */
+  long getForwardingDelayNanos() {
+    return forwarder.getDelayNanos();
   }
 
   void requestRepair(RepairRequest request) {

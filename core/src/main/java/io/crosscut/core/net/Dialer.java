@@ -105,6 +105,11 @@ public final class Dialer {
     return connection == null ? 0 : connection.getQueuedBytes();
   }
 
+  /** See {@link Connection#getFreeWindowBytes}. */
+  public long getFreeWindowBytes() {
+    return connection == null ? 0 : connection.getFreeWindowBytes();
+  }
+
   /** Returns the latest round-trip time including queues, or 0 before the first measurement. */
   public long getRoundTripNanos() {
     return roundTripNanos;

@@ -11,6 +11,11 @@ public interface Connection {
   /** Returns the bytes that the operating system has not yet accepted. Senders must bound it. */
   long getQueuedBytes();
 
+  /** Returns the unused part of the congestion window; unlimited if the transport shows none. */
+  default long getFreeWindowBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns the identity in the peer's certificate. Only a simulated network has none. */
   Optional<PeerIdentity> getPeerIdentity();
 

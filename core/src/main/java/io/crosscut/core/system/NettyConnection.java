@@ -71,6 +71,11 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   }
 
   @Override
+  public long getFreeWindowBytes() {
+    return NettyTransport.getFreeWindowBytes(channel);
+  }
+
+  @Override
   public long getQueuedBytes() {
     return queuedBytes;
   }

@@ -1,0 +1,104 @@
+package io.crosscut.standby;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.core.net.Dialer;
+import io.crosscut.core.net.Endpoint;
+import io.crosscut.core.net.StripeSelector;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.SessionProtocol.Hello;
+import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Forwards frames to one peer, striped over several connections because one TCP window limits the
+ * rate. A peer that stops reading or falls too far behind misses frames, and requests them later.
+ */
+final class FrameForwarder {
+  private static final int CONNECTION_COUNT = 4;
+
+  /** Takes the frames that arrive before the agents have noticed the forwarding delay. */
+  private static final long MAX_QUEUED_BYTES = 48 << 20;
+
+  private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(1);
+  private static final long ROUND_TRIP_MAX_AGE_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MAX_REPORTED_DELAY_NANOS = SECONDS.toNanos(1);
+
+  private record QueuedFrame(Frame frame, long queuedAtNanos) {}
+
+  private final Platform platform;
+  private final List<Dialer> dialers;
+  private final StripeSelector<Dialer> selector;
+  private final Deque<QueuedFrame> queue = new ArrayDeque<>();
+  private long queuedBytes;
+  private long progressAtNanos;
+  private boolean blocked;
+
+  FrameForwarder(Platform platform, Endpoint peer, Hello hello) {
+    this.platform = platform;
+    dialers =
+        Stream.generate(() -> new Dialer(platform, peer, hello, _ -> {}))
+            .limit(CONNECTION_COUNT)
+            .toList();
+    selector = new StripeSelector<>(dialers, Function.identity());
+  }
+
+  void forwardFrame(Frame frame) {
+    if (queuedBytes < MAX_QUEUED_BYTES) {
+      queue.addLast(new QueuedFrame(frame, platform.clock().getMonotonicNanos()));
+      queuedBytes += frame.payload().length;
+      // A longer queue has a retry scheduled.
+      if (queue.size() == 1) {
+        sendQueuedFrames();
+      }
+    }
+  }
+
+  /** Estimates how long a forwarded frame currently takes to reach the peer. */
+  long getDelayNanos() {
+    long queueingNanos =
+        queue.isEmpty()
+            ? 0
+            : platform.clock().getMonotonicNanos() - queue.getFirst().queuedAtNanos();
+    long roundTripNanos = dialers.stream().mapToLong(Dialer::getRoundTripNanos).max().orElseThrow();
+    return Math.min(queueingNanos + roundTripNanos, MAX_REPORTED_DELAY_NANOS);
+  }
+
+  private void sendQueuedFrames() {
+    while (!queue.isEmpty() && trySendFrame(queue.getFirst().frame())) {
+      queuedBytes -= queue.removeFirst().frame().payload().length;
+      blocked = false;
+    }
+    if (queue.isEmpty()) {
+      return;
+    }
+    long nowNanos = platform.clock().getMonotonicNanos();
+    if (!blocked) {
+      blocked = true;
+      progressAtNanos = nowNanos;
+    }
+    if (nowNanos - progressAtNanos < STALL_TIMEOUT_NANOS) {
+      platform.loop().schedule(RETRY_DELAY_NANOS, this::sendQueuedFrames);
+    } else {
+      queue.clear();
+      queuedBytes = 0;
+    }
+  }
+
+  private boolean trySendFrame(Frame frame) {
+    Optional<Dialer> selected = selector.selectStripe(frame.payload().length, _ -> true);
+    selected.ifPresent(
+        dialer -> {
+          dialer.send(frame);
+          dialer.pingIfOlderThan(ROUND_TRIP_MAX_AGE_NANOS);
+        });
+    return selected.isPresent();
+  }
+}
