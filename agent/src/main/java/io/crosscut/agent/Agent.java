@@ -129,6 +129,12 @@ public final class Agent {
   }
 
   private void startWorking(MarkerJournal journal) {
+    access.submit(
+        () -> {
+          source.admitStreams(config.getStandin(self.source()).streams().size(), 1);
+          return true;
+        },
+        _ -> {});
     shipper =
         new Shipper(
             platform,

@@ -1,5 +1,6 @@
 package io.crosscut.cli;
 
+import io.crosscut.core.config.ConfigWatcher;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
@@ -14,6 +15,9 @@ import picocli.CommandLine.Command;
 final class StandinCommand extends NodeCommand {
   @Override
   Throwable runNode(ClusterConfig config, Clock clock, Disk disk) throws IOException {
-    return StandinServer.start(config, name, clock, disk).awaitFailure();
+    StandinServer server = StandinServer.start(config, name, clock, disk);
+    try (ConfigWatcher _ = new ConfigWatcher(configOption.file, config, server::updateConfig)) {
+      return server.awaitFailure();
+    }
   }
 }

@@ -7,7 +7,6 @@ import io.crosscut.core.system.SystemDisk;
 import io.crosscut.standins.log.CommitLog;
 import io.crosscut.standins.store.BlobFiles;
 import io.crosscut.standins.store.StateStore;
-import io.crosscut.standins.store.StateWriter;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -79,16 +78,7 @@ public final class DataDump {
   private static void dumpDirectory(
       Disk disk, Path directory, DirectoryLayout layout, OutputStream output) throws IOException {
     try (StateStore store = layout.openStore(directory)) {
-      StateWriter writer = store.getWriter();
-      CommitLog.recoverLog(
-              disk,
-              directory,
-              store.readCheckpoint(),
-              record ->
-                  writer.applyRecord(
-                      record.streamIndex(), record.bytes(), record.offset(), record.length()))
-          .close();
-      writer.writeBatch();
+      CommitLog.replayLog(disk, directory, store.readCheckpoint(), layout.createApplier(store));
       BlobFiles blobs = new BlobFiles(disk, directory);
       for (int index = 0; index < layout.streams().size(); index++) {
         store.scanStream(

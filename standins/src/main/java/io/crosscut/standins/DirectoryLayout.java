@@ -5,6 +5,8 @@ import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.storage.AtomicFiles;
 import io.crosscut.core.storage.FileFormat;
+import io.crosscut.standins.log.CommitLog;
+import io.crosscut.standins.store.LogApplier;
 import io.crosscut.standins.store.StateStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,6 +45,9 @@ record DirectoryLayout(String service, List<String> streams, boolean isRestored)
               + standin.name()
               + "'");
     }
+    if (stored.isRestored()) {
+      CommitLog.adoptRestoredDirectory(disk, directory, stored.streams().size());
+    }
     DirectoryLayout layout =
         new DirectoryLayout(standin.service(), standin.streams(), stored.isRestored());
     if (!layout.equals(stored)) {
@@ -53,6 +58,10 @@ record DirectoryLayout(String service, List<String> streams, boolean isRestored)
 
   void write(Disk disk, Path directory) throws IOException {
     AtomicFiles.writeValue(disk, directory.resolve(FILE_NAME), FORMAT, this);
+  }
+
+  LogApplier createApplier(StateStore store) throws IOException {
+    return new LogApplier(store, service.equals(ServiceType.OBJECTS.toString()));
   }
 
   /** Opens the state store. Only one that the log can rebuild is created when it is absent. */

@@ -7,10 +7,13 @@ import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.storage.DataDirectory;
 import io.crosscut.standinclient.ServiceDirectory;
+import io.crosscut.standins.backlog.Trimmer;
+import io.crosscut.standins.log.CommitLog;
 import io.crosscut.standins.log.ControlBlockDirectory;
 import io.crosscut.standins.log.MappedControlBlockDirectory;
 import io.crosscut.standins.server.CommitThread;
 import io.crosscut.standins.server.ConnectionListener;
+import io.crosscut.standins.server.PeriodicTask;
 import io.crosscut.standins.server.ServerContext;
 import io.crosscut.standins.server.WritePipeline;
 import io.crosscut.standins.service.DatabaseService;
@@ -19,23 +22,89 @@ import io.crosscut.standins.service.QueueService;
 import io.crosscut.standins.service.Service;
 import io.crosscut.standins.store.BlobFiles;
 import io.crosscut.standins.store.StateStore;
+import io.crosscut.standins.store.TrimmableStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.ServerSocket;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A running server for the streams of one {@code [[standin]]} table. */
 public final class StandinServer implements Closeable {
   private static final int ACCEPT_BACKLOG = 1024;
+  private static final long ADMISSION_INTERVAL_MS = 20;
+  private static final long TRIM_INTERVAL_MS = 100;
 
-  private final ResourceStack resources = new ResourceStack();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final Map<String, Integer> streamIndexes = new ConcurrentHashMap<>();
+  private final ResourceStack resources;
+  private final String name;
+  private final Disk disk;
+  private final CommitLog log;
+  private final Service service;
+  private volatile ClusterConfig config;
 
-  private StandinServer() {}
+  private StandinServer(
+      ClusterConfig config,
+      String name,
+      Clock clock,
+      Disk disk,
+      ControlBlockDirectory controlBlocks,
+      ResourceStack resources)
+      throws IOException {
+    this.config = config;
+    this.name = name;
+    this.disk = disk;
+    this.resources = resources;
+    StandinConfig standin = config.getStandin(name);
+    ServiceDirectory serviceDirectory = ServiceDirectories.fromConfig(config);
+    Path directory = standin.dataDirectory();
+    resources.add(DataDirectory.lock(disk, directory, config.getIdentity(standin)));
+    ServerSocket serverSocket = resources.add(new ServerSocket());
+    bindSocket(serverSocket, standin);
+    DirectoryLayout layout = DirectoryLayout.update(disk, standin);
+    StateStore store = resources.add(layout.openStore(directory));
+    WritePipeline pipeline =
+        resources.add(
+            new WritePipeline(
+                config, name, clock, disk, controlBlocks, store, layout.createApplier(store)));
+    log = pipeline.getLog();
+    service =
+        resources.add(
+            switch (ServiceType.of(standin)) {
+              case DATABASE ->
+                  new DatabaseService(
+                      standin.streams(), serviceDirectory, store, clock, log::readClock);
+              case QUEUE -> new QueueService(standin, store, clock);
+              case OBJECTS -> new ObjectService(store, new BlobFiles(disk, directory));
+            });
+    CommitThread commitThread =
+        resources.add(new CommitThread(pipeline, service, failure::complete));
+    indexStreams(standin.streams());
+    serveStreams();
+    resources.add(
+        new PeriodicTask(
+            "standin-admission", ADMISSION_INTERVAL_MS, this::serveStreams, failure::complete));
+    Trimmer trimmer = new Trimmer(clock, disk, directory, log, new TrimmableStore(store));
+    resources.add(
+        new PeriodicTask(
+            "standin-trimmer", TRIM_INTERVAL_MS, () -> trimBacklog(trimmer), failure::complete));
+    resources.add(
+        new ConnectionListener(
+            serverSocket,
+            new ServerContext(
+                config.clusterId(),
+                config.getTimeline(),
+                streamIndexes,
+                service,
+                commitThread,
+                log)));
+  }
 
   /** Locks and recovers the data directory, and returns once the server accepts requests. */
   public static StandinServer start(ClusterConfig config, String name, Clock clock, Disk disk)
@@ -52,14 +121,50 @@ public final class StandinServer implements Closeable {
       Disk disk,
       ControlBlockDirectory controlBlocks)
       throws IOException {
-    StandinServer server = new StandinServer();
+    ResourceStack resources = new ResourceStack();
     try {
-      server.openResources(config, config.getStandin(name), clock, disk, controlBlocks);
+      return new StandinServer(config, name, clock, disk, controlBlocks, resources);
     } catch (IOException | RuntimeException e) {
-      server.close();
+      resources.close();
       throw e;
     }
-    return server;
+  }
+
+  /**
+   * Applies an edited configuration: appended streams, other servers' streams, the presence of an
+   * agent, and {@code backlog_limit_bytes}.
+   *
+   * @throws UsageException without any effect, if the edit is invalid or needs a restart
+   */
+  public synchronized void updateConfig(ClusterConfig edited) {
+    StandinConfig previous = config.getStandin(name);
+    StandinConfig standin = edited.getStandin(name);
+    ServiceDirectory serviceDirectory = ServiceDirectories.fromConfig(edited);
+    if (edited.getTimeline() != config.getTimeline()
+        || !edited.getControlDirectory().equals(config.getControlDirectory())
+        || !standin.address().equals(previous.address())
+        || !standin.dataDirectory().equals(previous.dataDirectory())
+        || !Objects.equals(standin.retentionS(), previous.retentionS())) {
+      throw new UsageException(
+          "timeline, control_directory, or the address, data_directory or retention_s of"
+              + " [[standin]] '"
+              + name
+              + "' has changed; restart that stand-in");
+    }
+    try {
+      DirectoryLayout.update(disk, standin);
+    } catch (IOException e) {
+      throw new UsageException(
+          "cannot store the streams in "
+              + standin.dataDirectory()
+              + " ("
+              + e
+              + "); repair the disk and edit the file again",
+          e);
+    }
+    service.updateStreams(standin.streams(), serviceDirectory);
+    indexStreams(standin.streams());
+    config = edited;
   }
 
   /**
@@ -70,44 +175,20 @@ public final class StandinServer implements Closeable {
     return failure.join();
   }
 
-  private void openResources(
-      ClusterConfig config,
-      StandinConfig standin,
-      Clock clock,
-      Disk disk,
-      ControlBlockDirectory controlBlocks)
-      throws IOException {
-    ServiceDirectory serviceDirectory = ServiceDirectories.fromConfig(config);
-    Path directory = standin.dataDirectory();
-    resources.add(DataDirectory.lock(disk, directory, config.getIdentity(standin)));
-    ServerSocket serverSocket = resources.add(new ServerSocket());
-    bindSocket(serverSocket, standin);
-    StateStore store = resources.add(DirectoryLayout.update(disk, standin).openStore(directory));
-    WritePipeline pipeline =
-        resources.add(new WritePipeline(config, standin.name(), clock, disk, controlBlocks, store));
-    Service service =
-        resources.add(
-            switch (ServiceType.of(standin)) {
-              case DATABASE ->
-                  new DatabaseService(
-                      standin.streams(), serviceDirectory, store, clock, pipeline::readClock);
-              case QUEUE -> new QueueService(standin, store, clock);
-              case OBJECTS -> new ObjectService(store, new BlobFiles(disk, directory));
-            });
-    CommitThread commitThread =
-        resources.add(new CommitThread(pipeline, service, failure::complete));
-    Map<String, Integer> streamIndexes = new HashMap<>();
-    standin.streams().forEach(stream -> streamIndexes.put(stream, streamIndexes.size()));
-    resources.add(
-        new ConnectionListener(
-            serverSocket,
-            new ServerContext(
-                config.clusterId(),
-                config.getTimeline(),
-                streamIndexes,
-                service,
-                commitThread,
-                pipeline::readClock)));
+  private void serveStreams() throws IOException {
+    ClusterConfig current = config;
+    log.serveStreams(
+        current.getStandin(name).streams().size(), current.findAgentOf(name).isPresent());
+  }
+
+  private void indexStreams(List<String> streams) {
+    streams.forEach(stream -> streamIndexes.putIfAbsent(stream, streamIndexes.size()));
+  }
+
+  private void trimBacklog(Trimmer trimmer) throws IOException {
+    ClusterConfig current = config;
+    trimmer.trimBacklog(
+        current.findAgentOf(name).isPresent(), current.getStandin(name).getBacklogLimitBytes());
   }
 
   private static void bindSocket(ServerSocket serverSocket, StandinConfig standin)

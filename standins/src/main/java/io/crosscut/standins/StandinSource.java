@@ -8,13 +8,18 @@ import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.RecordSink;
 import io.crosscut.core.source.Source;
 import io.crosscut.core.source.SourceCursor;
-import io.crosscut.core.source.SourceDivergedException;
+import io.crosscut.core.source.SourceSnapshot;
+import io.crosscut.core.source.SourceTrimmedException;
+import io.crosscut.standins.backlog.SnapshotPin;
+import io.crosscut.standins.backlog.StateReader;
 import io.crosscut.standins.log.ControlBlock;
 import io.crosscut.standins.log.ControlBlockDirectory;
 import io.crosscut.standins.log.MappedControlBlockDirectory;
 import io.crosscut.standins.log.PlacedEpochFile;
 import io.crosscut.standins.log.PublishedLog;
 import io.crosscut.standins.store.BlobFiles;
+import io.crosscut.standins.store.FlushedStateReader;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,11 +28,16 @@ import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** The backup's view of one stand-in: its log files, blob files and control block. */
+/** The backup's view of one stand-in: its log, state, blobs and control block. */
 public final class StandinSource implements Source {
+  /** A longer log is not shipped as a first delta, which would hold back every cut. */
+  private static final long MAX_INITIAL_LOG_BYTES = 16 << 20;
+
   private final StandinConfig standin;
+  private final Clock clock;
   private final Disk disk;
   private final ControlBlockDirectory controlBlocks;
+  private final StateReader.Factory stateReaders;
   private final String blockName;
   private final BlobFiles blobs;
 
@@ -36,6 +46,9 @@ public final class StandinSource implements Source {
 
   private @Nullable PublishedLog log;
 
+  /** The caller may read the blobs of the records after this position. */
+  private long neededPosition = Long.MAX_VALUE;
+
   /** Creates a source without touching any file, so the service need not have started yet. */
   public StandinSource(
       ClusterConfig config,
@@ -43,7 +56,20 @@ public final class StandinSource implements Source {
       Clock clock,
       Disk disk,
       ControlBlockDirectory controlBlocks) {
+    this(config, standinName, clock, disk, controlBlocks, FlushedStateReader::open);
+  }
+
+  /** Creates a source whose snapshots read the state through {@code stateReaders}. */
+  public StandinSource(
+      ClusterConfig config,
+      String standinName,
+      Clock clock,
+      Disk disk,
+      ControlBlockDirectory controlBlocks,
+      StateReader.Factory stateReaders) {
     standin = config.getStandin(standinName);
+    this.clock = clock;
+    this.stateReaders = stateReaders;
     this.disk = disk;
     this.controlBlocks = controlBlocks;
     blockName = ControlBlockDirectory.getBlockName(config, standinName, clock);
@@ -77,8 +103,42 @@ public final class StandinSource implements Source {
       close();
       log = new PublishedLog(standin, disk, control.get());
     }
-    log.checkNotDiverged();
     return true;
+  }
+
+  @Override
+  public void admitStreams(int streamCount, long firstEpoch) {
+    getLog().admitStreams(streamCount, firstEpoch);
+  }
+
+  @Override
+  public boolean needsSnapshot() throws IOException {
+    return !getLog().reproducesState() || getLog().getCommittedPosition() > MAX_INITIAL_LOG_BYTES;
+  }
+
+  @Override
+  public SourceSnapshot openSnapshot() throws IOException {
+    getLog().acceptHistory();
+    long retainPosition = getLog().getRetainPosition();
+    // Nothing may be trimmed until the snapshot's position is known.
+    getLog().setRetainPosition(0);
+    ResourceStack resources = new ResourceStack();
+    try {
+      SnapshotPin pin = resources.add(SnapshotPin.create(disk, standin.dataDirectory(), clock));
+      StateReader state =
+          resources.add(stateReaders.openReader(standin.dataDirectory(), pin.createDirectory()));
+      long position = state.getPosition();
+      long fingerprint = getLog().createMarker(0, position).fingerprints()[0];
+      pin.writePosition(position);
+      retainPosition = Math.min(retainPosition, position);
+      neededPosition = position;
+      return new Snapshot(state, fingerprint, resources);
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    } finally {
+      getLog().setRetainPosition(retainPosition);
+    }
   }
 
   @Override
@@ -98,7 +158,7 @@ public final class StandinSource implements Source {
   }
 
   @Override
-  public long getHighestEpoch() throws IOException {
+  public long getHighestEpoch() {
     return getLog().getHighestEpoch();
   }
 
@@ -109,22 +169,37 @@ public final class StandinSource implements Source {
 
   @Override
   public SourceCursor openCursor(@Nullable Marker marker) throws IOException {
+    long historyVersion = getLog().getHistoryVersion();
     if (marker != null) {
       verifyMarker(marker);
-    } else if (DirectoryLayout.read(disk, standin.dataDirectory())
-        .filter(DirectoryLayout::isRestored)
-        .isPresent()) {
-      throw new SourceDivergedException(
-          "stand-in '"
+    } else if (!getLog().reproducesState()) {
+      throw new SourceTrimmedException(
+          "the log of stand-in '"
               + standin.name()
-              + "' was restored from a backup, so its log does not reproduce its data");
+              + "' does not reproduce its data, because it was trimmed or the data was restored");
     }
-    return new Cursor(PublishedLog.getPosition(marker));
+    long position = PublishedLog.getPosition(marker);
+    getLog().checkRetained(position);
+    neededPosition = Math.min(neededPosition, position);
+    return new Cursor(position, historyVersion);
   }
 
   @Override
   public void retainFrom(Marker marker) throws IOException {
-    getLog().retainFrom(marker);
+    getLog().checkNotDiverged();
+    neededPosition = PublishedLog.getPosition(marker);
+    getLog().setRetainPosition(Math.max(neededPosition, getLog().getRetainPosition()));
+  }
+
+  @Override
+  public void setSealed(boolean sealed) throws IOException {
+    getLog().setSealed(sealed);
+  }
+
+  /** Returns false from a kill in the middle of a commit until the service has restarted. */
+  @Override
+  public boolean isSealedAt(Marker marker) throws IOException {
+    return getLog().isSealedAt(marker);
   }
 
   @Override
@@ -138,7 +213,11 @@ public final class StandinSource implements Source {
 
   @Override
   public boolean readBlob(UUID blobId, long offset, ByteBuffer destination) throws IOException {
-    return blobs.readBlob(blobId, offset, destination);
+    boolean exists = blobs.readBlob(blobId, offset, destination);
+    if (!exists) {
+      getLog().checkRetained(neededPosition);
+    }
+    return exists;
   }
 
   private PublishedLog getLog() {
@@ -159,20 +238,61 @@ public final class StandinSource implements Source {
     }
   }
 
+  private final class Snapshot implements SourceSnapshot {
+    private final StateReader state;
+    private final long fingerprint;
+    private final Closeable resources;
+    private boolean isClosed;
+
+    Snapshot(StateReader state, long fingerprint, Closeable resources) {
+      this.state = state;
+      this.fingerprint = fingerprint;
+      this.resources = resources;
+    }
+
+    @Override
+    public Marker getMarker(long epoch) {
+      return getLog().createMarker(epoch, state.getPosition(), fingerprint);
+    }
+
+    @Override
+    public long getEstimatedBytes() {
+      return state.getEstimatedBytes();
+    }
+
+    @Override
+    public boolean readRecords(int maxBytes, RecordSink sink) throws IOException {
+      if (isClosed) {
+        throw new IllegalStateException("the snapshot of '" + standin.name() + "' is closed");
+      }
+      return state.readRecords(maxBytes, sink);
+    }
+
+    @Override
+    public void close() throws IOException {
+      isClosed = true;
+      resources.close();
+    }
+  }
+
   private final class Cursor implements SourceCursor {
+    private final long historyVersion;
     private long position;
 
-    Cursor(long position) {
+    Cursor(long position, long historyVersion) {
+      this.historyVersion = historyVersion;
       this.position = position;
     }
 
     @Override
     public void readOpenEpoch(long epoch, int maxBytes, RecordSink sink) throws IOException {
+      getLog().checkHistoryVersion(historyVersion);
       position = getLog().readBlocks(position, Long.MAX_VALUE, epoch, maxBytes, sink);
     }
 
     @Override
     public boolean readToMarker(Marker marker, int maxBytes, RecordSink sink) throws IOException {
+      getLog().checkHistoryVersion(historyVersion);
       long markerPosition = PublishedLog.getPosition(marker);
       if (position > markerPosition) {
         throw new IllegalStateException(

@@ -58,6 +58,8 @@ final class CutRulesTest {
     assertThat(source.isReady()).isFalse();
     startService();
     assertThat(source.isReady()).isTrue();
+    source.admitStreams(2, 1);
+    log.serveStreams(2, true);
   }
 
   @Test
@@ -233,8 +235,8 @@ final class CutRulesTest {
 
   @Test
   void killAtAnyStepOfCommitOrRecoveryIsNotDivergence() throws IOException {
-    for (int commitAccessCount = 0; commitAccessCount < 8; commitAccessCount++) {
-      for (int recoveryAccessCount = 0; recoveryAccessCount < 14; recoveryAccessCount++) {
+    for (int commitAccessCount = 0; commitAccessCount < 10; commitAccessCount++) {
+      for (int recoveryAccessCount = 0; recoveryAccessCount < 24; recoveryAccessCount++) {
         long position = appendRecord(HybridTimestamp.ZERO);
         runUntilKilled(commitAccessCount, () -> log.commitRecords(_ -> {}));
         runUntilKilled(recoveryAccessCount, this::startService);

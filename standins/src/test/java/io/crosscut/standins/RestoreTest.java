@@ -12,7 +12,7 @@ import io.crosscut.core.restore.SourceWriter;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.Source;
 import io.crosscut.core.source.SourceCursor;
-import io.crosscut.core.source.SourceDivergedException;
+import io.crosscut.core.source.SourceTrimmedException;
 import io.crosscut.standinclient.Row;
 import io.crosscut.standinclient.StandinClient;
 import java.io.ByteArrayOutputStream;
@@ -86,7 +86,7 @@ final class RestoreTest {
                 restoredClient.getObjectStore().get("large").join().orElseThrow(), LARGE_CONTENT))
         .isEqualTo(-1);
     assertThatThrownBy(() -> restored.openSource("queue").openCursor(null))
-        .isInstanceOf(SourceDivergedException.class);
+        .isInstanceOf(SourceTrimmedException.class);
   }
 
   @Test

@@ -90,6 +90,11 @@ final class ConfigValidator {
           !standin.streams().isEmpty(),
           "[[standin]] '%s' has no streams; list at least one",
           standin.name());
+      require(
+          standin.getBacklogLimitBytes() >= MIN_DISK_LIMIT_BYTES,
+          "backlog_limit_bytes of '%s' is too small; set it to %s or more",
+          standin.name(),
+          MIN_DISK_LIMIT_BYTES);
       Double retentionS = standin.retentionS();
       require(
           retentionS == null || retentionS > 0,

@@ -58,6 +58,7 @@ public sealed interface NodeConfig {
    * @param service {@code database}, {@code queue} or {@code objects}
    * @param streams names of the form {@code db/N}, {@code queue/TOPIC/N} or {@code objects/N}
    * @param retentionS how long a queue keeps a message; without limit if null
+   * @param backlogLimitBytes the most log and deleted blobs to keep for the backup
    */
   record StandinConfig(
       String name,
@@ -65,8 +66,24 @@ public sealed interface NodeConfig {
       Address address,
       Path dataDirectory,
       List<String> streams,
-      @Nullable Double retentionS)
+      @Nullable Double retentionS,
+      @Nullable Long backlogLimitBytes)
       implements NodeConfig {
+    /** Creates a table with the default {@code backlog_limit_bytes}. */
+    public StandinConfig(
+        String name,
+        String service,
+        Address address,
+        Path dataDirectory,
+        List<String> streams,
+        @Nullable Double retentionS) {
+      this(name, service, address, dataDirectory, streams, retentionS, null);
+    }
+
+    public long getBacklogLimitBytes() {
+      return requireNonNullElse(backlogLimitBytes, 100_000_000_000L);
+    }
+
     public SourceTopology toSourceTopology() {
       return new SourceTopology(name, service, streams);
     }

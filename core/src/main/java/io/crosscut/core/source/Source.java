@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * The backup's view of the streams on one host. One thread calls a source and its cursors. No
  * method waits for the service or makes it wait.
  *
- * <p>Any method throws {@link SourceDivergedException} if the service has lost committed records.
+ * <p>Any method throws {@link SourceDivergedException} if the service has lost committed records,
+ * and {@link SourceTrimmedException} if it has discarded log or blobs that the call needs. {@link
+ * #isReady}, {@link #getHighestEpoch}, {@link #admitStreams} and {@link #setSealed} throw neither.
  */
 public interface Source extends Closeable {
   /** A blob that is being written and that no committed record is known to refer to. */
@@ -24,9 +26,26 @@ public interface Source extends Closeable {
   boolean isReady() throws IOException;
 
   /**
+   * Raises {@code open_epoch} to at least {@code firstEpoch}, and then lets the service accept
+   * writes on its first {@code streamCount} streams (rule 1). Idempotent. Later markers have {@code
+   * streamCount} entries, or more if the service already accepts writes on more streams.
+   */
+  void admitStreams(int streamCount, long firstEpoch) throws IOException;
+
+  /** Returns whether the log does not reproduce the state, or is too long to ship as one delta. */
+  boolean needsSnapshot() throws IOException;
+
+  /**
+   * Opens a snapshot at a recent position, and retains the log after it until {@link #retainFrom}
+   * passes it. Accepts the present history: a recorded divergence is cleared, and cursors on the
+   * lost history stay invalid.
+   */
+  SourceSnapshot openSnapshot() throws IOException;
+
+  /**
    * Ends {@code epoch} in every stream. The caller makes the result durable before it ships it.
    *
-   * @param previous the marker of {@code epoch - 1}, or null if {@code epoch} is 1
+   * @param previous the marker of {@code epoch - 1} or of a snapshot; null for the log's start
    */
   Marker placeMarker(long epoch, @Nullable Marker previous) throws IOException;
 
@@ -40,12 +59,21 @@ public interface Source extends Closeable {
 
   /**
    * Opens a cursor on the records after {@code marker}, or on all records if it is null. Throws
-   * {@link SourceDivergedException} if the source holds data that those records cannot reproduce.
+   * {@link SourceTrimmedException} if the source holds data that those records cannot reproduce.
    */
   SourceCursor openCursor(@Nullable Marker marker) throws IOException;
 
   /** Allows the service to discard log and deleted blobs before {@code marker}. */
   void retainFrom(Marker marker) throws IOException;
+
+  /** Makes the service refuse or accept writes. The setting survives restarts and reboots. */
+  void setSealed(boolean sealed) throws IOException;
+
+  /**
+   * Returns true only if the service is sealed, and no write after {@code marker} was or will be
+   * acknowledged while it stays sealed.
+   */
+  boolean isSealedAt(Marker marker) throws IOException;
 
   /** Lists uploads in progress. Written bytes of a blob never change, and no id is reused. */
   List<Upload> listUploads() throws IOException;

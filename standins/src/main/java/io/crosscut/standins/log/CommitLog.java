@@ -3,8 +3,10 @@ package io.crosscut.standins.log;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.core.codec.ByteWriter;
 import io.crosscut.core.codec.CorruptDataException;
+import io.crosscut.core.codec.Hashes;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.AgentConfig;
+import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.source.MarkerJournal;
@@ -19,35 +21,44 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The service's side of rules 2 to 6: one log, one clock and one control block for all streams of a
- * server. One thread writes; any thread may call {@link #readClock}. After an exception, close it.
+ * server. One thread appends and commits, and must close the log after an exception. One other
+ * thread may trim, and another may admit streams. Any thread may call the remaining methods.
  */
 public final class CommitLog implements Closeable {
-  private record UnpublishedBlock(long position, byte[] body) {}
-
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitLog.class);
-  private static final long SEGMENT_BYTES = 256 << 20;
+  private static final long MAX_SEGMENT_BYTES = 64 << 20;
+  private static final int MIN_SEGMENTS_PER_BACKLOG = 8;
 
   /** A cursor reads whole blocks, so this bounds how far it exceeds its byte limit. */
   private static final int TARGET_BLOCK_BYTES = 128 << 10;
 
   private final Clock clock;
+  private final Disk disk;
+  private final Path dataDirectory;
+  private final long segmentBytes;
   private final RecordLog log;
   private final ControlBlock control;
+  private final Seal seal;
   private final ByteWriter openBlock = new ByteWriter();
-  private final List<UnpublishedBlock> unpublishedBlocks = new ArrayList<>();
+  private final List<LogReader.Entry> unpublishedBlocks = new ArrayList<>();
   private HybridTimestamp lastTimestamp;
+  private boolean isWriting;
   private volatile Checkpoint published;
+  private volatile LogHistory history;
+  private volatile Admission admission;
 
   /**
    * Recovers the log of stand-in {@code name}, makes it durable and publishes it. The caller must
-   * hold the data directory's lock, and reveal no replayed record before this returns.
+   * hold the data directory's lock.
    *
-   * @param replayVisitor receives the records after {@code checkpoint}
+   * @param replayVisitor receives the records after {@code checkpoint}, once they are published
    */
   public CommitLog(
       ClusterConfig config,
@@ -59,51 +70,107 @@ public final class CommitLog implements Closeable {
       LogRecord.Visitor replayVisitor)
       throws IOException {
     this.clock = clock;
-    Path dataDirectory = config.getStandin(name).dataDirectory();
+    this.disk = disk;
+    StandinConfig standin = config.getStandin(name);
+    dataDirectory = standin.dataDirectory();
+    segmentBytes =
+        Math.clamp(standin.getBacklogLimitBytes() / MIN_SEGMENTS_PER_BACKLOG, 1, MAX_SEGMENT_BYTES);
     control =
         controlBlocks.openOrCreateBlock(ControlBlockDirectory.getBlockName(config, name, clock));
+    seal = new Seal(disk, dataDirectory, control);
+    admission = Admission.read(disk, dataDirectory);
+    history = LogHistory.read(disk, dataDirectory).orElse(LogHistory.EMPTY);
     lastTimestamp = checkpoint.timestamp();
     log =
         recoverLog(
             disk,
             dataDirectory,
+            segmentBytes,
             checkpoint,
-            record -> {
-              lastTimestamp = record.timestamp();
-              replayVisitor.visitRecord(record);
-            });
-    try {
+            record -> lastTimestamp = record.timestamp());
+    try (LogReader reader = new LogReader(disk, getLogDirectory(dataDirectory))) {
       if (control.load(Field.READY) == 0) {
-        control.raise(Field.OPEN_EPOCH, readLastMarkerEpoch(config, name, disk) + 1);
-      } else if (!containsPublishedHistory(disk, dataDirectory)) {
+        control.raise(
+            Field.OPEN_EPOCH, Math.max(admission.epoch(), readLastMarkerEpoch(config, name) + 1));
+        seal.initializeField();
+      } else if (!containsPublishedHistory(reader)) {
         LOGGER.error(
             "{} has lost records that it had acknowledged; it keeps serving, but its backup has"
                 + " diverged",
             name);
-        control.store(Field.DIVERGED, 1);
+        control.store(Field.HISTORY_VERSION, control.load(Field.HISTORY_VERSION) | 1);
       }
+      published = startRun();
+      reader.scanEntries(checkpoint.position(), entry -> visitBlock(entry, replayVisitor));
     } catch (IOException | RuntimeException e) {
       log.close();
       throw e;
     }
-    published = publishPosition();
-    control.store(Field.READY, 1);
   }
 
-  /** Opens a data directory's log, makes it durable, and replays it from {@code checkpoint}. */
-  public static RecordLog recoverLog(
+  /**
+   * Records that a restored directory already has state, on {@code streamCount} streams. Does
+   * nothing once a service has started on it.
+   */
+  public static void adoptRestoredDirectory(Disk disk, Path dataDirectory, int streamCount)
+      throws IOException {
+    if (LogHistory.read(disk, dataDirectory).isEmpty()) {
+      new Admission(streamCount, 0).write(disk, dataDirectory);
+      LogHistory.RESTORED.write(disk, dataDirectory);
+    }
+  }
+
+  /** Makes a stopped service's log durable, and replays it from {@code checkpoint}. */
+  public static void replayLog(
       Disk disk, Path dataDirectory, Checkpoint checkpoint, LogRecord.Visitor visitor)
       throws IOException {
+    recoverLog(disk, dataDirectory, MAX_SEGMENT_BYTES, checkpoint, visitor).close();
+  }
+
+  private static RecordLog recoverLog(
+      Disk disk,
+      Path dataDirectory,
+      long segmentBytes,
+      Checkpoint checkpoint,
+      LogRecord.Visitor visitor)
+      throws IOException {
+    long trimPosition =
+        LogHistory.read(disk, dataDirectory).orElse(LogHistory.EMPTY).trimPosition();
+    if (checkpoint.position() < trimPosition) {
+      throw new CorruptDataException(
+          "the state store in "
+              + dataDirectory
+              + " ends at log position "
+              + checkpoint.position()
+              + ", but the log was trimmed to position "
+              + trimPosition
+              + "; restore the directory from a backup");
+    }
     return new RecordLog(
         disk,
         getLogDirectory(dataDirectory),
-        SEGMENT_BYTES,
+        segmentBytes,
         checkpoint.position(),
-        entry -> LogBlock.visitRecords(entry.position(), entry.body(), visitor));
+        entry -> visitBlock(entry, visitor));
+  }
+
+  private static void visitBlock(LogReader.Entry entry, LogRecord.Visitor visitor)
+      throws IOException {
+    LogBlock.visitRecords(entry.position(), entry.body(), visitor);
+    visitor.finishBlock(entry.endPosition());
   }
 
   public static Path getLogDirectory(Path dataDirectory) {
     return dataDirectory.resolve("log");
+  }
+
+  /**
+   * Returns false if the service is sealed. Otherwise records may be appended, and {@link
+   * #commitRecords} must follow even if none is.
+   */
+  public boolean tryBeginWrites() {
+    isWriting = isWriting || seal.tryBeginWrites();
+    return isWriting;
   }
 
   /**
@@ -119,6 +186,9 @@ public final class CommitLog implements Closeable {
       long result,
       ByteBuffer mutations)
       throws IOException {
+    if (!tryBeginWrites()) {
+      throw new IllegalStateException("the log is sealed; call tryBeginWrites before appendRecord");
+    }
     HybridTimestamp timestamp =
         HybridTimestamp.max(lastTimestamp, token)
             .raiseToEpoch(control.load(Field.OPEN_EPOCH))
@@ -144,11 +214,12 @@ public final class CommitLog implements Closeable {
   public void commitRecords(LogRecord.Visitor revealer) throws IOException {
     syncRecords();
     if (unpublishedBlocks.isEmpty()) {
+      endWrites();
       return;
     }
     published = publishPosition();
-    for (UnpublishedBlock block : unpublishedBlocks) {
-      LogBlock.visitRecords(block.position(), block.body(), revealer);
+    for (LogReader.Entry block : unpublishedBlocks) {
+      visitBlock(block, revealer);
     }
     unpublishedBlocks.clear();
   }
@@ -163,11 +234,86 @@ public final class CommitLog implements Closeable {
     return published;
   }
 
+  /** Returns how many of the first streams may serve requests. */
+  public int getServedStreamCount() {
+    return admission.streamCount();
+  }
+
+  /**
+   * Durably starts to serve the first {@code streamCount} streams; with {@code hasAgent}, only
+   * those of them that the agent has admitted (rule 1).
+   */
+  public void serveStreams(int streamCount, boolean hasAgent) throws IOException {
+    long servedCount =
+        hasAgent ? Math.min(streamCount, control.load(Field.ADMITTED_STREAM_COUNT)) : streamCount;
+    if (servedCount > admission.streamCount()) {
+      Admission extended = new Admission((int) servedCount, control.load(Field.OPEN_EPOCH));
+      extended.write(disk, dataDirectory);
+      control.store(Field.SERVED_STREAM_COUNT, servedCount);
+      admission = extended;
+    }
+  }
+
+  public long getSegmentBytes() {
+    return segmentBytes;
+  }
+
+  /** Returns the position from which the agent needs the log; 0 until it says so in this boot. */
+  public long getRetainPosition() {
+    return control.load(Field.RETAIN_FROM);
+  }
+
+  /** Returns the position before which records and obsolete blobs may be deleted. */
+  public long getTrimPosition() {
+    return history.trimPosition();
+  }
+
+  /** Durably raises the trim position to a block boundary that the durable state covers. */
+  public void raiseTrimPosition(long position) throws IOException {
+    if (position > history.trimPosition()) {
+      LogHistory trimmed = new LogHistory(history.runs(), position);
+      trimmed.write(disk, dataDirectory);
+      control.store(Field.TRIM_POSITION, position);
+      history = trimmed;
+    }
+  }
+
+  /** Keeps the block that ends at the trim position, which has that position's fingerprint. */
+  public void deleteTrimmedSegments() throws IOException {
+    log.trimBefore(history.trimPosition() - 1);
+  }
+
+  /** Publishes the recovered log under a new run id. */
+  private Checkpoint startRun() throws IOException {
+    UUID bootId = clock.getBootId();
+    long runId =
+        LongStream.of(
+                bootId.getMostSignificantBits(),
+                bootId.getLeastSignificantBits(),
+                clock.getMonotonicNanos())
+            .reduce(control.load(Field.RUN_ID), Hashes::extendChain);
+    LogHistory extended = history.addRun(new LogHistory.Run(log.getEndPosition(), runId));
+    extended.write(disk, dataDirectory);
+    history = extended;
+    control.store(Field.RUN_ID, runId);
+    control.store(Field.TRIM_POSITION, extended.trimPosition());
+    control.store(Field.SERVED_STREAM_COUNT, admission.streamCount());
+    Checkpoint end = publishPosition();
+    long version = control.load(Field.HISTORY_VERSION);
+    control.store(Field.HISTORY_VERSION, version + version % 2);
+    control.store(Field.READY, 1);
+    return end;
+  }
+
+  private void endWrites() {
+    isWriting = false;
+    seal.endWrites();
+  }
+
   /**
    * Returns an epoch at or above that of every marker which the agent has journaled or still can.
    */
-  private long readLastMarkerEpoch(ClusterConfig config, String name, Disk disk)
-      throws IOException {
+  private long readLastMarkerEpoch(ClusterConfig config, String name) throws IOException {
     Optional<AgentConfig> agent = config.findAgentOf(name);
     if (agent.isEmpty()) {
       return 0;
@@ -182,7 +328,9 @@ public final class CommitLog implements Closeable {
     if (openBlock.getSize() > 0) {
       byte[] body = Arrays.copyOf(openBlock.getArray(), openBlock.getSize());
       openBlock.clear();
-      unpublishedBlocks.add(new UnpublishedBlock(log.append(body), body));
+      long position = log.append(body);
+      unpublishedBlocks.add(
+          new LogReader.Entry(position, log.getEndPosition(), body, log.getFingerprint()));
     }
   }
 
@@ -191,17 +339,18 @@ public final class CommitLog implements Closeable {
     control.store(Field.PREVIOUS_FINGERPRINT, control.load(Field.FINGERPRINT));
     control.store(Field.FINGERPRINT, log.getFingerprint());
     control.raise(Field.COMMITTED_EPOCH, lastTimestamp.epoch());
-    control.raise(Field.COMMITTED_POSITION, log.getEndPosition());
+    control.store(Field.COMMITTED_POSITION, log.getEndPosition());
+    endWrites();
     return new Checkpoint(log.getEndPosition(), lastTimestamp);
   }
 
   /** Also leaves the matching fingerprint in the field that the next publication preserves. */
-  private boolean containsPublishedHistory(Disk disk, Path dataDirectory) throws IOException {
+  private boolean containsPublishedHistory(LogReader reader) throws IOException {
     long position = control.load(Field.COMMITTED_POSITION);
     if (position > log.getEndPosition()) {
       return false;
     }
-    try (LogReader reader = new LogReader(disk, getLogDirectory(dataDirectory))) {
+    try {
       long fingerprint = reader.readFingerprint(position);
       boolean isMatch =
           fingerprint == control.load(Field.FINGERPRINT)

@@ -11,8 +11,11 @@ public interface ControlBlock {
   enum Field {
     /** 1 once the service has recovered its log and published it in this boot. */
     READY,
-    /** 1 once the service has come back without records that it had published. */
-    DIVERGED,
+    /**
+     * Rises by 2 when the service comes back without records that it had published, and is odd
+     * while the service replaces the committed position.
+     */
+    HISTORY_VERSION,
     /** Written by the service before it sets {@code READY}, and by the agent afterwards. */
     OPEN_EPOCH,
     /** The log position before which the agent no longer needs records or deleted blobs. */
@@ -23,7 +26,21 @@ public interface ControlBlock {
     COMMITTED_EPOCH,
     /** Stored before the position, so this or the next field belongs to the position. */
     FINGERPRINT,
-    PREVIOUS_FINGERPRINT
+    PREVIOUS_FINGERPRINT,
+    /** The {@code HISTORY_VERSION} that the agent backs up. Any other is a divergence. */
+    ACCEPTED_HISTORY_VERSION,
+    /** Changes at each start of the service, after it has stored its {@link LogHistory}. */
+    RUN_ID,
+    /** {@link LogHistory#trimPosition}, stored before anything below it is deleted. */
+    TRIM_POSITION,
+    /** The streams in a committed topology. The agent stores it after {@code OPEN_EPOCH}. */
+    ADMITTED_STREAM_COUNT,
+    /** The streams on which the service accepts writes. */
+    SERVED_STREAM_COUNT,
+    /** 1 while the service must refuse writes. It has the same writers as {@code OPEN_EPOCH}. */
+    SEALED,
+    /** 1 from before the service's check of {@code SEALED} until it has published its records. */
+    WRITING
   }
 
   long load(Field field);

@@ -24,5 +24,8 @@ public record LogRecord(
   @FunctionalInterface
   public interface Visitor {
     void visitRecord(LogRecord record) throws IOException;
+
+    /** Called after the last record of the block that ends at {@code endPosition}. */
+    default void finishBlock(long endPosition) throws IOException {}
   }
 }

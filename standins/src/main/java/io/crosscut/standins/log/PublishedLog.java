@@ -6,27 +6,42 @@ import io.crosscut.core.platform.Disk;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.RecordSink;
 import io.crosscut.core.source.SourceDivergedException;
+import io.crosscut.core.source.SourceTrimmedException;
 import io.crosscut.core.storage.LogReader;
 import io.crosscut.standins.log.ControlBlock.Field;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The agent's side of rules 5 and 6: the published part of a {@link CommitLog}. */
 public final class PublishedLog implements Closeable {
   private final String name;
-  private final int streamCount;
+  private final Disk disk;
+  private final Path dataDirectory;
   private final ControlBlock control;
+  private final Seal seal;
   private final LogReader reader;
+  private LogHistory history = LogHistory.EMPTY;
+  private long observedRunId;
+  private long observedTrimPosition;
 
   /** Reads the log of {@code standin}, whose service has set {@code READY} in {@code control}. */
   public PublishedLog(NodeConfig.StandinConfig standin, Disk disk, ControlBlock control) {
     name = standin.name();
-    streamCount = standin.streams().size();
+    this.disk = disk;
+    dataDirectory = standin.dataDirectory();
     this.control = control;
-    reader = new LogReader(disk, CommitLog.getLogDirectory(standin.dataDirectory()));
+    seal = new Seal(disk, dataDirectory, control);
+    reader = new LogReader(disk, CommitLog.getLogDirectory(dataDirectory));
+  }
+
+  /** See {@link Source#admitStreams}. */
+  public void admitStreams(int streamCount, long firstEpoch) {
+    control.raise(Field.OPEN_EPOCH, firstEpoch);
+    control.raise(Field.ADMITTED_STREAM_COUNT, streamCount);
   }
 
   /** See {@link Source#placeMarker}. The marker is valid only if {@link #isCurrent} afterwards. */
@@ -39,35 +54,89 @@ public final class PublishedLog implements Closeable {
     if (previous != null) {
       verifyPosition(previous, position);
     }
+    if (mayContainLaterEpoch) {
+      position = findMarkerPosition(epoch, previousPosition, position);
+    }
+    return createMarker(epoch, position);
+  }
+
+  /** Returns the marker of {@code epoch} at a published block boundary. */
+  public Marker createMarker(long epoch, long position) throws IOException {
+    if (position > getCommittedPosition()) {
+      throw createDivergedError("its log ends before position " + position);
+    }
+    refreshView();
     long fingerprint;
     try {
-      if (mayContainLaterEpoch) {
-        position = findLaterEpoch(epoch, previousPosition, position);
-      }
-      fingerprint = reader.readFingerprint(position);
+      fingerprint = readMarkerFingerprint(position);
     } catch (CorruptDataException e) {
-      throw createDivergedError(String.valueOf(e.getMessage()));
+      throw classifyReadError(position, e);
     }
     checkNotDiverged();
-    long[] positions = new long[streamCount];
-    long[] fingerprints = new long[streamCount];
+    return createMarker(epoch, position, fingerprint);
+  }
+
+  /** Returns a marker with one entry for each stream that can have records. */
+  public Marker createMarker(long epoch, long position, long fingerprint) {
+    long streamCount =
+        Math.max(
+            control.load(Field.ADMITTED_STREAM_COUNT), control.load(Field.SERVED_STREAM_COUNT));
+    long[] positions = new long[Math.max(1, (int) streamCount)];
+    long[] fingerprints = new long[positions.length];
     Arrays.fill(positions, position);
     Arrays.fill(fingerprints, fingerprint);
     return new Marker(epoch, positions, fingerprints);
   }
 
-  public long getHighestEpoch() throws IOException {
-    checkNotDiverged();
+  public long getHighestEpoch() {
     return Math.max(control.load(Field.OPEN_EPOCH), control.load(Field.COMMITTED_EPOCH));
   }
 
-  public void verifyMarker(Marker marker) throws IOException {
-    verifyPosition(marker, control.load(Field.COMMITTED_POSITION));
+  public long getCommittedPosition() {
+    return control.load(Field.COMMITTED_POSITION);
   }
 
-  public void retainFrom(Marker marker) throws IOException {
-    checkNotDiverged();
-    control.raise(Field.RETAIN_FROM, getPosition(marker));
+  public void verifyMarker(Marker marker) throws IOException {
+    verifyPosition(marker, getCommittedPosition());
+  }
+
+  /** Returns whether applying all retained records to an empty state gives the service's state. */
+  public boolean reproducesState() throws IOException {
+    refreshView();
+    return history.startsWithEmptyState() && observedTrimPosition == 0;
+  }
+
+  public long getRetainPosition() {
+    return control.load(Field.RETAIN_FROM);
+  }
+
+  public void setRetainPosition(long position) {
+    control.store(Field.RETAIN_FROM, position);
+  }
+
+  /** Returns a value that changes whenever the service comes back with another history. */
+  public long getHistoryVersion() {
+    return control.load(Field.HISTORY_VERSION);
+  }
+
+  /** Clears a recorded divergence, unless the service has yet to publish its present history. */
+  public void acceptHistory() throws IOException {
+    long version = getHistoryVersion();
+    if (version % 2 != 0 || LogHistory.read(disk, dataDirectory).isEmpty()) {
+      throw createDivergedError("it has not recovered its present data_directory; start it");
+    }
+    control.store(Field.ACCEPTED_HISTORY_VERSION, version);
+  }
+
+  public void setSealed(boolean sealed) throws IOException {
+    seal.setSealed(sealed);
+  }
+
+  /** See {@link Source#isSealedAt}. */
+  public boolean isSealedAt(Marker marker) throws IOException {
+    boolean isFinal = seal.hasStoppedWrites() && getCommittedPosition() == getPosition(marker);
+    verifyMarker(marker);
+    return isFinal && isCurrent();
   }
 
   /** Returns whether the service and the agent still share this block. */
@@ -84,7 +153,7 @@ public final class PublishedLog implements Closeable {
   public long readBlocks(
       long position, long endPosition, long maxEpoch, int maxBytes, RecordSink sink)
       throws IOException {
-    checkNotDiverged();
+    checkRetained(position);
     long limit =
         Math.min(
             Math.min(endPosition, position + Math.max(1, maxBytes)),
@@ -99,9 +168,9 @@ public final class PublishedLog implements Closeable {
         }
         entry = reader.readEntry(next);
       } catch (CorruptDataException e) {
-        throw createDivergedError(String.valueOf(e.getMessage()));
+        throw classifyReadError(next, e);
       }
-      // The service sets the flag before it appends, so no byte of another history gets past here.
+      // The version changes before the service appends, so no byte of another history gets past.
       checkNotDiverged();
       LogBlock.visitRecords(
           next,
@@ -117,6 +186,23 @@ public final class PublishedLog implements Closeable {
   /** Returns the log position of {@code marker}, which is the same for all streams; 0 for null. */
   public static long getPosition(@Nullable Marker marker) {
     return marker == null ? 0 : marker.positions()[0];
+  }
+
+  /** Acts like {@link #findLaterEpoch}, also if a part of the range was trimmed. */
+  private long findMarkerPosition(long epoch, long previousPosition, long endPosition)
+      throws IOException {
+    refreshView();
+    long startPosition = Math.max(previousPosition, observedTrimPosition);
+    try {
+      long position = findLaterEpoch(epoch, startPosition, endPosition);
+      if (position == startPosition && startPosition > previousPosition) {
+        // The first block of a later epoch may be among the trimmed ones.
+        checkRetained(previousPosition);
+      }
+      return position;
+    } catch (CorruptDataException e) {
+      throw classifyReadError(startPosition, e);
+    }
   }
 
   /**
@@ -136,22 +222,77 @@ public final class PublishedLog implements Closeable {
     return position;
   }
 
+  /** Verifies a trimmed position by its run alone. */
   private void verifyPosition(Marker marker, long committedPosition) throws IOException {
-    checkNotDiverged();
+    refreshView();
     long position = getPosition(marker);
+    long fingerprint = marker.fingerprints()[0];
     try {
       if (position > committedPosition
-          || reader.readFingerprint(position) != marker.fingerprints()[0]) {
+          || !history.matchesRun(position, fingerprint)
+          || (!isTrimmed(position) && readMarkerFingerprint(position) != fingerprint)) {
         throw createDivergedError(
             "its log differs at marker " + marker.epoch() + ", position " + position);
       }
     } catch (CorruptDataException e) {
-      throw createDivergedError(String.valueOf(e.getMessage()));
+      if (!isTrimmed(position)) {
+        throw createDivergedError(String.valueOf(e.getMessage()));
+      }
     }
   }
 
+  private long readMarkerFingerprint(long position) throws IOException {
+    return history.computeMarkerFingerprint(position, reader.readFingerprint(position));
+  }
+
+  /**
+   * Closes segments that may have been deleted or replaced, and loads the runs that cover each
+   * committed position loaded before this call.
+   */
+  private void refreshView() throws IOException {
+    long runId = control.load(Field.RUN_ID);
+    long trimPosition = control.load(Field.TRIM_POSITION);
+    if (runId != observedRunId || trimPosition != observedTrimPosition) {
+      reader.close();
+      history = LogHistory.read(disk, dataDirectory).orElse(LogHistory.EMPTY);
+      observedRunId = runId;
+      observedTrimPosition = trimPosition;
+    }
+    checkNotDiverged();
+  }
+
+  /** Throws unless the accepted history's records and blobs after {@code position} are retained. */
+  public void checkRetained(long position) throws IOException {
+    boolean isTrimmed = isTrimmed(position);
+    refreshView();
+    if (isTrimmed) {
+      throw new SourceTrimmedException(
+          "stand-in '"
+              + name
+              + "' has discarded its backlog before position "
+              + observedTrimPosition
+              + ", but the backup needs it from position "
+              + position);
+    }
+  }
+
+  private boolean isTrimmed(long position) {
+    return position < control.load(Field.TRIM_POSITION);
+  }
+
+  /** Throws if trimming explains a failed read at {@code position}; else returns a divergence. */
+  private SourceDivergedException classifyReadError(long position, CorruptDataException cause)
+      throws IOException {
+    checkRetained(position);
+    return createDivergedError(String.valueOf(cause.getMessage()));
+  }
+
   public void checkNotDiverged() throws SourceDivergedException {
-    if (control.load(Field.DIVERGED) != 0) {
+    checkHistoryVersion(control.load(Field.ACCEPTED_HISTORY_VERSION));
+  }
+
+  public void checkHistoryVersion(long expectedVersion) throws SourceDivergedException {
+    if (getHistoryVersion() != expectedVersion) {
       throw createDivergedError(
           "it restarted with a log that is shorter than or different from the one it had"
               + " published");

@@ -75,6 +75,14 @@ final class ClientConnection {
                 + request.stream()
                 + "'; update the client's configuration");
       }
+      if (streamIndex >= server.log().getServedStreamCount()) {
+        throw new StandinException(
+            StandinException.Code.NOT_ADMITTED,
+            "stream "
+                + request.stream()
+                + " is new and not in the backup's topology yet; retry, and check that its agent"
+                + " and the coordinators are running");
+      }
       Limits.checkRange("the token's epoch", request.token().epoch(), 0, MAX_TOKEN_VALUE);
       Limits.checkRange(
           "the token's physicalMicros", request.token().physicalMicros(), 0, MAX_TOKEN_VALUE);
@@ -123,7 +131,7 @@ final class ClientConnection {
    * Every reply passes through here, so each carries a clock that was read after its data (rule 4).
    */
   void sendReplies(List<FrameWriter> replies) {
-    HybridTimestamp clock = server.logClock().get();
+    HybridTimestamp clock = server.log().readClock();
     socket.sendFrames(replies.stream().map(reply -> Reply.finishFrame(reply, clock)).toList());
   }
 

@@ -78,7 +78,7 @@ public final class CommitThread implements Closeable {
       long startNanos = System.nanoTime();
       if (startNanos - nextMaintenanceNanos >= 0) {
         nextMaintenanceNanos = startNanos + MAINTENANCE_INTERVAL_NANOS;
-        service.runMaintenance(pipeline::appendServerRecord);
+        pipeline.runMaintenance(service);
       }
       commitGroup(writes);
       LockSupport.parkNanos(startNanos + MIN_COMMIT_INTERVAL_NANOS - System.nanoTime());

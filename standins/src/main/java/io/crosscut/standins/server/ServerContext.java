@@ -1,15 +1,14 @@
 package io.crosscut.standins.server;
 
-import io.crosscut.client.HybridTimestamp;
+import io.crosscut.standins.log.CommitLog;
 import io.crosscut.standins.service.Service;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.Supplier;
 
 /**
  * What the connections of one server share.
  *
- * @param logClock see {@link WritePipeline#readClock}
+ * @param streamIndexes a concurrent map, which gains the streams that are added to the server
  */
 public record ServerContext(
     UUID clusterId,
@@ -17,4 +16,4 @@ public record ServerContext(
     Map<String, Integer> streamIndexes,
     Service service,
     CommitThread commitThread,
-    Supplier<HybridTimestamp> logClock) {}
+    CommitLog log) {}

@@ -2,6 +2,7 @@ package io.crosscut.standins.server;
 
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.core.codec.ByteWriter;
+import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
@@ -17,6 +18,7 @@ import io.crosscut.standins.log.LogRecord;
 import io.crosscut.standins.log.RequestIdentity;
 import io.crosscut.standins.server.SessionTable.WriteOutcome;
 import io.crosscut.standins.service.Service;
+import io.crosscut.standins.store.LogApplier;
 import io.crosscut.standins.store.StateStore;
 import io.crosscut.standins.store.StateWriter;
 import java.io.Closeable;
@@ -25,10 +27,8 @@ import java.nio.ByteBuffer;
 
 /** Takes writes through deduplication, the commit log and the state store. One thread uses it. */
 public final class WritePipeline implements Closeable {
-  /** With the unflushed memtables, this bounds how much of the log a restart replays. */
-  private static final long CHECKPOINT_INTERVAL_BYTES = 8 << 20;
-
   private final StateWriter stateWriter;
+  private final LogApplier applier;
   private final SessionTable sessions;
   private final CommitLog log;
   private final ByteWriter record = new ByteWriter();
@@ -42,19 +42,29 @@ public final class WritePipeline implements Closeable {
       Clock clock,
       Disk disk,
       ControlBlockDirectory controlBlocks,
-      StateStore store)
+      StateStore store,
+      LogApplier applier)
       throws IOException {
     stateWriter = store.getWriter();
+    this.applier = applier;
     sessions = new SessionTable(store);
     Checkpoint checkpoint = store.readCheckpoint();
     checkpointPosition = checkpoint.position();
-    log = new CommitLog(config, name, clock, disk, controlBlocks, checkpoint, this::replayRecord);
-    stateWriter.writeBatch();
+    log = new CommitLog(config, name, clock, disk, controlBlocks, checkpoint, new Replayer());
+    if (applier.getAppliedPosition() > log.getCheckpoint().position()) {
+      log.close();
+      throw new CorruptDataException(
+          "the state store of '"
+              + name
+              + "' is at position "
+              + applier.getAppliedPosition()
+              + ", after the end of its log; restore the data_directory from a backup");
+    }
   }
 
-  /** See {@link CommitLog#readClock}. Any thread may call it. */
-  public HybridTimestamp readClock() {
-    return log.readClock();
+  /** Returns the log, for the methods that other threads may call. */
+  public CommitLog getLog() {
+    return log;
   }
 
   /** Executes a write unless it is a retry. The reply may be sent after {@link #commitWrites}. */
@@ -68,6 +78,13 @@ public final class WritePipeline implements Closeable {
     try {
       outcome = sessions.findOutcome(identity);
       if (outcome == null) {
+        if (!log.tryBeginWrites()) {
+          throw new StandinException(
+              StandinException.Code.SEALED,
+              "stream "
+                  + request.stream()
+                  + " is sealed for a switchover; write to the promoted services");
+        }
         result = service.executeWrite(streamIndex, request, mutations);
       }
     } catch (StandinException | IllegalArgumentException refusal) {
@@ -88,17 +105,21 @@ public final class WritePipeline implements Closeable {
         .writeLong(outcome.result());
   }
 
-  void appendServerRecord(int streamIndex, ByteBuffer recordMutations) throws IOException {
+  /** Lets the service append its own records unless it is sealed. No write may be uncommitted. */
+  void runMaintenance(Service service) throws IOException {
+    storeCheckpoint();
+    if (log.tryBeginWrites()) {
+      service.runMaintenance(this::appendServerRecord);
+    }
+  }
+
+  private void appendServerRecord(int streamIndex, ByteBuffer recordMutations) throws IOException {
     log.appendRecord(streamIndex, HybridTimestamp.ZERO, RequestIdentity.NONE, 0, recordMutations);
   }
 
   /** Makes the executed writes durable, publishes them, and then shows them to readers. */
   void commitWrites() throws IOException {
-    log.commitRecords(this::applyRecord);
-    if (log.getCheckpoint().position() - checkpointPosition >= CHECKPOINT_INTERVAL_BYTES) {
-      storeCheckpoint();
-    }
-    stateWriter.writeBatch();
+    log.commitRecords(applier);
     sessions.evictSessions();
   }
 
@@ -109,23 +130,29 @@ public final class WritePipeline implements Closeable {
   }
 
   private void storeCheckpoint() throws IOException {
-    sessions.storeSessions();
-    stateWriter.putCheckpoint(log.getCheckpoint());
-    checkpointPosition = log.getCheckpoint().position();
-  }
-
-  private void replayRecord(LogRecord logRecord) throws IOException {
-    applyRecord(logRecord);
-    if (!logRecord.request().equals(RequestIdentity.NONE)) {
-      sessions.addOutcome(
-          logRecord.request(), new WriteOutcome(logRecord.position(), logRecord.result()));
-      sessions.evictSessions();
+    if (log.getCheckpoint().position() > checkpointPosition) {
+      sessions.storeSessions();
+      stateWriter.putCheckpoint(log.getCheckpoint());
+      stateWriter.writeBatch();
+      checkpointPosition = log.getCheckpoint().position();
     }
   }
 
-  private void applyRecord(LogRecord logRecord) throws IOException {
-    stateWriter.applyRecord(
-        logRecord.streamIndex(), logRecord.bytes(), logRecord.offset(), logRecord.length());
+  private final class Replayer implements LogRecord.Visitor {
+    @Override
+    public void visitRecord(LogRecord logRecord) throws IOException {
+      applier.visitRecord(logRecord);
+      if (!logRecord.request().equals(RequestIdentity.NONE)) {
+        sessions.addOutcome(
+            logRecord.request(), new WriteOutcome(logRecord.position(), logRecord.result()));
+      }
+    }
+
+    @Override
+    public void finishBlock(long endPosition) throws IOException {
+      applier.finishBlock(endPosition);
+      sessions.evictSessions();
+    }
   }
 
   @Override

@@ -28,12 +28,19 @@ import org.jspecify.annotations.Nullable;
 public final class DatabaseService implements Service {
   private record Change(RowKey row, @Nullable ByteBuffer value) {}
 
+  private record Routing(ServiceDirectory directory, List<Integer> shardsByStreamIndex) {
+    static Routing create(List<String> streams, ServiceDirectory directory) {
+      return new Routing(
+          directory, streams.stream().map(directory.getShardStreams()::indexOf).toList());
+    }
+  }
+
   private final StateStore store;
   private final Supplier<HybridTimestamp> logClock;
-  private final int shardCount;
-  private final List<Integer> shardsByStreamIndex;
   private final TransactionTable transactions;
-  private final StandinClient recoveryClient;
+  private volatile Routing routing;
+  private ServiceDirectory recoveryDirectory;
+  private StandinClient recoveryClient;
 
   /** Whether each row that the open group commit writes will exist. */
   private final Map<RowKey, Boolean> uncommittedRows = new HashMap<>();
@@ -52,10 +59,15 @@ public final class DatabaseService implements Service {
       throws IOException {
     this.store = store;
     this.logClock = logClock;
-    shardCount = directory.getShardStreams().size();
-    shardsByStreamIndex = streams.stream().map(directory.getShardStreams()::indexOf).toList();
+    routing = Routing.create(streams, directory);
     transactions = new TransactionTable(clock, store, streams.size());
+    recoveryDirectory = directory;
     recoveryClient = new StandinClient(directory);
+  }
+
+  @Override
+  public void updateStreams(List<String> streams, ServiceDirectory directory) {
+    routing = Routing.create(streams, directory);
   }
 
   @Override
@@ -131,7 +143,7 @@ public final class DatabaseService implements Service {
 
   private int readShard(FrameReader arguments) {
     int shard = arguments.readInt();
-    Limits.checkRange("shard", shard, 0, shardCount - 1);
+    Limits.checkRange("shard", shard, 0, routing.directory().getShardStreams().size() - 1);
     return shard;
   }
 
@@ -172,9 +184,16 @@ public final class DatabaseService implements Service {
 
   @Override
   public void runMaintenance(RecordAppender appender) {
+    Routing current = routing;
+    if (!current.directory().equals(recoveryDirectory)) {
+      recoveryClient.close();
+      recoveryDirectory = current.directory();
+      recoveryClient = new StandinClient(recoveryDirectory);
+    }
     // Rule 4: a message from one stream to another carries a token.
     recoveryClient.getCausalContext().observeTimestamp(logClock.get());
-    transactions.recoverTransactions(recoveryClient.getTransactionDriver(), shardsByStreamIndex);
+    transactions.recoverTransactions(
+        recoveryClient.getTransactionDriver(), current.shardsByStreamIndex());
   }
 
   @Override

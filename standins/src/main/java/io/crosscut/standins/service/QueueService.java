@@ -4,6 +4,7 @@ import io.crosscut.core.codec.ByteWriter;
 import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.source.MutationWriter;
+import io.crosscut.standinclient.ServiceDirectory;
 import io.crosscut.standinclient.wire.FrameReader;
 import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Limits;
@@ -12,10 +13,10 @@ import io.crosscut.standins.store.StateStore;
 import io.crosscut.standins.store.StoredValue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The partitions of a queue server. */
@@ -26,7 +27,7 @@ public final class QueueService implements Service {
   private final StateStore store;
   private final Clock clock;
   private final OptionalLong retentionNanos;
-  private final List<QueuePartition> partitions = new ArrayList<>();
+  private final List<QueuePartition> partitions = new CopyOnWriteArrayList<>();
   private final BitSet changedPartitions = new BitSet();
   private long nextExpiryNanos;
 
@@ -41,6 +42,13 @@ public final class QueueService implements Service {
     for (int streamIndex = 0; streamIndex < standin.streams().size(); streamIndex++) {
       partitions.add(
           new QueuePartition(store.readStartOffset(streamIndex), store.readEndOffset(streamIndex)));
+    }
+  }
+
+  @Override
+  public void updateStreams(List<String> streams, ServiceDirectory directory) {
+    while (partitions.size() < streams.size()) {
+      partitions.add(new QueuePartition(0, 0));
     }
   }
 

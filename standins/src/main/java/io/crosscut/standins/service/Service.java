@@ -1,11 +1,13 @@
 package io.crosscut.standins.service;
 
 import io.crosscut.core.source.MutationWriter;
+import io.crosscut.standinclient.ServiceDirectory;
 import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Request;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** The operations of the database, the queue or the object store. */
 public interface Service extends Closeable {
@@ -33,6 +35,14 @@ public interface Service extends Closeable {
 
   /** Blocks until {@code request} can be answered. Called on any thread. */
   Read awaitRead(int streamIndex, Request request) throws InterruptedException;
+
+  /**
+   * Prepares for requests on appended streams. Called on any one thread.
+   *
+   * @param streams this server's present streams, followed by the new and empty ones
+   * @param directory the streams of all servers
+   */
+  default void updateStreams(List<String> streams, ServiceDirectory directory) {}
 
   /** Called on the commit thread a few times a second, when no write is uncommitted. */
   default void runMaintenance(RecordAppender appender) throws IOException {}

@@ -18,6 +18,8 @@ import java.util.UUID;
  * {@code uploads/ID} exists until the blob is committed or discarded. Thread-safe.
  */
 public final class BlobFiles {
+  static final String DIRECTORY_NAME = "blobs";
+
   private static final FileFormat FORMAT = new FileFormat("XBLB", 1);
 
   /** Bounds both the dirty pages of a blob and the duration of its last sync. */
@@ -32,7 +34,7 @@ public final class BlobFiles {
 
   public BlobFiles(Disk disk, Path dataDirectory) {
     this.disk = disk;
-    blobDirectory = dataDirectory.resolve("blobs");
+    blobDirectory = dataDirectory.resolve(DIRECTORY_NAME);
     uploadDirectory = dataDirectory.resolve("uploads");
   }
 
@@ -51,9 +53,18 @@ public final class BlobFiles {
   /** Ends an upload, and deletes its blob unless a committed record refers to it. */
   public void endUpload(UUID blobId, boolean isCommitted) throws IOException {
     if (!isCommitted) {
-      disk.delete(getPath(blobId));
+      // Durably: a blob that outlived its upload file would never be deleted.
+      deleteBlobs(List.of(blobId));
     }
     disk.delete(uploadDirectory.resolve(blobId.toString()));
+  }
+
+  /** Deletes blobs durably. */
+  public void deleteBlobs(List<UUID> blobIds) throws IOException {
+    for (UUID blobId : blobIds) {
+      disk.delete(getPath(blobId));
+    }
+    disk.syncDirectory(blobDirectory);
   }
 
   public List<UUID> listUploadIds() throws IOException {

@@ -24,6 +24,8 @@ import org.rocksdb.util.Environment;
 
 /** An open RocksDB with its native options; journal/standin-state-store.md has the measurements. */
 final class RocksDatabase implements Closeable {
+  static final String DIRECTORY_NAME = "state";
+
   private static boolean isLibraryLoaded;
 
   private final Cache cache = new LRUCache(64 << 20);
@@ -48,6 +50,7 @@ final class RocksDatabase implements Closeable {
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setEnableBlobFiles(true)
         .setMinBlobSize(2048)
+        .setEnableBlobGarbageCollection(true)
         .setUseDirectIoForFlushAndCompaction(true)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0)
@@ -72,7 +75,7 @@ final class RocksDatabase implements Closeable {
 
   static RocksDatabase open(Path dataDirectory, boolean createsIfAbsent) throws IOException {
     loadLibrary(dataDirectory);
-    Path directory = dataDirectory.resolve("state");
+    Path directory = dataDirectory.resolve(DIRECTORY_NAME);
     try {
       return new RocksDatabase(directory, createsIfAbsent);
     } catch (RocksDBException e) {
@@ -100,7 +103,7 @@ final class RocksDatabase implements Closeable {
    * Extracts the native library into the locked data directory and deletes it once it is loaded. By
    * default each killed process would leave a copy in the temporary directory.
    */
-  private static synchronized void loadLibrary(Path dataDirectory) throws IOException {
+  static synchronized void loadLibrary(Path dataDirectory) throws IOException {
     if (!isLibraryLoaded) {
       try {
         NativeLibraryLoader.getInstance().loadLibrary(dataDirectory.toAbsolutePath().toString());

@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
@@ -33,7 +34,7 @@ public final class StateStore implements Closeable {
     boolean visitEntry(long offset, ByteBuffer key, ByteBuffer value) throws IOException;
   }
 
-  private interface RawVisitor {
+  interface RawVisitor {
     boolean visitPair(byte[] key, byte[] value) throws IOException;
   }
 
@@ -77,44 +78,57 @@ public final class StateStore implements Closeable {
         StoreKeys.SEQUENCE_ENTRY,
         StoreKeys.encodeLongs(startOffset),
         false,
-        (key, value) -> {
-          int keyLength = ByteBuffer.wrap(value).getInt();
-          int valueOffset = Integer.BYTES + keyLength;
-          return visitor.visitEntry(
-              wrapSuffix(key).getLong(),
-              ByteBuffer.wrap(value, Integer.BYTES, keyLength),
-              ByteBuffer.wrap(value, valueOffset, value.length - valueOffset));
-        });
+        (key, value) -> decodeEntry(key, value, visitor));
+  }
+
+  private static boolean decodeEntry(byte[] key, byte[] value, EntryVisitor visitor)
+      throws IOException {
+    int keyLength = ByteBuffer.wrap(value).getInt();
+    int valueOffset = Integer.BYTES + keyLength;
+    return visitor.visitEntry(
+        wrapSuffix(key).getLong(),
+        ByteBuffer.wrap(value, Integer.BYTES, keyLength),
+        ByteBuffer.wrap(value, valueOffset, value.length - valueOffset));
   }
 
   /** Visits a whole stream: its keys in order, its last trim if any, and its sequence in order. */
   public void scanStream(int streamIndex, MutationVisitor visitor) throws IOException {
-    scanKeys(
-        streamIndex,
-        new byte[0],
-        (key, value) -> {
-          switch (value) {
-            case StoredValue.Inline(ByteBuffer content) -> visitor.put(key, content);
-            case StoredValue.Blob(BlobReference reference) -> visitor.putBlob(key, reference);
-          }
-          return true;
-        });
-    long startOffset = readStartOffset(streamIndex);
-    if (startOffset > 0) {
-      visitor.trim(startOffset);
+    for (byte kind = StoreKeys.MAP_ENTRY; kind <= StoreKeys.SEQUENCE_ENTRY; kind++) {
+      scanRange(
+          streamIndex,
+          kind,
+          new byte[0],
+          false,
+          (key, value) -> {
+            decodeMutation(key, value, visitor);
+            return true;
+          });
     }
-    scanEntries(
-        streamIndex,
-        startOffset,
-        (offset, key, value) -> {
-          visitor.append(offset, key, value);
-          return true;
-        });
+  }
+
+  /** Passes the mutation that creates one stored pair of a stream to {@code visitor}. */
+  static void decodeMutation(byte[] key, byte[] value, MutationVisitor visitor) throws IOException {
+    switch (key[StoreKeys.PREFIX_BYTES - 1]) {
+      case StoreKeys.MAP_ENTRY -> {
+        switch (StoredValue.decode(value)) {
+          case StoredValue.Inline(ByteBuffer content) -> visitor.put(wrapSuffix(key), content);
+          case StoredValue.Blob(BlobReference blob) -> visitor.putBlob(wrapSuffix(key), blob);
+        }
+      }
+      case StoreKeys.START_OFFSET -> visitor.trim(StoreKeys.decodeLong(value));
+      default ->
+          decodeEntry(
+              key,
+              value,
+              (offset, entryKey, entryValue) -> {
+                visitor.append(offset, entryKey, entryValue);
+                return true;
+              });
+    }
   }
 
   public long readStartOffset(int streamIndex) throws IOException {
-    byte[] value = findRawValue(StoreKeys.createKey(streamIndex, StoreKeys.START_OFFSET));
-    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+    return readLong(StoreKeys.createKey(streamIndex, StoreKeys.START_OFFSET));
   }
 
   /** Returns the offset of the next append, even if every entry was trimmed. */
@@ -151,6 +165,14 @@ public final class StateStore implements Closeable {
     return findRawValue(StoreKeys.createBlobKey(blobId)) != null;
   }
 
+  RocksDB getHandle() {
+    return database.getHandle();
+  }
+
+  long readLong(byte[] key) throws IOException {
+    return StoreKeys.decodeLong(findRawValue(key));
+  }
+
   private byte @Nullable [] findRawValue(byte[] key) throws IOException {
     try {
       return database.getHandle().get(key);
@@ -160,7 +182,7 @@ public final class StateStore implements Closeable {
   }
 
   /** Visits the keys of one stream and kind that are at least {@code minSuffix}. */
-  private void scanRange(
+  void scanRange(
       int streamIndex, byte kind, byte[] minSuffix, boolean isDescending, RawVisitor visitor)
       throws IOException {
     try (Slice lowerBound = new Slice(StoreKeys.createKey(streamIndex, kind, minSuffix));
@@ -180,11 +202,11 @@ public final class StateStore implements Closeable {
     }
   }
 
-  private static ByteBuffer wrapSuffix(byte[] key) {
+  static ByteBuffer wrapSuffix(byte[] key) {
     return ByteBuffer.wrap(key, StoreKeys.PREFIX_BYTES, key.length - StoreKeys.PREFIX_BYTES);
   }
 
-  private static IOException createReadError(RocksDBException cause) {
+  static IOException createReadError(RocksDBException cause) {
     return new IOException("cannot read the state store: " + cause.getMessage(), cause);
   }
 

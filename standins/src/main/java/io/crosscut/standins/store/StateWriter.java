@@ -19,7 +19,7 @@ import org.rocksdb.WriteOptions;
  * Applying a suffix of the log again has no net effect. One thread at a time uses it.
  */
 public final class StateWriter implements Closeable {
-  private interface RocksAction {
+  interface RocksAction {
     void run() throws RocksDBException;
   }
 
@@ -40,12 +40,21 @@ public final class StateWriter implements Closeable {
    */
   public void applyRecord(int streamIndex, byte[] bytes, int offset, int length)
       throws IOException {
-    applier.streamIndex = streamIndex;
-    MutationReader.visitMutations(bytes, offset, length, applier);
-    batchBytes += length;
+    addRecord(streamIndex, bytes, offset, length);
     if (batchBytes >= MAX_BATCH_BYTES) {
       writeBatch();
     }
+  }
+
+  /** Adds a record to the batch, which only {@link #writeBatch} applies. */
+  void addRecord(int streamIndex, byte[] bytes, int offset, int length) throws IOException {
+    applier.streamIndex = streamIndex;
+    MutationReader.visitMutations(bytes, offset, length, applier);
+    batchBytes += length;
+  }
+
+  void putLongs(byte[] key, long... values) throws IOException {
+    runAction(() -> batch.put(key, StoreKeys.encodeLongs(values)));
   }
 
   /** Stores the position up to which all records and all sessions were passed to this writer. */
@@ -77,7 +86,7 @@ public final class StateWriter implements Closeable {
     }
   }
 
-  private static void runAction(RocksAction action) throws IOException {
+  static void runAction(RocksAction action) throws IOException {
     try {
       action.run();
     } catch (RocksDBException e) {

@@ -2,6 +2,7 @@ package io.crosscut.standins.store;
 
 import java.nio.ByteBuffer;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The keys of the state store: a 2-byte stream index, a kind, and a suffix. */
 final class StoreKeys {
@@ -22,6 +23,9 @@ final class StoreKeys {
   static final byte CHECKPOINT = 0;
   static final byte SESSION = 1;
   static final byte COMMITTED_BLOB = 2;
+  static final byte APPLIED_POSITION = 3;
+  static final byte OBSOLETE_BLOB = 4;
+  static final byte OBSOLETE_BYTES = 5;
 
   private StoreKeys() {}
 
@@ -35,6 +39,11 @@ final class StoreKeys {
     byte[] bytes = new byte[values.length * Long.BYTES];
     ByteBuffer.wrap(bytes).asLongBuffer().put(values);
     return bytes;
+  }
+
+  /** Returns the first 8 bytes of {@code value}; 0 if it is absent or empty. */
+  static long decodeLong(byte @Nullable [] value) {
+    return value == null || value.length == 0 ? 0 : ByteBuffer.wrap(value).getLong();
   }
 
   static byte[] createSequenceKey(int streamIndex, long offset) {

@@ -1,0 +1,73 @@
+package io.crosscut.standins.log;
+
+import io.crosscut.core.platform.Disk;
+import io.crosscut.core.storage.AtomicFiles;
+import io.crosscut.core.storage.FileFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What is known of a log without reading it. Each start of the service is a run with a new id, so a
+ * disk that was rolled back and written again has another run at the same position, which is
+ * detectable even after that position was trimmed.
+ *
+ * @param runs in the order of their start positions
+ * @param trimPosition a block boundary; records and obsolete blobs before it may be deleted
+ */
+record LogHistory(List<Run> runs, long trimPosition) {
+  /** Wrote the blocks that end after {@code startPosition}, up to the next run's start. */
+  record Run(long startPosition, long id) {}
+
+  static final LogHistory EMPTY = new LogHistory(List.of(), 0);
+
+  /** The history of a restored directory, where position 0 does not mean an empty state. */
+  static final LogHistory RESTORED = new LogHistory(List.of(new Run(-1, -1)), 0);
+
+  private static final FileFormat FORMAT = new FileFormat("XHIS", 1);
+  private static final String FILE_NAME = "history";
+  private static final long RUN_ID_MASK = -1L << Integer.SIZE;
+
+  static Optional<LogHistory> read(Disk disk, Path dataDirectory) throws IOException {
+    return AtomicFiles.readValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, LogHistory.class);
+  }
+
+  void write(Disk disk, Path dataDirectory) throws IOException {
+    AtomicFiles.writeValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, this);
+  }
+
+  /** Returns this history with {@code run} in place of the runs that have left no block. */
+  LogHistory addRun(Run run) {
+    return new LogHistory(
+        Stream.concat(
+                runs.stream().filter(earlier -> earlier.startPosition() < run.startPosition()),
+                Stream.of(run))
+            .toList(),
+        trimPosition);
+  }
+
+  boolean startsWithEmptyState() {
+    return findRunId(0) == 0;
+  }
+
+  /** Returns a marker's fingerprint: 32 bits of the run's id, then 32 of the log's fingerprint. */
+  long computeMarkerFingerprint(long position, long logFingerprint) {
+    return (findRunId(position) & RUN_ID_MASK) | (logFingerprint & ~RUN_ID_MASK);
+  }
+
+  /** Returns whether the run in {@code markerFingerprint} wrote the log at {@code position}. */
+  boolean matchesRun(long position, long markerFingerprint) {
+    return computeMarkerFingerprint(position, markerFingerprint) == markerFingerprint;
+  }
+
+  private long findRunId(long position) {
+    for (Run run : runs.reversed()) {
+      if (run.startPosition() < position) {
+        return run.id();
+      }
+    }
+    return 0;
+  }
+}
