@@ -1,7 +1,7 @@
 package io.crosscut.cli;
 
-import io.crosscut.core.config.ConfigWatcher;
 import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.ConfigWatcher;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.standins.StandinServer;
