@@ -1,5 +1,11 @@
 package io.crosscut.cli;
 
+import io.crosscut.testkit.stall.TimedControlBlocks;
+import picocli.CommandLine.Option;
+import io.crosscut.standins.log.MappedControlBlockDirectory;
+import org.jspecify.annotations.Nullable;
+import io.crosscut.standins.log.ControlBlockDirectory;
+import java.nio.file.Path;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigWatcher;
 import io.crosscut.core.platform.Clock;
@@ -13,11 +19,17 @@ import picocli.CommandLine.Command;
     name = "standin",
     description = "Runs one server of the stand-in database, queue or object store.")
 final class StandinCommand extends NodeCommand {
-  @Override
+  /** Set by {@code bench}, which measures how long writes wait on backup. */
+@Option(names = TimedControlBlocks.OPTION, hidden = true) @Nullable Path accessTimesDirectory;
+
+@Override
   Throwable runNode(ClusterConfig config, Clock clock, Disk disk) throws IOException {
-    StandinServer server = StandinServer.start(config, name, clock, disk);
+ControlBlockDirectory blocks = new MappedControlBlockDirectory(config.getControlDirectory());
+if (accessTimesDirectory != null) { blocks = new TimedControlBlocks(blocks, accessTimesDirectory); }
+StandinServer server = StandinServer.start(config, name, clock, disk, blocks);
     try (ConfigWatcher _ = new ConfigWatcher(configOption.file, config, server::updateConfig)) {
       return server.awaitFailure();
     }
+
   }
 }

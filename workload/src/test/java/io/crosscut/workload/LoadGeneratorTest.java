@@ -18,6 +18,7 @@ import io.crosscut.workload.check.Observations;
 import io.crosscut.workload.check.RestoredCut;
 import io.crosscut.workload.check.RestoredCutReader;
 import io.crosscut.workload.check.ViolationType;
+import io.crosscut.workload.generator.ClientProcess;
 import io.crosscut.workload.generator.LoadCounters;
 import io.crosscut.workload.generator.LoadGenerator;
 import io.crosscut.workload.generator.LoadReport;
@@ -34,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -103,8 +105,13 @@ class LoadGeneratorTest {
   }
 
   private LoadGenerator startLoad() throws Exception {
+    return startLoad(_ -> {});
+  }
+
+  private LoadGenerator startLoad(Consumer<ClientProcess> initialFault) throws Exception {
     LoadGenerator generator = LoadGenerator.createWithHistory(workload, services.getDirectory());
     generator.prepare();
+    generator.getClientProcesses().forEach(initialFault);
     generator.start();
     return generator;
   }
@@ -120,7 +127,7 @@ class LoadGeneratorTest {
   private Checker.RestoredCutResult checkServices(LoadGenerator generator) throws Exception {
     RestoredCut cut =
         RestoredCutReader.readCut(generator.getHistory(), 1, services.getDirectory(), true);
-    return new Checker(workload, generator.getHistory())
+    return new Checker(workload, generator.getHistory(), List.of())
         .checkRestoredCut(cut, null, generator.getEndNanos());
   }
 
@@ -166,8 +173,9 @@ class LoadGeneratorTest {
         .isGreaterThan(1490);
 
     Checker.AnnouncedCutsResult announced =
-        new Checker(workload, history)
-            .checkAnnouncedCuts(new Observations(List.of(), cuts, List.of(), List.of()));
+        new Checker(workload, history, List.of())
+            .checkAnnouncedCuts(
+                new Observations(List.of(), cuts, List.of(), List.of(), List.of(), List.of()));
     assertThat(announced.violations().getExamples()).isEmpty();
     assertThat(announced.checked().dependencies()).isPositive();
   }
@@ -205,6 +213,45 @@ class LoadGeneratorTest {
       source.close();
     }
     return cuts;
+  }
+
+  @Test
+  void killedClientsLoseTheirInstancesAndConsumersResume() throws Exception {
+    startServices(PAYMENTS + CONSUMER);
+    LoadGenerator generator =
+        startLoad(
+            process ->
+                process.blockTraffic(
+                    ClientProcess.Direction.REPLIES, services.getDirectory().getShardStreams()));
+    while (listRows().size() <= generator.getCounters().rows() + 4) {
+      Thread.sleep(10);
+    }
+    for (ClientProcess process : generator.getClientProcesses()) {
+      process.killProcess();
+      process.unblockTraffic(
+          ClientProcess.Direction.REPLIES, services.getDirectory().getShardStreams());
+      process.restartProcess();
+    }
+    finishLoad(generator);
+
+    assertThat(generator.getCounters().rows()).isLessThan(listRows().size());
+    assertThat(generator.getCounters().messages()).isLessThan(60);
+    assertThat(generator.getReport().failedOperationCount()).isZero();
+    assertThat(client.getQueue().fetchOffset("events", 0, "bank").join().orElse(0))
+        .isEqualTo(generator.getReport().chains().get(1).finished());
+    assertThat(checkServices(generator).violations().getExamples()).isEmpty();
+  }
+
+  @Test
+  void pausedClientsSendNothingUntilResumed() throws Exception {
+    startServices(PAYMENTS);
+    LoadGenerator generator = startLoad(process -> process.setPaused(true));
+    generator.awaitEnd();
+    assertThat(listObjects()).isEmpty();
+
+    generator.getClientProcesses().forEach(process -> process.setPaused(false));
+
+    assertThat(finishLoad(generator).getCounters().messages()).isEqualTo(60);
   }
 
   @Test

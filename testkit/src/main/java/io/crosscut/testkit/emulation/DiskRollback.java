@@ -1,5 +1,10 @@
 package io.crosscut.testkit.emulation;
 
+import io.crosscut.testkit.local.Directories;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import io.crosscut.core.platform.Disk;
+import java.io.Closeable;
 import io.crosscut.core.platform.DiskFile;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.testkit.emulation.UndoRecord.DirectorySynced;
@@ -17,22 +22,43 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/**
- * Undoes the disk changes of a stopped node from its {@link UndoJournal}. The journal no longer
- * matches the disk afterwards, so the caller must delete it.
- */
-public final class DiskRollback {
-  private DiskRollback() {}
+/** Changes the disk of a stopped node from its {@link UndoJournal}. */
+public final class DiskRollback implements Closeable {
+private final Path journalDirectory;
+private final @Nullable UndoJournal journal;
+private final Disk disk;
+
+/** If {@code isJournaled}, the changes can be undone in turn; otherwise closing deletes the journal. */
+public DiskRollback(Path journalDirectory, boolean isJournaled) throws IOException {
+this.journalDirectory = journalDirectory;
+journal = isJournaled ? new UndoJournal(journalDirectory) : null;
+disk = journal == null ? new SystemDisk() : new JournalingDisk(new SystemDisk(), journal);
+}
+
+/** Deletes {@code directory} with its content. */
+public void deleteDirectory(Path directory) throws IOException {
+if (Files.exists(directory)) {
+try (Stream<Path> paths = Files.walk(directory)) {
+  for (Path file : paths.filter(Files::isRegularFile).toList()) { disk.delete(file); }
+}}
+Directories.deleteRecursively(directory);
+}
+
+@Override public void close() throws IOException {
+if (journal == null) { Directories.deleteRecursively(journalDirectory); } else { journal.close(); }
+}
+
 
   /** Undoes each change that no sync followed, as power loss does, and returns their count. */
-  public static int undoUnsyncedChanges(Path journalDirectory) throws IOException {
+  public int undoUnsyncedChanges() throws IOException {
     List<UndoRecord> records = UndoJournal.readRecords(journalDirectory);
     Set<Long> syncedInodes = new HashSet<>();
     Set<Path> syncedDirectories = new HashSet<>();
     List<UndoRecord> changes = new ArrayList<>();
-    for (UndoRecord undoRecord : records.reversed()) {
+    for (UndoRecord undoRecord : records.reversed().stream().takeWhile(entry -> !(entry instanceof UndoRecord.DiskSynced)).toList()) {
       switch (undoRecord) {
-        case FileSynced sync -> syncedInodes.add(sync.inode());
+        case UndoRecord.DiskSynced _ -> {}
+case FileSynced sync -> syncedInodes.add(sync.inode());
         case DirectorySynced sync -> syncedDirectories.add(Path.of(sync.path()));
         case Modified change -> {
           if (!syncedInodes.contains(change.inode())) {
@@ -52,7 +78,7 @@ public final class DiskRollback {
   /**
    * Undoes each change after the {@link System#nanoTime} {@code nanos}, and returns their count.
    */
-  public static int undoChangesAfter(Path journalDirectory, long nanos) throws IOException {
+  public int undoChangesAfter( long nanos) throws IOException {
     List<UndoRecord> records = UndoJournal.readRecords(journalDirectory);
     return undoChanges(
         records.reversed().stream()
@@ -65,7 +91,7 @@ public final class DiskRollback {
   }
 
   /** Names come first, so that a file whose deletion is undone is found again. */
-  private static int undoChanges(List<UndoRecord> newestFirst, List<UndoRecord> allRecords)
+  private int undoChanges(List<UndoRecord> newestFirst, List<UndoRecord> allRecords)
       throws IOException {
     Set<String> candidatePaths = new HashSet<>();
     for (UndoRecord undoRecord : allRecords) {
@@ -88,26 +114,26 @@ public final class DiskRollback {
     }
     for (UndoRecord undoRecord : newestFirst) {
       if (undoRecord instanceof Modified change && pathsByInode.containsKey(change.inode())) {
-        try (DiskFile file = new SystemDisk().openForWriting(pathsByInode.get(change.inode()))) {
+        try (DiskFile file = disk.openForWriting(pathsByInode.get(change.inode()))) {
           file.write(ByteBuffer.wrap(change.oldBytes()), change.offset());
           file.truncate(change.oldSize());
         }
       }
     }
-    return newestFirst.size();
+    if (journal != null) { journal.appendRecord(new UndoRecord.DiskSynced(System.nanoTime())); } return newestFirst.size();
   }
 
   /** Also correct if the process was killed before it made the recorded change. */
-  private static void undoRelink(Relinked change) throws IOException {
+  private void undoRelink(Relinked change) throws IOException {
     Path path = Path.of(change.path());
     if (change.source() != null
         && Files.notExists(Path.of(change.source()))
         && Files.exists(path)) {
-      Files.move(path, Path.of(change.source()));
+      Files.createDirectories(Path.of(change.source()).getParent()); disk.rename(path, Path.of(change.source()));
     }
-    Files.deleteIfExists(path);
+    if (Files.exists(path)) { disk.delete(path); }
     if (change.oldFileLink() != null) {
-      Files.createLink(path, Path.of(change.oldFileLink()));
+      if (journal != null) { journal.appendRecord(new Relinked(System.nanoTime(), change.path(), null, null)); } Files.createDirectories(path.getParent()); Files.createLink(path, Path.of(change.oldFileLink()));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.crosscut.testkit.emulation;
 
+import java.io.Closeable;
 import io.crosscut.core.codec.Cbor;
 import io.crosscut.core.system.SystemDisk;
 import java.io.BufferedInputStream;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * process appends to its own file. Deleted and replaced files stay there as hard links, which also
  * keeps their inode numbers from being reused.
  */
-final class UndoJournal {
+final class UndoJournal implements Closeable {
   private static final String RECORD_DIRECTORY = "records";
 
   private final Path linkDirectory;
@@ -82,4 +83,6 @@ final class UndoJournal {
     records.sort(Comparator.comparingLong(UndoRecord::startNanos));
     return records;
   }
+
+@Override public void close() throws IOException { output.close(); }
 }

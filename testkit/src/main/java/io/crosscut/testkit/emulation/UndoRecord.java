@@ -34,4 +34,7 @@ sealed interface UndoRecord {
   record FileSynced(long startNanos, long inode) implements UndoRecord {}
 
   record DirectorySynced(long startNanos, String path) implements UndoRecord {}
+
+/** The runner has replaced the disk's content, all of which counts as synced. */
+record DiskSynced(long startNanos) implements UndoRecord {}
 }

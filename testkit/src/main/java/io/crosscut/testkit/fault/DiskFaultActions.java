@@ -1,5 +1,7 @@
 package io.crosscut.testkit.fault;
 
+import java.util.stream.Stream;
+import io.crosscut.workload.Schedule;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -35,10 +37,9 @@ final class DiskFaultActions {
   private final Timeline timeline;
   private final SplittableRandom random;
 
-  /** The last fault that deleted each node's undo journal. */
-  private final Map<String, Fault> journalResets = new HashMap<>();
+  private final StateSnapshots snapshots;
 
-  DiskFaultActions(FaultContext context, FaultTargets targets, long seed) {
+  DiskFaultActions(FaultContext context, FaultTargets targets, StateSnapshots snapshots, long seed) { this.snapshots = snapshots;
     this.context = context;
     this.targets = targets;
     nodeFaults = context.nodeFaults();
@@ -48,19 +49,13 @@ final class DiskFaultActions {
 
   Task wipeDisks(AppliedFault applied)
       throws FaultNotApplicableException, IOException, InterruptedException {
-    List<LocalNode> nodes = targets.selectDiskUsers(applied);
-    Task deletion = killAndChangeDisks(applied, nodes, () -> nodeFaults.deleteData(nodes));
-    Task restart = applied.scheduleRestart(timeline, () -> nodeFaults.restartNodes(nodes));
-    return () -> {
-      deletion.run();
-      restart.run();
-    };
-  }
+    targets.selectDiskUsers(applied);
+    return replaceDisks(applied, Long.MIN_VALUE, killAndChangeDisks(applied, DiskFaultActions::deleteData)); }
 
   Task destroyNodes(AppliedFault applied)
       throws FaultNotApplicableException, IOException, InterruptedException {
-    List<LocalNode> nodes = targets.selectDiskUsers(applied);
-    return killAndChangeDisks(applied, nodes, () -> nodeFaults.deleteData(nodes));
+    targets.selectDiskUsers(applied);
+    return killAndChangeDisks(applied, DiskFaultActions::deleteData);
   }
 
   /**
@@ -74,19 +69,7 @@ final class DiskFaultActions {
         HostFaultActions.createPartition(hosts, targets.listAllHosts(), true);
     context.effects().addEffects(silence);
     Task rollback =
-        killAndChangeDisks(
-            applied, nodes, () -> undoChanges(applied, nodes, DiskRollback::undoUnsyncedChanges));
-    context
-        .effects()
-        .addEffects(
-            hosts.stream()
-                .map(
-                    host ->
-                        new HostEffect.Reboot(
-                            host,
-                            new UUID(random.nextLong(), random.nextLong()),
-                            System.nanoTime()))
-                .toList());
+        killAndChangeDisks(applied, (_, disk) -> applied.addDiskChanges(disk.undoUnsyncedChanges())); rebootHosts(hosts);
     Task restart =
         applied.scheduleRestart(
             timeline,
@@ -102,37 +85,13 @@ final class DiskFaultActions {
 
   Task rollBackDisks(AppliedFault applied)
       throws FaultNotApplicableException, IOException, InterruptedException {
-    List<LocalNode> nodes = targets.selectDiskUsers(applied);
+    targets.selectDiskUsers(applied);
     double toS = requireNonNull(applied.getFault().toS());
-    for (LocalNode node : nodes) {
-      if (node.role() == Role.STANDIN) {
-        throw new FaultNotApplicableException(
-            "the RocksDB files of " + node.name() + " are written outside the emulated disk");
-      }
-      Fault reset = journalResets.get(node.name());
-      if (reset != null && toS <= reset.atS()) {
-        throw new FaultNotApplicableException(
-            "the history of "
-                + node.name()
-                + "'s disk starts after "
-                + FaultScheduler.describeFault(reset));
-      }
-    }
-    Task rollback =
-        killAndChangeDisks(
-            applied,
-            nodes,
-            () ->
-                undoChanges(
-                    applied,
-                    nodes,
-                    journal -> DiskRollback.undoChangesAfter(journal, timeline.toNanos(toS))));
-    Task restart = applied.scheduleRestart(timeline, () -> nodeFaults.restartNodes(nodes));
-    return () -> {
-      rollback.run();
-      restart.run();
-    };
-  }
+    long diskNanos = snapshots.getRollbackNanos(toS);
+return replaceDisks(applied, diskNanos, killAndChangeDisks(applied, (node, disk) -> {
+  applied.addDiskChanges(disk.undoChangesAfter(diskNanos));
+  if (node.role() == Role.STANDIN) { snapshots.restoreSnapshot(node, toS); }
+})); }
 
   /** A node that exits on the disk's error is restarted when the disk has space again. */
   Task fillDisks(AppliedFault applied) throws FaultNotApplicableException, IOException {
@@ -168,7 +127,7 @@ final class DiskFaultActions {
   Task flipStoredBits(AppliedFault applied) throws FaultNotApplicableException, IOException {
     List<Path> directories =
         targets.selectNodes(applied).stream()
-            .map(node -> requireNonNull(node.dataDirectory()))
+            .flatMap(node -> Stream.ofNullable(node.dataDirectory()))
             .distinct()
             .toList();
     int flippedCount = 0;
@@ -179,39 +138,46 @@ final class DiskFaultActions {
     if (flippedCount == 0) {
       throw new FaultNotApplicableException("the target stores no data");
     }
-    applied.setDiskChangeCount(flippedCount);
+    applied.addDiskChanges(flippedCount);
     return applied::markUndone;
   }
 
-  /** Kills {@code nodes} now, and returns the task that runs {@code change} on their disks. */
-  private Task killAndChangeDisks(AppliedFault applied, List<LocalNode> nodes, Task change)
-      throws IOException, InterruptedException {
-    nodes.forEach(node -> journalResets.put(node.name(), applied.getFault()));
-    nodeFaults.killNodes(nodes);
-    return () -> {
-      // Overlapping faults must not change one disk concurrently.
-      synchronized (this) {
-        change.run();
-        for (LocalNode node : nodes) {
-          Directories.deleteRecursively(context.effects().getJournalDirectory(node.name()));
-        }
-      }
-    };
-  }
+  /** Returns the task that runs {@code change}, which leaves the disks as of {@code diskNanos}, and restarts. */
+private Task replaceDisks(AppliedFault applied, long diskNanos, Task change) throws IOException {
+List<String> sources = applied.listNames(Role.STANDIN);
+rebootHosts(sources);
+applied.setDiskNanos(diskNanos);
+if (sources.stream().anyMatch(source -> context.cluster().getConfig().getStandin(source).service().equals("queue"))) { context.generator().restartConsumers(); }
+Task restart = applied.scheduleRestart(timeline, () -> nodeFaults.restartNodes(applied.listNodes()));
+return () -> { change.run(); restart.run(); };
+}
 
-  @FunctionalInterface
-  private interface JournalReplay {
-    int undoChanges(Path journalDirectory) throws IOException;
-  }
+private void rebootHosts(List<String> hosts) throws IOException {
+context.effects().addEffects(hosts.stream().map(host -> new HostEffect.Reboot(host, new UUID(random.nextLong(), random.nextLong()), System.nanoTime())).toList());
+}
 
-  private void undoChanges(AppliedFault applied, List<LocalNode> nodes, JournalReplay replay)
-      throws IOException {
-    int changeCount = 0;
-    for (String name : nodes.stream().map(LocalNode::name).distinct().toList()) {
-      changeCount += replay.undoChanges(context.effects().getJournalDirectory(name));
+@FunctionalInterface private interface DiskChange { void changeDisk(LocalNode node, DiskRollback disk) throws IOException; }
+
+/** Kills the fault's nodes now, and returns the task that runs {@code change} on their disks. */
+private Task killAndChangeDisks(AppliedFault applied, DiskChange change) throws IOException, InterruptedException { List<LocalNode> nodes = applied.listNodes();
+nodeFaults.killNodes(nodes);
+return () -> {
+// Overlapping faults must not change one disk concurrently.
+synchronized (this) {
+  for (LocalNode node : nodes) {
+    if (node.instance() == 0 && !node.isClient()) {
+      try (DiskRollback disk = new DiskRollback(context.effects().getJournalDirectory(node.name()), isUndoneLater(applied.getFault(), node))) { change.changeDisk(node, disk); }
     }
-    applied.setDiskChangeCount(changeCount);
   }
+}};
+}
+
+private boolean isUndoneLater(Fault fault, LocalNode node) {
+return context.workload().getSchedule().faults().stream().anyMatch(later -> later.action() == Schedule.Action.ROLLBACK && later.atS() > fault.atS() && HostEmulation.canHit(later, node.role())
+ && requireNonNull(later.toS()) <= timeline.getElapsedS() + requireNonNullElse(fault.forS(), 0.0));
+}
+
+private static void deleteData(LocalNode node, DiskRollback disk) throws IOException { disk.deleteDirectory(requireNonNull(node.dataDirectory())); }
 
   /** An exit with any other error remains an entry of the report's {@code errors}. */
   private List<LocalNode> holdExitedNodes(AppliedFault applied)

@@ -35,14 +35,14 @@ final class FaultActions {
   private final Timeline timeline;
   private final Random random;
 
-  FaultActions(FaultContext context) {
+  FaultActions(FaultContext context, StateSnapshots snapshots) {
     this.context = context;
     nodeFaults = context.nodeFaults();
     timeline = context.timeline();
     random = new Random(context.workload().getSeed());
     targets = new FaultTargets(context, random.nextLong());
     hostActions = new HostFaultActions(context, targets);
-    diskActions = new DiskFaultActions(context, targets, context.workload().getSeed());
+    diskActions = new DiskFaultActions(context, targets, snapshots, context.workload().getSeed());
   }
 
   Task applyFault(AppliedFault applied)

@@ -1,5 +1,6 @@
 package io.crosscut.testkit.fault;
 
+import io.crosscut.workload.generator.LoadGenerator;
 import io.crosscut.core.config.Role;
 import io.crosscut.link.LinkClient;
 import io.crosscut.testkit.bench.BackupObserver;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * What faults act on. {@code observer} and {@code link} are null in a run without backup.
  *
  * @param streams all stream names, in the order that an index selects from
- * @param writeCountsByStream returns the writes so far by stream name
+ 
  */
 public record FaultContext(
     Workload workload,
@@ -29,7 +30,7 @@ public record FaultContext(
     @Nullable BackupObserver observer,
     @Nullable LinkClient link,
     List<String> streams,
-    Supplier<Map<String, Long>> writeCountsByStream,
+    LoadGenerator generator,
     SkippedItems skipped) {
   /** Returns the names of the standbys that run, are not paused and hear a peer. */
   public List<String> listWorkingStandbys() {

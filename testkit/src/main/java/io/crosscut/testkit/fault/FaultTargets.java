@@ -1,5 +1,6 @@
 package io.crosscut.testkit.fault;
 
+import java.util.Random;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -17,20 +18,12 @@ import java.util.Optional;
 /** Selects the processes and hosts of each fault, and remembers them for {@code previous}. */
 final class FaultTargets {
   private final LocalCluster cluster;
-  private final TargetResolver resolver;
+  private final FaultContext context; private final Random random;
   private volatile List<List<LocalNode>> previousTargets = List.of();
 
   FaultTargets(FaultContext context, long seed) {
     cluster = context.cluster();
-    resolver =
-        new TargetResolver(
-            cluster.getConfig(),
-            context.streams(),
-            cluster::isSpare,
-            () -> Optional.ofNullable(context.observer()).flatMap(BackupObserver::findLeader),
-            context.writeCountsByStream(),
-            seed);
-  }
+    this.context = context; random = new Random(seed); }
 
   /** Returns the smallest processes that serve the target, and records them in {@code applied}. */
   List<LocalNode> selectNodes(AppliedFault applied) throws FaultNotApplicableException {
@@ -40,13 +33,11 @@ final class FaultTargets {
     return nodes;
   }
 
-  /** An agent's spare shares its disk. */
-  List<LocalNode> selectDiskUsers(AppliedFault applied) throws FaultNotApplicableException {
-    return selectNodes(applied).stream()
-        .flatMap(node -> resolver.getProcesses(node.name()).stream())
-        .distinct()
-        .toList();
-  }
+  /** An agent's spare shares its disk, and a service's disk is that of its host. */
+void selectDiskUsers(AppliedFault applied) throws FaultNotApplicableException {
+List<String> names = selectNodes(applied).stream().map(LocalNode::name).toList();
+applied.addNodes(cluster.listNodes().stream().filter(node -> names.contains(node.name()) || names.contains(getHost(node))).toList());
+ }
 
   /** Returns the target's hosts, and records all their processes in {@code applied}. */
   List<String> selectHosts(AppliedFault applied) throws FaultNotApplicableException {
@@ -65,7 +56,7 @@ final class FaultTargets {
     for (String peer : fault.from()) {
       (peer.equals("previous")
               ? previousTargets
-              : resolver.resolveTargets(peer.contains(":") ? peer : peer + ":all", 1))
+              : createResolver().resolveTargets(peer.contains(":") ? peer : peer + ":all", 1))
           .forEach(nodes::addAll);
     }
     return fault.from().isEmpty() ? listAllHosts() : listHosts(nodes);
@@ -85,7 +76,7 @@ final class FaultTargets {
           fault.action() == Schedule.Action.FLIP_STORED_BITS
               ? 1
               : requireNonNullElse(fault.count(), 1);
-      List<List<LocalNode>> targets = resolver.resolveTargets(target, count);
+      List<List<LocalNode>> targets = createResolver().resolveTargets(target, count);
       previousTargets = targets;
       return targets;
     }
@@ -107,4 +98,8 @@ final class FaultTargets {
   private String getHost(LocalNode node) {
     return HostEffect.getHost(cluster.getConfig(), node.name());
   }
+
+/** The configuration can change between faults. */
+private TargetResolver createResolver() {
+return new TargetResolver(cluster.getConfig(), context.streams(), context.workload().getTopology().getClientProcesses(), cluster::isSpare, () -> Optional.ofNullable(context.observer()).flatMap(BackupObserver::findLeader), context.generator()::getWriteCountsByStream, random); }
 }

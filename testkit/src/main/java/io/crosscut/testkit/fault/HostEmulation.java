@@ -37,7 +37,7 @@ public final class HostEmulation {
     List<Fault> faults = workload.getSchedule().faults();
     Workload.ClockSpec clocks = workload.clocks();
     if (clocks == null
-        && faults.stream().map(Fault::action).noneMatch(EMULATED_ACTIONS::contains)) {
+        && faults.stream().noneMatch(HostEmulation::isEmulated)) {
       return table;
     }
     cluster.enableEmulation();
@@ -70,16 +70,20 @@ public final class HostEmulation {
             .anyMatch(fault -> fault.action() == Action.STEP_CLOCK);
   }
 
-  /** A journal costs system calls, so only the hosts that {@code fault} could hit keep one. */
+  /** A source host that returns with an empty disk has rebooted. */
+private static boolean isEmulated(Fault fault) { return EMULATED_ACTIONS.contains(fault.action()) || (fault.action() == Action.WIPE && canHit(fault, Role.STANDIN)); }
+
+/** A journal costs system calls, so only the hosts that {@code fault} could hit keep one. */
   private static boolean needsJournal(Fault fault, Role role) {
-    if (fault.action() != Action.POWER_LOSS && fault.action() != Action.ROLLBACK) {
-      return false;
-    }
+    return (fault.action() == Action.POWER_LOSS || fault.action() == Action.ROLLBACK) && canHit(fault, role); }
+
+/** Returns whether the target of {@code fault} can be on the host of a node with {@code role}. */
+static boolean canHit(Fault fault, Role role) {
     return switch (requireNonNull(fault.target()).split(":", 2)[0]) {
       case "standby" -> role == Role.STANDBY;
       case "coordinator" -> role == Role.COORDINATOR;
       case "primary", "previous" -> true;
-      default -> role == Role.STANDIN;
+      case "client" -> false; default -> role == Role.STANDIN || role == Role.AGENT;
     };
   }
 

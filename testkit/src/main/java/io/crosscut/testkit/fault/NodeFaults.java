@@ -1,5 +1,9 @@
 package io.crosscut.testkit.fault;
 
+import io.crosscut.workload.check.Interval;
+import io.crosscut.core.config.Role;
+import java.util.stream.Stream;
+import io.crosscut.workload.generator.ClientProcess;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.testkit.local.Directories;
@@ -19,39 +23,37 @@ public final class NodeFaults {
   private final List<LocalNode> stoppedNodes = new ArrayList<>();
   private final List<LocalNode> pausedNodes = new ArrayList<>();
 
-  public NodeFaults(LocalCluster cluster) {
+  private final List<ClientProcess> clients; private final List<Interval> quorumOutages = new ArrayList<>();
+
+public NodeFaults(LocalCluster cluster, List<ClientProcess> clients) { this.clients = clients;
     this.cluster = cluster;
   }
 
   public synchronized void killNodes(List<LocalNode> nodes)
       throws IOException, InterruptedException {
     stoppedNodes.addAll(nodes);
-    cluster.killNodes(nodes);
+    selectClients(nodes).forEach(ClientProcess::killProcess); cluster.killNodes(nodes); trackQuorum();
   }
 
   /** Undoes one {@link #killNodes}. */
   public synchronized void restartNodes(List<LocalNode> nodes) throws IOException {
     List<LocalNode> releasedNodes = releaseNodes(stoppedNodes, nodes);
-    cluster.startNodes(releasedNodes);
+    trackQuorum(); selectClients(releasedNodes).forEach(ClientProcess::restartProcess); cluster.startNodes(releasedNodes.stream().filter(node -> !node.isClient()).toList());
     cluster.sendSignal(releasedNodes.stream().filter(pausedNodes::contains).toList(), Signal.STOP);
   }
 
   synchronized void pauseNodes(List<LocalNode> nodes) {
     pausedNodes.addAll(nodes);
-    cluster.sendSignal(nodes, Signal.STOP);
+    cluster.sendSignal(nodes, Signal.STOP); selectClients(nodes).forEach(client -> client.setPaused(true)); trackQuorum();
   }
 
   /** Undoes one {@link #pauseNodes}. */
   synchronized void resumeNodes(List<LocalNode> nodes) {
-    cluster.sendSignal(releaseNodes(pausedNodes, nodes), Signal.CONT);
+    List<LocalNode> releasedNodes = releaseNodes(pausedNodes, nodes); trackQuorum(); cluster.sendSignal(releasedNodes, Signal.CONT); selectClients(releasedNodes).forEach(client -> client.setPaused(false));
   }
 
-  /** Deletes the disks of {@code nodes}, which must be killed. */
-  void deleteData(List<LocalNode> nodes) throws IOException {
-    for (LocalNode node : nodes) {
-      Directories.deleteRecursively(requireNonNull(node.dataDirectory()));
-    }
-  }
+  /** Returns when faults held all standbys but at most one. */
+public synchronized List<Interval> listQuorumOutages() { return List.copyOf(quorumOutages); }
 
   /** Returns whether no fault holds {@code node}. */
   public synchronized boolean isUnaffected(LocalNode node) {
@@ -63,4 +65,14 @@ public final class NodeFaults {
     nodes.forEach(heldNodes::remove);
     return nodes.stream().filter(node -> !heldNodes.contains(node)).toList();
   }
+
+private Stream<ClientProcess> selectClients(List<LocalNode> nodes) { return nodes.stream().filter(LocalNode::isClient).map(node -> clients.get(node.instance())); }
+
+/** Call it after stopping processes and before releasing them. */
+private void trackQuorum() {
+boolean hasQuorum = cluster.listNodes(Role.STANDBY).stream().filter(this::isUnaffected).count() >= 2;
+boolean hadQuorum = quorumOutages.isEmpty() || quorumOutages.getLast().toNanos() != Long.MAX_VALUE;
+if (hasQuorum != hadQuorum) {
+  quorumOutages.add(hasQuorum ? new Interval(quorumOutages.removeLast().fromNanos(), System.nanoTime()) : new Interval(System.nanoTime(), Long.MAX_VALUE));
+}}
 }

@@ -1,5 +1,6 @@
 package io.crosscut.testkit.fault;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.core.config.ClusterConfig;
@@ -42,21 +43,20 @@ final class TargetResolver {
    */
   TargetResolver(
       ClusterConfig config,
-      List<String> streams,
-      Predicate<LocalNode> isSpare,
+      List<String> streams, int clientCount, Predicate<LocalNode> isSpare,
       Supplier<Optional<String>> leader,
       Supplier<Map<String, Long>> writeCountsByStream,
-      long seed) {
+      Random random) {
     this.config = config;
     this.streams = streams;
     this.leader = leader;
     this.writeCountsByStream = writeCountsByStream;
     this.isSpare = isSpare;
     nodesByName =
-        LocalNode.listNodes(config).stream()
+        Stream.concat(LocalNode.listNodes(config).stream(), IntStream.range(0, clientCount).mapToObj(LocalNode::createClient))
             .collect(
                 Collectors.groupingBy(LocalNode::name, LinkedHashMap::new, Collectors.toList()));
-    random = new Random(seed);
+    this.random = random;
   }
 
   /**
@@ -95,7 +95,7 @@ final class TargetResolver {
     return selected.stream().map(Candidate::nodes).toList();
   }
 
-  private List<Candidate> listCandidates(String kind) throws FaultNotApplicableException {
+  private List<Candidate> listCandidates(String kind) {
     return switch (kind) {
       case "shard" -> listStreams("db/");
       case "partition" -> listStreams("queue/");
@@ -124,9 +124,7 @@ final class TargetResolver {
       case "coordinator" -> listNodes(node -> node.role() == Role.COORDINATOR);
       case "standby" -> listNodes(node -> node.role() == Role.STANDBY);
       case "primary" -> listNodes(LocalNode::isInPrimaryRegion);
-      default ->
-          throw new FaultNotApplicableException(
-              "a " + kind + " runs inside the runner, not as a process of its own");
+      case "client" -> listNodes(LocalNode::isClient); default -> throw new IllegalArgumentException("unknown target kind " + kind);
     };
   }
 

@@ -44,7 +44,7 @@ public final class ClusterReadiness {
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     boolean hasBackup =
-        nodes.stream().anyMatch(node -> node.role() != Role.STANDIN && node.role() != Role.LINK);
+        nodes.stream().anyMatch(LocalNode::isPartOfBackup);
     try (CatalogClient catalog = hasBackup ? new CatalogClient(cluster.getConfig()) : null) {
       List<LocalNode> silentNodes = new ArrayList<>(nodes);
       while (true) {

@@ -1,5 +1,6 @@
 package io.crosscut.testkit.local;
 
+import io.crosscut.testkit.stall.TimedControlBlocks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.agent.AgentWatchdog;
@@ -49,7 +50,7 @@ public final class LocalCluster implements Closeable {
   private final Map<LocalNode, ProcessHandle> processes = new ConcurrentHashMap<>();
   private final Map<LocalNode, Process> children = new ConcurrentHashMap<>();
   private final Map<LocalNode, Long> logStartOffsets = new ConcurrentHashMap<>();
-  private boolean isEmulated;
+  private boolean isEmulated; private boolean timesAccesses;
 
   private LocalCluster(Path directory, Launcher launcher, PortReservation ports)
       throws IOException {
@@ -103,7 +104,12 @@ public final class LocalCluster implements Closeable {
     isEmulated = true;
   }
 
-  public ClusterConfig getConfig() {
+  /** Makes the stand-ins that start from now on write to {@link #getAccessTimesDirectory}. */
+public synchronized void enableAccessTiming() { timesAccesses = true; }
+
+public Path getAccessTimesDirectory() { return getEmulationDirectory().resolve("access-times"); }
+
+public ClusterConfig getConfig() {
     return config;
   }
 
@@ -190,7 +196,7 @@ public final class LocalCluster implements Closeable {
         if (isEmulated && node.role() != Role.LINK) {
           arguments.addAll(List.of(EmulatedHost.OPTION, getEmulationDirectory().toString()));
         }
-        Process child = launcher.startCommand(arguments, logFile, logFile);
+        if (timesAccesses && node.role() == Role.STANDIN) { arguments.addAll(List.of(TimedControlBlocks.OPTION, getAccessTimesDirectory().toString())); } Process child = launcher.startCommand(arguments, logFile, logFile);
         children.put(node, child);
         processes.put(node, child.toHandle());
       }

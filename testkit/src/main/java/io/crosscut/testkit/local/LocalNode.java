@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One process of a local cluster.
  *
  * @param instance 0 or 1 for the two processes of an agent, one of which is the warm spare
- * @param dataDirectory null for the link emulator
+ * @param dataDirectory null for the link emulator and a client
  * @param address where the node listens; null for an agent
  */
 public record LocalNode(
@@ -38,7 +38,14 @@ public record LocalNode(
     return List.copyOf(nodes);
   }
 
-  public boolean isInPrimaryRegion() {
+  /** Returns client process {@code index} of a workload, which like a command has no node's role. */
+public static LocalNode createClient(int index) { return new LocalNode("client-" + index, Role.OPERATOR, index, null, null); }
+
+public boolean isClient() { return role == Role.OPERATOR; }
+
+public boolean isPartOfBackup() { return role == Role.COORDINATOR || role == Role.AGENT || role == Role.STANDBY; }
+
+public boolean isInPrimaryRegion() {
     return role == Role.COORDINATOR || role == Role.AGENT || role == Role.STANDIN;
   }
 

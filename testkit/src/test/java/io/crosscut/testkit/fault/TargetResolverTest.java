@@ -1,5 +1,6 @@
 package io.crosscut.testkit.fault;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,11 +44,10 @@ class TargetResolverTest {
       resolver =
           new TargetResolver(
               cluster.getConfig(),
-              PLAN.listStreams(),
+              PLAN.listStreams(), 2,
               node -> node.instance() == 0,
               () -> Optional.of("coordinator-2"),
-              () -> Map.of("db/3", 50L, "db/0", 40L, "db/2", 40L, "queue/events/1", 60L),
-              1);
+              () -> Map.of("db/3", 50L, "db/0", 40L, "db/2", 40L, "queue/events/1", 60L), new Random(1));
     }
   }
 
@@ -55,7 +55,7 @@ class TargetResolverTest {
   @CsvSource({
     "coordinator, coordinator-2",
     "coordinator:0, coordinator-0",
-    "standby:1, standby-1",
+    "standby:1, standby-1", "client:all, client-0 client-1",
     "standby:all, standby-0 standby-1 standby-2",
     "shard:2, database-0",
     "shard:hottest, database-1",
@@ -97,7 +97,7 @@ class TargetResolverTest {
     assertThatThrownBy(() -> resolveNodes("standby:3", 1))
         .isInstanceOf(FaultNotApplicableException.class)
         .hasMessageContaining("is 2");
-    assertThatThrownBy(() -> resolveNodes("client:any", 1))
+    assertThatThrownBy(() -> resolveNodes("client:2", 1))
         .isInstanceOf(FaultNotApplicableException.class);
   }
 

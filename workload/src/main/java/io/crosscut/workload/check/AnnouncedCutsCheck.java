@@ -1,6 +1,7 @@
 package io.crosscut.workload.check;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.workload.check.Observations.AgeSample;
 import io.crosscut.workload.check.Observations.Announcement;
@@ -9,25 +10,32 @@ import io.crosscut.workload.history.History;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Checks every announced cut from its marker positions, and derives the loss window. */
 final class AnnouncedCutsCheck {
+  /** Covers the time from the opening of an epoch to the first acknowledgement that shows it. */
+  private static final long EXPIRY_MARGIN_NANOS = SECONDS.toNanos(1);
+
   private final History history;
   private final HistoryIndex index;
   private final Observations observations;
   private final Violations violations = new Violations();
   private final List<CutMarkers> cuts;
 
-  AnnouncedCutsCheck(History history, HistoryIndex index, Observations observations) {
-    this.history = history;
+  AnnouncedCutsCheck(
+      HistoryIndex index, Observations observations, UnaryOperator<CutMarkers> markerAdapter) {
+    history = index.getHistory();
     this.index = index;
     this.observations = observations;
     NavigableMap<Long, CutMarkers> cutsByEpoch = new TreeMap<>();
     for (CutMarkers cut : observations.cuts()) {
-      if (cutsByEpoch.putIfAbsent(cut.epoch(), cut) != null) {
+      if (cutsByEpoch.putIfAbsent(cut.epoch(), markerAdapter.apply(cut)) != null) {
         violations.addViolation(
             ViolationType.EPOCH_DUPLICATED,
             () -> "epoch " + cut.epoch() + " is listed more than once");
@@ -59,8 +67,80 @@ final class AnnouncedCutsCheck {
       oldestMissingNanos[cut] = Math.min(oldestMissingNanos[cut], oldestMissingNanos[cut + 1]);
     }
     checkAges(oldestMissingNanos);
+    observations
+        .quorumOutages()
+        .forEach(outage -> checkQuorumOutage(outage, announcements, firstCuts));
+    NavigableMap<Long, Long> endNanosByEpoch =
+        estimateEpochEnds(announcements, oldestMissingNanos, oneWayDelayNanos);
+    checkExpiries(endNanosByEpoch);
     return new Checker.AnnouncedCutsResult(
-        violations, checked, buildLossWindow(announcements, oldestMissingNanos, oneWayDelayNanos));
+        violations,
+        checked,
+        buildLossWindow(announcements, oldestMissingNanos, oneWayDelayNanos),
+        endNanosByEpoch);
+  }
+
+  /**
+   * An epoch ended before a write that its cut lacks was acknowledged, and before it was shipped.
+   */
+  private NavigableMap<Long, Long> estimateEpochEnds(
+      List<Announcement> announcements, long[] oldestMissingNanos, long oneWayDelayNanos) {
+    NavigableMap<Long, Long> endNanosByEpoch = new TreeMap<>();
+    int cut = 0;
+    for (Announcement announcement : announcements) {
+      for (; cut < cuts.size() && cuts.get(cut).epoch() <= announcement.epoch(); cut++) {
+        endNanosByEpoch.put(
+            cuts.get(cut).epoch(),
+            Math.min(oldestMissingNanos[cut + 1], announcement.observedNanos() - oneWayDelayNanos));
+      }
+    }
+    return endNanosByEpoch;
+  }
+
+  private void checkExpiries(NavigableMap<Long, Long> endNanosByEpoch) {
+    for (Observations.Expiry expiry : observations.expiries()) {
+      Map.Entry<Long, Long> previousEnd = endNanosByEpoch.lowerEntry(expiry.epoch());
+      long remainingNanos =
+          previousEnd == null ? 0 : previousEnd.getValue() - expiry.retainedFromNanos();
+      if (remainingNanos > EXPIRY_MARGIN_NANOS) {
+        violations.addViolation(
+            ViolationType.CUT_VANISHED,
+            () ->
+                "cut "
+                    + expiry.epoch()
+                    + " vanished "
+                    + remainingNanos / 1_000_000
+                    + " ms before the end of its retention");
+      }
+    }
+  }
+
+  private void checkQuorumOutage(
+      Interval outage, List<Announcement> announcements, int[] firstCuts) {
+    long savedEpoch =
+        announcements.stream()
+            .filter(announcement -> announcement.observedNanos() < outage.toNanos())
+            .mapToLong(Announcement::epoch)
+            .max()
+            .orElse(0);
+    int cutCount = countCutsUpTo(savedEpoch);
+    IntStream.range(0, firstCuts.length)
+        .filter(
+            write ->
+                firstCuts[write] != ClosureCheck.UNKNOWN
+                    && firstCuts[write] < cutCount
+                    && outage.contains(history.getIssuedNanos(write)))
+        .findFirst()
+        .ifPresent(
+            write ->
+                violations.addViolation(
+                    ViolationType.SAVED_WITHOUT_QUORUM,
+                    () ->
+                        "cut "
+                            + savedEpoch
+                            + " was announced with "
+                            + history.formatWrite(write)
+                            + " while two standbys were down"));
   }
 
   /** Returns the announcements that raised the saved epoch. */

@@ -1,14 +1,18 @@
 package io.crosscut.workload.check;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.workload.Workload;
 import io.crosscut.workload.check.Observations.CutMarkers;
 import io.crosscut.workload.history.History;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +20,16 @@ import org.jspecify.annotations.Nullable;
  * return. It shares no logic with the backup path and uses none of its timestamps.
  */
 public final class Checker {
-  /** The result for all announced cuts. */
+  /**
+   * The result for all announced cuts.
+   *
+   * @param endNanosByEpoch the latest time at which each cut's epoch can have ended
+   */
   public record AnnouncedCutsResult(
-      Violations violations, CheckedCounts checked, LossWindow lossWindow) {}
+      Violations violations,
+      CheckedCounts checked,
+      LossWindow lossWindow,
+      NavigableMap<Long, Long> endNanosByEpoch) {}
 
   /**
    * The result for one restored cut.
@@ -42,20 +53,31 @@ public final class Checker {
 
   private final Workload workload;
   private final History history;
-  private final HistoryIndex index;
+  private final Breaks breaks;
+  private final Map<Integer, HistoryIndex> indexesByBreakCount = new HashMap<>();
   private final NavigableMap<Long, Presence> checkedCuts = new TreeMap<>();
 
-  /** Indexes {@code history}, whose generator must have stopped. */
-  public Checker(Workload workload, History history) {
+  /** Indexes {@code history}, whose generator must have stopped. Any thread may run checks. */
+  public Checker(Workload workload, History history, List<DataLoss> losses) {
     this.workload = workload;
     this.history = history;
-    index = new HistoryIndex(history);
+    breaks = new Breaks(history, losses);
+    Stream.concat(
+            Stream.of(0L),
+            losses.stream()
+                .flatMap(loss -> Stream.ofNullable(loss.lastEpochBefore()))
+                .map(epoch -> epoch + 1))
+        .forEach(
+            epoch ->
+                indexesByBreakCount.computeIfAbsent(
+                    breaks.countBreaksBefore(epoch),
+                    _ -> new HistoryIndex(breaks.adaptHistory(epoch))));
   }
 
   /** Checks ordering, closure and reported ages for every cut, and derives the loss window. */
   public AnnouncedCutsResult checkAnnouncedCuts(Observations observations) {
     double oneWayDelayMs = requireNonNullElse(workload.getLink().rttMs(), 0.0) / 2;
-    return new AnnouncedCutsCheck(history, index, observations)
+    return new AnnouncedCutsCheck(getIndex(0), observations, breaks::adaptMarkers)
         .checkCuts(Math.round(oneWayDelayMs * 1e6));
   }
 
@@ -67,8 +89,9 @@ public final class Checker {
    * @param lossInstantNanos the instant up to which {@code lossMs} counts, such as the loss of the
    *     region
    */
-  public synchronized RestoredCutResult checkRestoredCut(
+  public RestoredCutResult checkRestoredCut(
       RestoredCut cut, @Nullable CutMarkers markers, long lossInstantNanos) {
+    HistoryIndex index = getIndex(cut.getEpoch());
     Violations violations = new Violations();
     violations.addAll(cut.getViolations());
     Presence presence = new Presence(history.getWriteCount());
@@ -77,11 +100,14 @@ public final class Checker {
         .parallel()
         .forEach(
             stream ->
-                new StreamCheck(history, index, stream, cut, presence, violations)
+                new StreamCheck(index.getHistory(), index, stream, cut, presence, violations)
                     .checkStream(messagesExpire));
+    breaks.findLostWrites(cut.getEpoch()).stream()
+        .filter(presence::isAbsent)
+        .forEach(write -> presence.setState(write, Presence.UNKNOWN));
     CheckedCounts checked =
         new ClosureCheck(
-                history,
+                index.getHistory(),
                 index,
                 new long[] {cut.getEpoch()},
                 presence::getFirstCut,
@@ -89,7 +115,7 @@ public final class Checker {
                 violations)
             .checkSteps();
     if (markers != null) {
-      compareWithMarkers(presence, markers, violations);
+      compareWithMarkers(index.getHistory(), presence, breaks.adaptMarkers(markers), violations);
     }
     compareWithCheckedCuts(cut.getEpoch(), presence, violations);
 
@@ -111,7 +137,12 @@ public final class Checker {
         (lossInstantNanos - oldestLostNanos) / 1e6);
   }
 
-  private void compareWithMarkers(Presence presence, CutMarkers markers, Violations violations) {
+  private HistoryIndex getIndex(long epoch) {
+    return requireNonNull(indexesByBreakCount.get(breaks.countBreaksBefore(epoch)));
+  }
+
+  private static void compareWithMarkers(
+      History history, Presence presence, CutMarkers markers, Violations violations) {
     long[] positions =
         history.getStreamNames().stream()
             .mapToLong(stream -> markers.positions().getOrDefault(stream, Long.MIN_VALUE))
@@ -137,7 +168,8 @@ public final class Checker {
             });
   }
 
-  private void compareWithCheckedCuts(long epoch, Presence presence, Violations violations) {
+  private synchronized void compareWithCheckedCuts(
+      long epoch, Presence presence, Violations violations) {
     Presence sameCut = checkedCuts.putIfAbsent(epoch, presence);
     if (sameCut != null) {
       IntStream.range(0, history.getWriteCount())

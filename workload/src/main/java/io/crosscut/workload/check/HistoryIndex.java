@@ -39,6 +39,10 @@ final class HistoryIndex {
         writesByStream.parallelStream().map(writes -> sortWrites(writes.toIntArray())).toList();
   }
 
+  History getHistory() {
+    return history;
+  }
+
   List<StreamWrites> getStreams() {
     return streams;
   }

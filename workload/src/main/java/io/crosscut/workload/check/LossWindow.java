@@ -53,7 +53,12 @@ public final class LossWindow {
   }
 
   public Summary measureLoss(long fromNanos, long toNanos) {
-    return summarizeInterval(fromNanos, toNanos, false);
+    return measureLoss(List.of(new Interval(fromNanos, toNanos)));
+  }
+
+  /** Measures the disjoint {@code intervals} as one. */
+  public Summary measureLoss(List<Interval> intervals) {
+    return summarizeIntervals(intervals, false);
   }
 
   /**
@@ -62,7 +67,7 @@ public final class LossWindow {
    * round trip before the announcement, which is the latest that it can have been.
    */
   public Summary measureFreshness(long fromNanos, long toNanos) {
-    return summarizeInterval(fromNanos, toNanos, true);
+    return summarizeIntervals(List.of(new Interval(fromNanos, toNanos)), true);
   }
 
   /**
@@ -89,8 +94,8 @@ public final class LossWindow {
         - 1;
   }
 
-  private Summary summarizeInterval(long fromNanos, long toNanos, boolean countsIdleTime) {
-    List<Ramp> ramps = new ArrayList<>();
+  /** Returns the longest time without a new announcement. */
+  private long addRamps(List<Ramp> ramps, long fromNanos, long toNanos, boolean countsIdleTime) {
     long maxGapNanos = 0;
     for (int index = findPeriod(fromNanos);
         index < periods.size() && periods.get(index).startNanos() < toNanos;
@@ -109,7 +114,19 @@ public final class LossWindow {
         addRamp(ramps, endedNanos, startNanos, Math.min(endNanos, period.oldestMissingNanos()));
       }
     }
-    long lengthNanos = Math.max(0, toNanos - fromNanos);
+    return maxGapNanos;
+  }
+
+  private Summary summarizeIntervals(List<Interval> intervals, boolean countsIdleTime) {
+    List<Ramp> ramps = new ArrayList<>();
+    long maxGapNanos = 0;
+    for (Interval interval : intervals) {
+      maxGapNanos =
+          Math.max(
+              maxGapNanos,
+              addRamps(ramps, interval.fromNanos(), interval.toNanos(), countsIdleTime));
+    }
+    long lengthNanos = intervals.stream().mapToLong(Interval::getLengthNanos).sum();
     return new Summary(
         new Percentiles(
             findQuantileMs(ramps, lengthNanos, 0.5),

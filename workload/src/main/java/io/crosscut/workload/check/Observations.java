@@ -11,9 +11,22 @@ import org.jspecify.annotations.Nullable;
  * @param cuts every saved cut from the first announced epoch to the last, as the product listed
  *     them
  * @param gaps the ranges of epochs that the product reported as skipped
+ * @param quorumOutages when fewer than two standbys were running
  */
 public record Observations(
-    List<Announcement> announcements, List<CutMarkers> cuts, List<AgeSample> ages, List<Gap> gaps) {
+    List<Announcement> announcements,
+    List<CutMarkers> cuts,
+    List<AgeSample> ages,
+    List<Gap> gaps,
+    List<Expiry> expiries,
+    List<Interval> quorumOutages) {
+  /**
+   * Cut {@code epoch} ceased to be restorable.
+   *
+   * @param retainedFromNanos the time of that observation less the retention
+   */
+  public record Expiry(long epoch, long retainedFromNanos) {}
+
   /** The runner saw at {@code observedNanos} that {@code epoch} is the newest saved cut. */
   public record Announcement(long epoch, long observedNanos) {}
 

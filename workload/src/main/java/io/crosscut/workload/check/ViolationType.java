@@ -29,6 +29,10 @@ public enum ViolationType {
   PARTIAL_TRANSFER(Check.ATOMICITY),
   /** The restored content differs from what the cut's marker positions predict. */
   CONTENT_DIFFERS_FROM_MARKERS(Check.DURABILITY),
+  /**
+   * A cut with a write was announced although two standbys had been down since before that write.
+   */
+  SAVED_WITHOUT_QUORUM(Check.DURABILITY),
   EPOCH_WENT_BACK(Check.ORDERING),
   EPOCH_DUPLICATED(Check.ORDERING),
   EPOCH_SKIPPED(Check.ORDERING),
@@ -36,6 +40,8 @@ public enum ViolationType {
   CUT_SHRANK(Check.ORDERING),
   /** Two restores of one cut differ. */
   RESTORES_DIFFER(Check.IMMUTABILITY),
+  /** A cut expired within retention. */
+  CUT_VANISHED(Check.IMMUTABILITY),
   AGE_UNDERSTATED(Check.AGE_UNDERSTATED);
 
   /** A field of {@code violations} in the report; {@code toString} returns its name. */

@@ -1,5 +1,6 @@
 package io.crosscut.workload.generator;
 
+import io.crosscut.workload.generator.ClientProcess.Incarnation;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -66,7 +67,7 @@ final class ArrivalScheduler implements Runnable {
       }
       ChainArrivals chain = chains.remove();
       LoadWorker worker = workers.get((int) (instanceCount++ % workers.size()));
-      int client = (int) ((chain.plan.index() + chain.sequence) % context.clients.getClientCount());
+      Incarnation client = context.clients.selectClient(chain.plan.index() + chain.sequence);
       StepResult origin =
           StepResult.createEmpty(
               new Progress(client, Recorder.NO_DEPENDENCIES, scheduledNanos, false));

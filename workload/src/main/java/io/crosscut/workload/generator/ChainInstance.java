@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.workload.Operation;
 import io.crosscut.workload.StepSpec;
 import io.crosscut.workload.StepSpec.KeyForm;
+import io.crosscut.workload.generator.ClientProcess.Incarnation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +36,7 @@ final class ChainInstance {
   private final List<String> instanceKeys = new ArrayList<>();
   private final StepDraw[] draws;
   private final StepResult[] results;
+  private boolean wasClientKilled;
   private long iteration;
   private long startedSlots;
   private long finishedSlots;
@@ -156,6 +158,7 @@ final class ChainInstance {
   private void reportFinishedEffects() {
     if (delivery != null
         && !delivery.isFinished()
+        && !wasClientKilled
         && iteration + 1 == chain.spec().getIterationCount()
         && (chain.effectSlots() & ~finishedSlots) == 0) {
       delivery.finishMessage(joinSlots(chain.effectSlots()));
@@ -172,12 +175,10 @@ final class ChainInstance {
       storeResult(index, StepResult.createEmpty(joined));
       return;
     }
-    int client = joined.client();
-    if (step.spec().isHandoff()) {
-      int clientCount = context.clients.getClientCount();
-      client = (client + 1 + draw.random().nextInt(Math.max(1, clientCount - 1))) % clientCount;
-      context.clients.passToken(joined.client(), client);
-    }
+    Incarnation client =
+        step.spec().isHandoff()
+            ? context.clients.handOff(joined.client(), draw.random())
+            : joined.client();
     List<StepResult> referencedSteps = new ArrayList<>(step.referenceSlots().length);
     for (int slot : step.referenceSlots()) {
       referencedSteps.add(results[slot]);
@@ -194,6 +195,7 @@ final class ChainInstance {
             referencedSteps,
             draw.random(),
             result -> {
+              wasClientKilled |= result.progress().isCancelled() && client.isKilled();
               storeResult(index, result);
               advanceSteps();
             });
@@ -258,8 +260,7 @@ final class ChainInstance {
     }
     Progress joined = results[Long.numberOfTrailingZeros(finalSlots)].progress();
     for (long rest = finalSlots & (finalSlots - 1); rest != 0; rest &= rest - 1) {
-      joined =
-          joined.joinWith(results[Long.numberOfTrailingZeros(rest)].progress(), context.clients);
+      joined = joined.joinWith(results[Long.numberOfTrailingZeros(rest)].progress());
     }
     return joined;
   }
@@ -267,8 +268,19 @@ final class ChainInstance {
   private void finishIteration() {
     Progress end = joinSlots(chain.getAllSlots());
     iteration++;
-    if (iteration < chain.spec().getIterationCount() && !context.isLoadOver()) {
-      Progress start = new Progress(end.client(), end.dependencies(), end.nanos(), false);
+    boolean needsRedelivery = delivery != null && wasClientKilled && !delivery.isFinished();
+    if (needsRedelivery) {
+      requireNonNull(delivery).repeatDelivery();
+    } else if (iteration < chain.spec().getIterationCount() && !context.isLoadOver()) {
+      // The token of a killed client is lost, so nothing precedes the next iteration.
+      Progress start =
+          end.client().isKilled() && delivery == null
+              ? new Progress(
+                  context.clients.selectClient(sequence),
+                  Recorder.NO_DEPENDENCIES,
+                  end.nanos(),
+                  false)
+              : new Progress(end.client(), end.dependencies(), end.nanos(), false);
       drawIteration(new StepResult(start, origin.records(), origin.referenceDependencies()));
       worker.executeTask(this::advanceSteps);
       return;

@@ -4,6 +4,7 @@ import io.crosscut.core.UsageException;
 import io.crosscut.standinclient.ServiceDirectory;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.workload.Operation;
+import io.crosscut.workload.generator.ClientProcess.Incarnation;
 import java.io.Closeable;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -12,10 +13,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,44 +28,54 @@ final class Clients implements Closeable {
   /** A request that timed out could not be retried with the same identity, so none may time out. */
   private static final Duration OUTAGE_TIMEOUT = Duration.ofDays(365);
 
-  private final List<StandinClient> clients;
-  private final List<String> streamNames = new ArrayList<>();
+  private final List<ClientProcess> processes;
+  private final List<String> streamNames = new CopyOnWriteArrayList<>();
   private final StreamGroup shards;
   private final StreamGroup objectPartitions;
   private final Map<String, StreamGroup> topics = new TreeMap<>();
 
+  /** Only routes keys, so it opens no connection. */
+  private volatile StandinClient router;
+
   Clients(ServiceDirectory directory, int clientCount) {
-    clients =
-        Stream.generate(() -> new StandinClient(directory, OUTAGE_TIMEOUT))
+    processes =
+        Stream.generate(() -> new ClientProcess(() -> new StandinClient(directory, OUTAGE_TIMEOUT)))
             .limit(clientCount)
             .toList();
-    StandinClient router = clients.getFirst();
-    shards = new StreamGroup(0, directory.getShardStreams().size(), router.getDatabase()::getShard);
-    streamNames.addAll(directory.getShardStreams());
+    router = new StandinClient(directory);
+    shards = createGroup(directory.getShardStreams(), key -> router.getDatabase().getShard(key));
     objectPartitions =
-        new StreamGroup(
-            streamNames.size(),
-            directory.getObjectStreams().size(),
-            router.getObjectStore()::getPartition);
-    streamNames.addAll(directory.getObjectStreams());
+        createGroup(directory.getObjectStreams(), key -> router.getObjectStore().getPartition(key));
     for (String topic : directory.getTopics()) {
-      List<String> partitions = directory.getTopicStreams(topic);
       topics.put(
           topic,
-          new StreamGroup(
-              streamNames.size(),
-              partitions.size(),
-              key -> router.getQueue().getPartition(topic, key)));
-      streamNames.addAll(partitions);
+          createGroup(
+              directory.getTopicStreams(topic), key -> router.getQueue().getPartition(topic, key)));
     }
   }
 
-  StandinClient getClient(int index) {
-    return clients.get(index);
+  List<ClientProcess> getProcesses() {
+    return processes;
   }
 
-  int getClientCount() {
-    return clients.size();
+  /** Returns client {@code index} modulo their count or, if that is down, the next that is not. */
+  Incarnation selectClient(long index) {
+    int offset = 0;
+    while (offset < processes.size() && getProcess(index + offset).isDown()) {
+      offset++;
+    }
+    return getProcess(index + offset).getIncarnation();
+  }
+
+  /** Draws the client that continues a chain of {@code sender}, and passes it the token. */
+  Incarnation handOff(Incarnation sender, SplittableRandom random) {
+    Incarnation receiver =
+        selectClient(
+            processes.indexOf(sender.getProcess())
+                + 1L
+                + random.nextInt(Math.max(1, processes.size() - 1)));
+    receiver.importToken(sender);
+    return receiver;
   }
 
   List<String> getStreamNames() {
@@ -74,7 +88,7 @@ final class Clients implements Closeable {
     if (operation.isOnQueue()) {
       streams = topics.get(topic);
     }
-    if (streams == null || streams.streamCount() == 0) {
+    if (streams == null || streams.getStreamCount() == 0) {
       throw new UsageException(
           "the workload uses "
               + operation
@@ -85,29 +99,18 @@ final class Clients implements Closeable {
     return streams;
   }
 
-  /**
-   * Makes the later writes of client {@code to} follow everything that client {@code from} has
-   * seen.
-   */
-  void passToken(int from, int to) {
-    clients
-        .get(to)
-        .getCausalContext()
-        .importToken(clients.get(from).getCausalContext().exportToken());
-  }
-
   /** Sends a read from every client to each server, which opens the connections. */
   CompletableFuture<Void> probeServers(ServiceDirectory directory) {
     List<CompletableFuture<?>> replies = new ArrayList<>();
-    for (StandinClient client : clients) {
+    for (ClientProcess process : processes) {
+      StandinClient client = process.getIncarnation().library;
       Set<InetSocketAddress> probedServers = new HashSet<>();
       BiConsumer<StreamGroup, IntFunction<CompletableFuture<?>>> probeGroup =
           (group, read) ->
-              IntStream.range(0, group.streamCount())
+              IntStream.range(0, group.getStreamCount())
                   .filter(
                       index ->
-                          probedServers.add(
-                              directory.getAddress(streamNames.get(group.firstStream() + index))))
+                          probedServers.add(directory.getAddress(group.getStream(index).name())))
                   .forEach(index -> replies.add(read.apply(index)));
       probeGroup.accept(shards, shard -> client.getDatabase().get(shard, "probe"));
       probeGroup.accept(
@@ -122,6 +125,21 @@ final class Clients implements Closeable {
 
   @Override
   public void close() {
-    clients.forEach(StandinClient::close);
+    processes.forEach(ClientProcess::close);
+  }
+
+  private ClientProcess getProcess(long index) {
+    return processes.get((int) (index % processes.size()));
+  }
+
+  private StreamGroup createGroup(List<String> streams, ToIntFunction<String> keyRouter) {
+    StreamGroup group = new StreamGroup(new CopyOnWriteArrayList<>(), keyRouter);
+    streams.forEach(stream -> addStream(group, stream));
+    return group;
+  }
+
+  private void addStream(StreamGroup group, String stream) {
+    streamNames.add(stream);
+    group.members().add(new StreamGroup.Member(stream, streamNames.size() - 1));
   }
 }

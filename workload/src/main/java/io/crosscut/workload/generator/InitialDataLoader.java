@@ -76,7 +76,7 @@ final class InitialDataLoader {
       LoadWorker worker = workers.get(batch % workers.size());
       Progress input =
           new Progress(
-              batch % context.clients.getClientCount(),
+              context.clients.selectClient(batch),
               Recorder.NO_DEPENDENCIES,
               System.nanoTime(),
               false);

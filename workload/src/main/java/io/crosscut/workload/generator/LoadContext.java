@@ -16,6 +16,7 @@ final class LoadContext {
   final Workload workload;
   final Clients clients;
   final Recorder recorder;
+  final AtomicLong unfinishedUploadBytes = new AtomicLong();
   final KeyLocks keyLocks = new KeyLocks();
   final Map<String, KeySpace> keySpaces = new HashMap<>();
   final Map<String, PayloadSource> payloadSources = new HashMap<>();

@@ -85,7 +85,7 @@ public final class LoadGenerator implements Closeable {
               : context
                   .clients
                   .getStreams(Operation.QUEUE_COMMIT_OFFSET, source.topic())
-                  .streamCount();
+                  .getStreamCount();
       for (int partition = 0; partition < partitionCount; partition++) {
         consumers.add(
             new PartitionConsumer(
@@ -189,6 +189,24 @@ public final class LoadGenerator implements Closeable {
       throw new IllegalStateException("the generator was created without a history");
     }
     return history;
+  }
+
+  public List<ClientProcess> getClientProcesses() {
+    return context.clients.getProcesses();
+  }
+
+  /**
+   * Restarts the clients if any consumes, as an application must after its queue has lost offsets.
+   */
+  public void restartConsumers() {
+    if (!consumers.isEmpty()) {
+      getClientProcesses().forEach(ClientProcess::replaceIncarnation);
+    }
+  }
+
+  /** Returns the bytes sent by uploads that were abandoned or have not ended. */
+  public long getUnfinishedUploadBytes() {
+    return context.unfinishedUploadBytes.get();
   }
 
   public LoadCounters getCounters() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.workload.Operation;
 import io.crosscut.workload.check.Percentiles;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -60,7 +61,7 @@ final class LoadStatistics {
   private final Phase warmUp = new Phase();
   private final Phase measured = new Phase();
   private final Phase afterEnd = new Phase();
-  private final long[] writeCountsByStream;
+  private final LongArrayList writeCountsByStream = new LongArrayList();
   private final long[] startedCounts;
   private final long[] droppedCounts;
   private final List<Histogram> chainLatencyMicros;
@@ -69,7 +70,7 @@ final class LoadStatistics {
 
   LoadStatistics(LoadContext context) {
     this.context = context;
-    writeCountsByStream = new long[context.clients.getStreamNames().size()];
+
     startedCounts = new long[context.workload.chains().size()];
     droppedCounts = new long[startedCounts.length];
     chainLatencyMicros = context.workload.chains().stream().map(_ -> new Histogram(3)).toList();
@@ -85,7 +86,8 @@ final class LoadStatistics {
       Phase phase = getPhase(nanos);
       phase.achieved().addWrites(operation, 1, byteCount);
       phase.writeLatencyMicros().recordValue(Math.max(0, nanos - dueNanos) / 1000);
-      writeCountsByStream[stream]++;
+      writeCountsByStream.size(Math.max(writeCountsByStream.size(), stream + 1));
+      writeCountsByStream.set(stream, getWriteCount(stream) + 1);
     }
   }
 
@@ -117,7 +119,7 @@ final class LoadStatistics {
   }
 
   long getWriteCount(int stream) {
-    return writeCountsByStream[stream];
+    return stream < writeCountsByStream.size() ? writeCountsByStream.getLong(stream) : 0;
   }
 
   /** Returns {@code counters} plus those of this worker. */

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.crosscut.workload.generator.ClientProcess.Direction;
+import io.crosscut.workload.generator.ClientProcess.Incarnation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -12,8 +14,10 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that runs chain instances, with a limit on the memory of its unanswered requests. The
@@ -28,6 +32,13 @@ final class LoadWorker {
    * The memory of an unanswered request besides its payload: frame header, futures and map entry.
    */
   private static final long REQUEST_OVERHEAD_BYTES = 1000;
+
+  /** The path of a request. {@code onKilled} replaces the reply if {@code client} is killed. */
+  record Channel(Incarnation client, String stream, Runnable onKilled) {
+    void runWhenUnblocked(Direction direction, Runnable task) {
+      client.runWhenUnblocked(direction, stream, task);
+    }
+  }
 
   final LoadContext context;
   private final LoadStatistics statistics;
@@ -69,11 +80,19 @@ final class LoadWorker {
    * to {@code onReply} on a connection's thread. A refused request has changed nothing.
    */
   <T> void sendWithRetries(
-      long payloadBytes, Supplier<CompletableFuture<T>> request, Consumer<T> onReply) {
+      Channel channel,
+      long payloadBytes,
+      Supplier<CompletableFuture<T>> request,
+      Consumer<T> onReply) {
     // The caller keeps the payload for a retry, and the client keeps its frame.
     long heldBytes = REQUEST_OVERHEAD_BYTES + 2 * payloadBytes;
-    requestBytes.addAndGet(heldBytes);
-    sendAttempt(heldBytes, request, onReply);
+    // A request that a fault holds in its client must not use up the limit of the other clients.
+    channel.runWhenUnblocked(
+        Direction.REQUESTS,
+        () -> {
+          requestBytes.addAndGet(heldBytes);
+          sendAttempt(channel, heldBytes, request, onReply);
+        });
   }
 
   /** Applies {@code update} under the monitor, unless the worker has stopped. */
@@ -96,28 +115,36 @@ final class LoadWorker {
   }
 
   private <T> void sendAttempt(
-      long heldBytes, Supplier<CompletableFuture<T>> request, Consumer<T> onReply) {
+      Channel channel,
+      long heldBytes,
+      Supplier<CompletableFuture<T>> request,
+      Consumer<T> onReply) {
+    BiConsumer<T, @Nullable Throwable> handler =
+        (reply, failure) -> {
+          if (channel.client().isKilled()) {
+            requestBytes.addAndGet(-heldBytes);
+            channel.onKilled().run();
+          } else if (failure == null) {
+            requestBytes.addAndGet(-heldBytes);
+            onReply.accept(reply);
+          } else {
+            updateRecords(
+                counters ->
+                    counters.addFailure(
+                        failure instanceof CompletionException
+                            ? requireNonNullElse(failure.getCause(), failure)
+                            : failure));
+            scheduleTask(
+                () -> sendAttempt(channel, heldBytes, request, onReply), RETRY_DELAY_NANOS);
+          }
+        };
     Future<?> _ =
         request
             .get()
             .whenComplete(
                 (reply, failure) ->
-                    runOrFail(
-                        () -> {
-                          if (failure == null) {
-                            requestBytes.addAndGet(-heldBytes);
-                            onReply.accept(reply);
-                          } else if (!context.termination.isDone()) {
-                            updateRecords(
-                                counters ->
-                                    counters.addFailure(
-                                        failure instanceof CompletionException
-                                            ? requireNonNullElse(failure.getCause(), failure)
-                                            : failure));
-                            scheduleTask(
-                                () -> sendAttempt(heldBytes, request, onReply), RETRY_DELAY_NANOS);
-                          }
-                        }));
+                    channel.runWhenUnblocked(
+                        Direction.REPLIES, () -> runOrFail(() -> handler.accept(reply, failure))));
   }
 
   private void runWaitingSteps() {

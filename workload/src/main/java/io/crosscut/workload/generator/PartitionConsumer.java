@@ -7,6 +7,7 @@ import io.crosscut.standinclient.QueueClient;
 import io.crosscut.standinclient.QueueMessage;
 import io.crosscut.workload.ChainSpec;
 import io.crosscut.workload.Operation;
+import io.crosscut.workload.generator.ClientProcess.Incarnation;
 import io.crosscut.workload.history.History;
 import io.crosscut.workload.history.Payloads;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -37,7 +38,7 @@ final class PartitionConsumer {
   private final ChainSpec.Consume source;
   private final int partition;
   private final int stream;
-  private final int client;
+  private final Incarnation client;
   private final int label;
   private final long seed;
   private final Deque<Delivery> unfinished = new ArrayDeque<>();
@@ -49,15 +50,26 @@ final class PartitionConsumer {
   private boolean isCommitting;
   private long fetchOffset;
   private long finishedOffset;
+
+  /**
+   * The highest offset that this consumer or a predecessor has sent; the checker needs it to rise.
+   */
   private long committedOffset;
 
   /** One message that an instance is processing. */
   final class Delivery {
-    private final long offset;
+    private final QueueMessage message;
     private long @Nullable [] effects;
 
-    private Delivery(long offset) {
-      this.offset = offset;
+    private Delivery(QueueMessage message) {
+      this.message = message;
+    }
+
+    /** Processes the message again, because a client that had a step of it was killed. */
+    void repeatDelivery() {
+      if (!client.isKilled()) {
+        startInstance(this, System.nanoTime());
+      }
     }
 
     boolean isFinished() {
@@ -85,9 +97,12 @@ final class PartitionConsumer {
     context = worker.context;
     source = requireNonNull(chain.spec().consume());
     stream =
-        context.clients.getStreams(Operation.QUEUE_COMMIT_OFFSET, source.topic()).firstStream()
-            + partition;
-    client = (chain.index() + partition) % context.clients.getClientCount();
+        context
+            .clients
+            .getStreams(Operation.QUEUE_COMMIT_OFFSET, source.topic())
+            .getStream(partition)
+            .index();
+    client = context.clients.selectClient((long) chain.index() + partition);
     label =
         context.recorder.addLabel(
             chain.spec().name() + " group " + source.group(), Operation.QUEUE_COMMIT_OFFSET);
@@ -109,15 +124,34 @@ final class PartitionConsumer {
   }
 
   void start() {
+    client.runAfterKill(() -> worker.executeTask(this::startSuccessor));
     worker.executeTask(this::pollMessages);
   }
 
+  /** Moves the partition to a running client, which knows only the committed offset. */
+  private void startSuccessor() {
+    PartitionConsumer successor = new PartitionConsumer(worker, chain, partition, seed);
+    successor.committedOffset = committedOffset;
+    worker.sendWithRetries(
+        successor.createChannel(() -> worker.executeTask(successor::startSuccessor)),
+        0,
+        () -> successor.getQueue().fetchOffset(source.topic(), partition, source.group()),
+        offset -> {
+          successor.fetchOffset = offset.orElse(0);
+          successor.start();
+        });
+  }
+
+  private LoadWorker.Channel createChannel(Runnable onKilled) {
+    return new LoadWorker.Channel(client, context.clients.getStreamNames().get(stream), onKilled);
+  }
+
   private QueueClient getQueue() {
-    return context.clients.getClient(client).getQueue();
+    return client.library.getQueue();
   }
 
   private void pollMessages() {
-    if (context.isLoadOver()) {
+    if (context.isLoadOver() || client.isKilled()) {
       return;
     }
     // A backlog waits in the queue, and leaves half of the memory to the scheduled chains.
@@ -126,6 +160,7 @@ final class PartitionConsumer {
       return;
     }
     worker.sendWithRetries(
+        createChannel(() -> {}),
         0,
         () ->
             getQueue()
@@ -134,16 +169,20 @@ final class PartitionConsumer {
           long nanos = System.nanoTime();
           worker.executeTask(
               () -> {
-                batch.messages().forEach(message -> startInstance(message, nanos));
+                batch.messages().forEach(message -> deliverMessage(message, nanos));
                 pollMessages();
               });
         });
   }
 
-  private void startInstance(QueueMessage message, long nanos) {
+  private void deliverMessage(QueueMessage message, long nanos) {
     fetchOffset = message.offset() + 1;
-    Delivery delivery = new Delivery(message.offset());
-    unfinished.add(delivery);
+    unfinished.add(new Delivery(message));
+    startInstance(unfinished.getLast(), nanos);
+  }
+
+  private void startInstance(Delivery delivery, long nanos) {
+    QueueMessage message = delivery.message;
     long[] dependencies = context.recorder.findWriteDependency(message.value());
     StepResult trigger =
         new StepResult(
@@ -168,7 +207,7 @@ final class PartitionConsumer {
   private void advanceFinishedOffset() {
     while (!unfinished.isEmpty() && unfinished.getFirst().isFinished()) {
       Delivery delivery = unfinished.removeFirst();
-      finishedOffset = delivery.offset + 1;
+      finishedOffset = delivery.message.offset() + 1;
       addUncommittedDependencies(requireNonNull(delivery.effects));
     }
   }
@@ -199,11 +238,8 @@ final class PartitionConsumer {
     List<StepRequest> requests = commitRequests;
     commitRequests = new ArrayList<>();
     long offset = finishedOffset;
-    if (offset == committedOffset) {
-      requests.forEach(
-          request ->
-              worker.executeTask(
-                  () -> request.onFinished().accept(StepResult.createEmpty(request.input()))));
+    if (offset <= committedOffset || client.isKilled()) {
+      skipCommits(requests);
       return;
     }
     for (StepRequest request : requests) {
@@ -211,9 +247,18 @@ final class PartitionConsumer {
       addUncommittedDependencies(request.input().dependencies());
     }
     isCommitting = true;
+    committedOffset = offset;
     Recorder.RecordedStep step = recordStep(1);
     context.recorder.describeWrite(step.firstWrite(), stream, source.group(), 0, offset);
     worker.sendWithRetries(
+        createChannel(
+            () ->
+                worker.executeTask(
+                    () -> {
+                      isCommitting = false;
+                      skipCommits(requests);
+                      sendCommit();
+                    })),
         0,
         () -> getQueue().commitOffset(source.topic(), partition, source.group(), offset),
         reply -> {
@@ -232,7 +277,6 @@ final class PartitionConsumer {
           worker.executeTask(
               () -> {
                 isCommitting = false;
-                committedOffset = offset;
                 StepResult result =
                     StepResult.createEmpty(new Progress(client, step.dependencies(), nanos, false));
                 requests.forEach(request -> request.onFinished().accept(result));
@@ -242,8 +286,15 @@ final class PartitionConsumer {
   }
 
   private void importToken(Progress progress) {
-    if (progress.client() != client) {
-      context.clients.passToken(progress.client(), client);
+    if (!progress.client().equals(client)) {
+      client.importToken(progress.client());
     }
+  }
+
+  private void skipCommits(List<StepRequest> requests) {
+    requests.forEach(
+        request ->
+            worker.executeTask(
+                () -> request.onFinished().accept(StepResult.createEmpty(request.input()))));
   }
 }

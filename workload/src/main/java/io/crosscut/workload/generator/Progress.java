@@ -1,17 +1,20 @@
 package io.crosscut.workload.generator;
 
+import io.crosscut.workload.generator.ClientProcess.Incarnation;
+
 /**
  * A point in the causal order of an instance.
  *
  * @param client a client whose causal token covers all of {@code dependencies}
  * @param nanos when the point was reached
- * @param isCancelled whether an abandoned upload precedes it, so that no further step runs
+ * @param isCancelled whether an abandoned upload or the kill of a client precedes it, so that no
+ *     further step runs
  */
-record Progress(int client, long[] dependencies, long nanos, boolean isCancelled) {
+record Progress(Incarnation client, long[] dependencies, long nanos, boolean isCancelled) {
   /** Returns the point after both this one and {@code later}, in the client of {@code later}. */
-  Progress joinWith(Progress later, Clients clients) {
-    if (client != later.client) {
-      clients.passToken(client, later.client);
+  Progress joinWith(Progress later) {
+    if (!client.equals(later.client)) {
+      later.client.importToken(client);
     }
     return new Progress(
         later.client,

@@ -24,6 +24,7 @@ final class ReadStep {
   private final LongArrayList observed = new LongArrayList();
   private final long issuedNanos = System.nanoTime();
   private int unfinishedCount;
+  private boolean isCancelled;
 
   ReadStep(StepRequest request) {
     this.request = request;
@@ -38,6 +39,14 @@ final class ReadStep {
       int operationIndex = index;
       int partition = request.plan().streams().routeKey(request.keys().get(index));
       worker.sendWithRetries(
+          request.createChannel(
+              partition,
+              () ->
+                  worker.updateRecords(
+                      _ -> {
+                        isCancelled = true;
+                        finishOperation();
+                      })),
           REPLY_BYTES,
           () -> readValue(partition, request.keys().get(operationIndex)),
           value -> worker.updateRecords(_ -> recordReply(operationIndex, partition, value)));
@@ -79,8 +88,12 @@ final class ReadStep {
       observed.addElements(
           observed.size(),
           recorder.addAbsence(
-              request.plan().streams().firstStream() + partition, key, issuedNanos));
+              request.plan().streams().getStream(partition).index(), key, issuedNanos));
     }
+    finishOperation();
+  }
+
+  private void finishOperation() {
     if (--unfinishedCount == 0) {
       long nanos = System.nanoTime();
       worker.executeTask(() -> finishStep(nanos));
@@ -88,6 +101,10 @@ final class ReadStep {
   }
 
   private void finishStep(long nanos) {
+    if (isCancelled) {
+      request.onFinished().accept(request.createCancelledResult(nanos));
+      return;
+    }
     long[] referenceDependencies =
         records.length == 1 && records[0].exists()
             ? observed.toLongArray()

@@ -63,7 +63,7 @@ record StepPlan(
             chain.name() + "." + requireNonNullElse(spec.id(), "steps[" + index + "]"), spec.op());
     int operationCount =
         key.form() == KeyForm.EACH_SHARD
-            ? Math.max(spec.getCount(), streams.streamCount())
+            ? Math.max(spec.getCount(), streams.getStreamCount())
             : spec.getCount();
     return new StepPlan(
         spec,

@@ -23,6 +23,17 @@ record StepRequest(
     SplittableRandom random,
     Consumer<StepResult> onFinished) {
   StandinClient getClient() {
-    return worker.context.clients.getClient(input.client());
+    return input.client().library;
+  }
+
+  /** Returns the result of a step that its client did not finish. */
+  StepResult createCancelledResult(long nanos) {
+    return StepResult.createEmpty(new Progress(input.client(), input.dependencies(), nanos, true));
+  }
+
+  /** Returns the connection from the step's client to shard or partition {@code partition}. */
+  LoadWorker.Channel createChannel(int partition, Runnable onKilled) {
+    return new LoadWorker.Channel(
+        input.client(), plan.streams().getStream(partition).name(), onKilled);
   }
 }

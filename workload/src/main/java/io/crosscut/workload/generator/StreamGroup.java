@@ -1,5 +1,6 @@
 package io.crosscut.workload.generator;
 
+import java.util.List;
 import java.util.function.ToIntFunction;
 
 /**
@@ -8,9 +9,20 @@ import java.util.function.ToIntFunction;
  * <p>A key is routed by its part before the first {@code ':'}, so {@code merchant-7:3} is on the
  * stream of {@code merchant-7}. If that part has no {@code '-'}, it is the index of the stream.
  *
- * @param firstStream the index of the group's first stream in the history
+ * @param members by shard or partition; grows before {@code router} returns a new partition
  */
-record StreamGroup(int firstStream, int streamCount, ToIntFunction<String> router) {
+record StreamGroup(List<Member> members, ToIntFunction<String> router) {
+  /** A stream and its index in the history. */
+  record Member(String name, int index) {}
+
+  int getStreamCount() {
+    return members.size();
+  }
+
+  Member getStream(int partition) {
+    return members.get(partition);
+  }
+
   /** Returns the shard or partition of {@code key}. */
   int routeKey(String key) {
     int separator = key.indexOf(':');
@@ -20,6 +32,6 @@ record StreamGroup(int firstStream, int streamCount, ToIntFunction<String> route
     String prefix = key.substring(0, separator);
     boolean isIndex =
         separator > 0 && separator < 10 && prefix.chars().allMatch(Character::isDigit);
-    return isIndex ? Integer.parseInt(prefix) % streamCount : router.applyAsInt(prefix);
+    return isIndex ? Integer.parseInt(prefix) % getStreamCount() : router.applyAsInt(prefix);
   }
 }

@@ -34,6 +34,7 @@ final class UploadStream extends InputStream {
   private final int maxReadBytes;
   private final SplittableRandom random;
   private final Future<?> termination;
+  private final IntConsumer onRead;
   private final IntConsumer onCompleted;
   private final ByteBuffer chunk;
   private final CRC32C crc = new CRC32C();
@@ -41,8 +42,8 @@ final class UploadStream extends InputStream {
   private long sentBytes;
 
   /**
-   * Creates {@code size} bytes that start with {@code header}; {@code onCompleted} receives their
-   * checksum.
+   * Creates {@code size} bytes that start with {@code header}; {@code onRead} receives the size of
+   * each read, and {@code onCompleted} the checksum.
    */
   UploadStream(
       StepPlan plan,
@@ -50,10 +51,12 @@ final class UploadStream extends InputStream {
       long size,
       long seed,
       Future<?> termination,
+      IntConsumer onRead,
       IntConsumer onCompleted) {
     this.plan = plan;
     this.size = size;
     this.termination = termination;
+    this.onRead = onRead;
     this.onCompleted = onCompleted;
     Double fraction = plan.spec().abandonAfterFraction();
     abandonAtBytes = fraction == null ? Long.MAX_VALUE : Math.round(size * fraction);
@@ -106,6 +109,7 @@ final class UploadStream extends InputStream {
                 Math.min(chunk.remaining(), abandonAtBytes - sentBytes));
     chunk.get(destination, offset, byteCount);
     sentBytes += byteCount;
+    onRead.accept(byteCount);
     LockSupport.parkNanos(
         startNanos + computePacingNanos(plan.spec(), sentBytes) - System.nanoTime());
     return byteCount;

@@ -7,6 +7,7 @@ import io.crosscut.standinclient.Row;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.wire.Limits;
 import io.crosscut.workload.Operation;
+import io.crosscut.workload.generator.ClientProcess.Direction;
 import io.crosscut.workload.generator.StepResult.KeyedRecord;
 import io.crosscut.workload.history.Dependency;
 import io.crosscut.workload.history.Payloads;
@@ -33,7 +34,7 @@ final class WriteStep {
 
   // Guarded by the worker's monitor.
   private int unfinishedCount;
-  private boolean isAbandoned;
+  private boolean isCancelled;
 
   WriteStep(StepRequest request) {
     this.request = request;
@@ -78,6 +79,7 @@ final class WriteStep {
     describeWrite(index, partition, 0);
     StandinClient client = request.getClient();
     worker.sendWithRetries(
+        request.createChannel(partition, this::cancelOperation),
         0,
         () ->
             plan.getOperation().isOnObjects()
@@ -92,11 +94,13 @@ final class WriteStep {
     StandinClient client = request.getClient();
     if (plan.getOperation() == Operation.QUEUE_PUBLISH) {
       worker.sendWithRetries(
+          request.createChannel(partition, this::cancelOperation),
           payload.length,
           () -> client.getQueue().publish(plan.topic(), partition, key, payload),
           reply -> acknowledgeWrite(index, partition, reply.position(), reply.offset()));
     } else {
       worker.sendWithRetries(
+          request.createChannel(partition, this::cancelOperation),
           payload.length,
           () ->
               plan.getOperation().isOnObjects()
@@ -127,10 +131,11 @@ final class WriteStep {
       payloadBytes += request.sizes()[index];
     }
     worker.sendWithRetries(
+        request.createChannel(rows.getFirst().shard(), () -> rows.forEach(_ -> cancelOperation())),
         payloadBytes,
         () -> request.getClient().getDatabase().insertAtomically(rows),
         decision -> {
-          int decisionStream = plan.streams().firstStream() + rows.getFirst().shard();
+          int decisionStream = plan.streams().getStream(rows.getFirst().shard()).index();
           // One critical section, so that a stop leaves all rows acknowledged or none.
           worker.updateRecords(
               _ ->
@@ -151,6 +156,7 @@ final class WriteStep {
     Payloads.writeHeader(header, recorder.getRunId(), step.firstWrite() + index, references);
     long seed = request.random().nextLong();
     long size = Math.max(request.sizes()[index], header.capacity());
+    LoadWorker.Channel channel = request.createChannel(partition, this::cancelOperation);
     ContentSource content =
         () ->
             new UploadStream(
@@ -159,8 +165,18 @@ final class WriteStep {
                 size,
                 seed,
                 worker.context.termination,
-                checksum -> worker.updateRecords(_ -> describeWrite(index, partition, checksum)));
+                byteCount -> {
+                  CompletableFuture<Void> unblocked = new CompletableFuture<>();
+                  channel.runWhenUnblocked(Direction.REQUESTS, () -> unblocked.complete(null));
+                  unblocked.join();
+                  worker.context.unfinishedUploadBytes.addAndGet(byteCount);
+                },
+                checksum -> {
+                  worker.context.unfinishedUploadBytes.addAndGet(-size);
+                  worker.updateRecords(_ -> describeWrite(index, partition, checksum));
+                });
     worker.sendWithRetries(
+        channel,
         UploadStream.estimateBufferedBytes(plan.spec(), size),
         () ->
             request
@@ -176,7 +192,7 @@ final class WriteStep {
         reply ->
             reply.ifPresentOrElse(
                 result -> acknowledgeWrite(index, partition, result.position(), 0),
-                this::abandonUpload));
+                this::cancelOperation));
   }
 
   /** Returns a payload with {@code fields} after its header, and records it. */
@@ -224,7 +240,7 @@ final class WriteStep {
         new KeyedRecord(
             key, !plan.getOperation().isDelete(), checksum, findFirstReferencedKey(index));
     recorder.describeWrite(
-        step.firstWrite() + index, plan.streams().firstStream() + partition, key, checksum, 0);
+        step.firstWrite() + index, plan.streams().getStream(partition).index(), key, checksum, 0);
   }
 
   private void acknowledgeWrite(int index, int partition, long position, long offset) {
@@ -235,15 +251,19 @@ final class WriteStep {
         statistics -> {
           recorder.acknowledgeWrite(step.firstWrite() + index, position, offset, nanos);
           statistics.addAcknowledged(
-              plan.getOperation(), plan.streams().firstStream() + partition, size, dueNanos, nanos);
+              plan.getOperation(),
+              plan.streams().getStream(partition).index(),
+              size,
+              dueNanos,
+              nanos);
           finishOperation(nanos);
         });
   }
 
-  private void abandonUpload() {
+  private void cancelOperation() {
     worker.updateRecords(
         _ -> {
-          isAbandoned = true;
+          isCancelled = true;
           finishOperation(System.nanoTime());
         });
   }
@@ -254,9 +274,8 @@ final class WriteStep {
     }
     Progress input = request.input();
     StepResult result =
-        isAbandoned
-            ? StepResult.createEmpty(
-                new Progress(input.client(), input.dependencies(), nanos, true))
+        isCancelled
+            ? request.createCancelledResult(nanos)
             : new StepResult(
                 new Progress(input.client(), step.dependencies(), nanos, false),
                 Arrays.asList(records),

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 
 /**
  * The clients' own record of one run, at 40 bytes for each write. A <em>step</em> is one execution
@@ -42,19 +44,48 @@ public final class History {
   public record ConsumerStart(String topic, String group, int partition, int stream, long offset) {}
 
   private final int runId;
-  private final long originNanos = System.nanoTime() - 1;
-  private final LongTable writes = new LongTable(5);
-  private final LongTable steps = new LongTable(3);
-  private final LongTable dependencies = new LongTable(1);
-  private final LongTable absences = new LongTable(3);
+  private final long originNanos;
+  private final LongTable writes;
+  private final LongTable steps;
+  private final LongTable dependencies;
+  private final LongTable absences;
   private final List<StepLabel> labels = new CopyOnWriteArrayList<>();
   private final List<String> streamNames = new CopyOnWriteArrayList<>();
   private final Map<String, Integer> streamIndexes = new ConcurrentHashMap<>();
   private final List<ConsumerStart> consumerStarts = new CopyOnWriteArrayList<>();
+  private final IntPredicate isAcknowledgementHidden;
+  private final IntToLongFunction positionOffsets;
 
   /** Creates an empty history of the run whose payloads carry {@code runId}. */
   public History(int runId) {
     this.runId = runId;
+    originNanos = System.nanoTime() - 1;
+    writes = new LongTable(5);
+    steps = new LongTable(3);
+    dependencies = new LongTable(1);
+    absences = new LongTable(3);
+    isAcknowledgementHidden = _ -> false;
+    positionOffsets = _ -> 0;
+  }
+
+  /**
+   * Creates a view of the finished {@code history} that hides acknowledgements and adds to
+   * positions.
+   */
+  public History(
+      History history, IntPredicate isAcknowledgementHidden, IntToLongFunction positionOffsets) {
+    runId = history.runId;
+    originNanos = history.originNanos;
+    writes = history.writes;
+    steps = history.steps;
+    dependencies = history.dependencies;
+    absences = history.absences;
+    labels.addAll(history.labels);
+    streamNames.addAll(history.streamNames);
+    streamIndexes.putAll(history.streamIndexes);
+    consumerStarts.addAll(history.consumerStarts);
+    this.isAcknowledgementHidden = isAcknowledgementHidden;
+    this.positionOffsets = positionOffsets;
   }
 
   public int getRunId() {
@@ -180,7 +211,7 @@ public final class History {
 
   /** Returns the position of an acknowledged write in {@link #getPositionStream}. */
   public long getPosition(int write) {
-    return writes.getCell(write, WRITE_POSITION);
+    return writes.getCell(write, WRITE_POSITION) + positionOffsets.applyAsLong(write);
   }
 
   /**
@@ -192,13 +223,12 @@ public final class History {
   }
 
   public boolean isAcknowledged(int write) {
-    return writes.getCell(write, WRITE_ACKNOWLEDGED) != 0;
+    return writes.getCell(write, WRITE_ACKNOWLEDGED) != 0 && !isAcknowledgementHidden.test(write);
   }
 
   /** Returns when the client saw the acknowledgement, or {@link #NEVER}. */
   public long getAcknowledgedNanos(int write) {
-    long elapsedNanos = writes.getCell(write, WRITE_ACKNOWLEDGED);
-    return elapsedNanos == 0 ? NEVER : originNanos + elapsedNanos;
+    return isAcknowledged(write) ? originNanos + writes.getCell(write, WRITE_ACKNOWLEDGED) : NEVER;
   }
 
   public long getIssuedNanos(int write) {

@@ -22,10 +22,13 @@ class AnnouncedCutsCheckTest {
   private final List<CutMarkers> cuts = new ArrayList<>();
   private final List<AgeSample> ages = new ArrayList<>();
   private final List<Gap> gaps = new ArrayList<>();
+  private final List<Observations.Expiry> expiries = new ArrayList<>();
+  private final List<Interval> quorumOutages = new ArrayList<>();
 
   private Checker.AnnouncedCutsResult checkCuts() {
     return run.createChecker()
-        .checkAnnouncedCuts(new Observations(announcements, cuts, ages, gaps));
+        .checkAnnouncedCuts(
+            new Observations(announcements, cuts, ages, gaps, expiries, quorumOutages));
   }
 
   private Map<ViolationType, Long> countViolations() {
@@ -166,5 +169,29 @@ class AnnouncedCutsCheckTest {
     cuts.add(new CutMarkers(3, cuts.getFirst().positions()));
     cuts.add(new CutMarkers(4, Map.of()));
     assertThat(countViolations()).containsOnly(entry(ViolationType.CUT_SHRANK, 2L));
+  }
+
+  @Test
+  void detectsExpiryWithinRetention() {
+    runEpochs(20, true);
+    long endNanos = run.nowNanos;
+    runEpochs(20, true);
+    expiries.add(new Observations.Expiry(20, endNanos));
+    assertThat(countViolations()).isEmpty();
+
+    expiries.add(new Observations.Expiry(35, endNanos));
+    assertThat(countViolations()).containsOnly(entry(ViolationType.CUT_VANISHED, 1L));
+  }
+
+  @Test
+  void detectsCutOfWritesIssuedWithoutQuorum() {
+    runEpochs(3, true);
+    long faultNanos = run.nowNanos;
+    runEpochs(3, true);
+    quorumOutages.add(new Interval(faultNanos, faultNanos + 100 * MS));
+    assertThat(countViolations()).as("cut 3 was in flight").isEmpty();
+
+    quorumOutages.add(new Interval(faultNanos, faultNanos + 200 * MS));
+    assertThat(countViolations()).containsOnly(entry(ViolationType.SAVED_WITHOUT_QUORUM, 1L));
   }
 }

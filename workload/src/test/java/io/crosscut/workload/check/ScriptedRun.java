@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class ScriptedRun {
   static final long MS = 1_000_000;
 
   final History history = new History(RUN_ID);
+  final List<DataLoss> dataLosses = new ArrayList<>();
   long nowNanos = System.nanoTime();
   private final List<String> keys = new ArrayList<>();
   private final Map<String, Long> positions = new HashMap<>();
@@ -55,7 +57,19 @@ final class ScriptedRun {
             null,
             List.of(),
             null),
-        history);
+        history,
+        dataLosses);
+  }
+
+  /** Returns {@link #OBJECTS} with an empty disk, and its positions start again. */
+  void wipeObjects(@Nullable Long lastEpochBefore, Observations.CutMarkers savedCut) {
+    positions.put(OBJECTS, 0L);
+    dataLosses.add(
+        new DataLoss(
+            Set.of(OBJECTS),
+            new Interval(Long.MIN_VALUE, advanceClock()),
+            lastEpochBefore,
+            savedCut));
   }
 
   long afterStep(int write) {
