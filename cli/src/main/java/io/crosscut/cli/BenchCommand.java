@@ -57,14 +57,35 @@ final class BenchCommand implements Callable<Integer>, BenchListener {
       description = "Runs the services alone, as a baseline for write latency.")
   boolean withoutBackup;
 
+  @Option(
+      names = "--compare-no-backup",
+      description =
+          "Runs the workload without backup first, and compares write latency during each fault.")
+  boolean comparesWithoutBackup;
+
+  @Option(
+      names = "--strict",
+      description =
+          "Also exits 1 on a missed requirement, such as a recovery time; see docs/bench.md.")
+  boolean isStrict;
+
   @Mixin ReportOption report;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (withoutBackup && comparesWithoutBackup) {
+      throw new UsageException("--compare-no-backup needs a run with backup; omit --no-backup");
+    }
     Bench bench =
         new Bench(
             Workload.read(workload.file),
-            new BenchOptions(workload.scale, directory, epochInterval, !withoutBackup),
+            new BenchOptions(
+                workload.scale,
+                directory,
+                epochInterval,
+                !withoutBackup,
+                comparesWithoutBackup,
+                isStrict),
             this);
     if (reportFile != null) {
       requireWritable(reportFile);

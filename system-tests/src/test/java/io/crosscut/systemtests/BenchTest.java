@@ -67,12 +67,14 @@ class BenchTest {
         .hasSize(3)
         .allMatch(count -> count > 50);
     assertThat(report.at("/offered_per_s/objects").asDouble()).isBetween(29.0, 31.0);
-    assertThat(report.path("faults")).hasSize(10);
+    assertThat(report.path("faults")).hasSize(11);
     assertThat(report.at("/faults/2/max_loss_window_ms").asDouble())
         .as("a paused host holds the cut: %s", report.path("faults"))
         .isGreaterThan(1800);
-    assertThat(report.at("/faults/5/nodes/0").asString()).isEqualTo("standby-0");
-    assertThat(report.at("/faults/7/max_loss_window_ms").asDouble())
+    assertThat(report.at("/faults/2/requirements").findValuesAsString("name"))
+        .containsExactly("streams_named_s", "other_hosts_lag_s", "recovery_after_return_s");
+    assertThat(report.at("/faults/6/nodes/0").asString()).isEqualTo("standby-0");
+    assertThat(report.at("/faults/8/max_loss_window_ms").asDouble())
         .as("500 ms one way")
         .isGreaterThan(500);
     assertThat(report.at("/loss_window_ms/p50").asDouble()).isGreaterThan(40);
@@ -93,12 +95,7 @@ class BenchTest {
     assertThat(restores.at("/0/digest"))
         .isEqualTo(restores.at("/1/digest"))
         .isNotEqualTo(restores.at("/2/digest"));
-    // On saturated CPUs, the killed service can take until after the last fault to recover. The
-    // next two tests require the write_stall check on every machine.
-    boolean wasSaturated = listSkipped(report).contains(SKIPPED_ON_SATURATED_CPUS);
-    assertThat(listSkipped(report))
-        .filteredOn(what -> !(wasSaturated && what.startsWith("write_stall")))
-        .containsExactlyInAnyOrder("link.mtu", "partition standby:0 at 12.0 s");
+    assertThat(listSkipped(report)).isSubsetOf("link.mtu", SKIPPED_ON_SATURATED_CPUS);
     assertNothingIsLeft();
   }
 
@@ -147,8 +144,7 @@ class BenchTest {
         .isPositive();
     assertThat(report.path("restores")).hasSize(2);
     assertThat(listSkipped(report))
-        .isSubsetOf(
-            "link.mtu", "bandwidth_bound_ms", "the agents' warm spares", SKIPPED_ON_SATURATED_CPUS);
+        .isSubsetOf("link.mtu", "the agents' warm spares", SKIPPED_ON_SATURATED_CPUS);
     assertNothingIsLeft();
   }
 
@@ -199,7 +195,7 @@ class BenchTest {
     assertThat(report.at("/freshness/0/passed").asBoolean()).isFalse();
     assertThat(report.path("errors")).isEmpty();
     assertThat(report.path("restores")).hasSize(2);
-    assertThat(listSkipped(report)).contains("write_stall check");
+    assertThat(report.at("/backup_access/access_count").asLong()).isGreaterThan(100);
   }
 
   @Test

@@ -47,6 +47,8 @@ class RestoreTest {
           PARTITION_COUNT,
           new HostCounts(1, 1, 1),
           null,
+          null,
+          null,
           ClusterPlan.createDefault().link(),
           null);
 

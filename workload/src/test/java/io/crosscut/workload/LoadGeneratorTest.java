@@ -127,7 +127,7 @@ class LoadGeneratorTest {
   private Checker.RestoredCutResult checkServices(LoadGenerator generator) throws Exception {
     RestoredCut cut =
         RestoredCutReader.readCut(generator.getHistory(), 1, services.getDirectory(), true);
-    return new Checker(workload, generator.getHistory(), List.of())
+    return new Checker(workload, generator.getHistory())
         .checkRestoredCut(cut, null, generator.getEndNanos());
   }
 
@@ -173,7 +173,7 @@ class LoadGeneratorTest {
         .isGreaterThan(1490);
 
     Checker.AnnouncedCutsResult announced =
-        new Checker(workload, history, List.of())
+        new Checker(workload, history)
             .checkAnnouncedCuts(
                 new Observations(List.of(), cuts, List.of(), List.of(), List.of(), List.of()));
     assertThat(announced.violations().getExamples()).isEmpty();

@@ -1,25 +1,19 @@
 package io.crosscut.testkit.bench;
 
-import static java.util.Objects.requireNonNull;
-
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.ClusterStatus;
-import io.crosscut.catalog.ClusterStatus.NodeStatus;
-import io.crosscut.catalog.Cut;
-import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.protocol.CatalogProtocol;
+import io.crosscut.workload.check.Interval;
 import io.crosscut.workload.check.Observations;
 import io.crosscut.workload.check.Observations.AgeSample;
 import io.crosscut.workload.check.Observations.Announcement;
-import io.crosscut.workload.check.Observations.CutMarkers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,26 +25,28 @@ import org.jspecify.annotations.Nullable;
 public final class BackupObserver implements AutoCloseable {
   private static final Duration STATUS_PERIOD = Duration.ofMillis(10);
   private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration PROGRESS_PERIOD = Duration.ofMillis(250);
   private static final Duration LISTING_PERIOD = Duration.ofSeconds(1);
 
   private final CatalogClient catalog;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final List<Announcement> announcements = new ArrayList<>();
   private final List<AgeSample> ages = new ArrayList<>();
-  private final ConcurrentNavigableMap<Long, Cut> cuts = new ConcurrentSkipListMap<>();
+  private final CutLog cuts;
+  private final StatusLog statuses = new StatusLog();
   private volatile long savedEpoch;
   private volatile @Nullable ClusterStatus latestStatus;
-  private volatile @Nullable String leader;
-  private Set<String> reportedLeaders = Set.of();
 
   public BackupObserver(ClusterConfig config) {
     catalog = new CatalogClient(config);
+    cuts = new CutLog(catalog, config.getRetention());
   }
 
   public void start() {
     tasks.startPeriodicTask("announcements", Duration.ZERO, this::awaitAnnouncement);
     tasks.startPeriodicTask("status", STATUS_PERIOD, this::pollStatus);
-    tasks.startPeriodicTask("cuts", LISTING_PERIOD, this::tryListNewCuts);
+    tasks.startPeriodicTask("cuts", LISTING_PERIOD, cuts::refreshCuts);
+    tasks.startPeriodicTask("progress", PROGRESS_PERIOD, this::pollHeldEpochs);
   }
 
   /** Returns the newest announced cut; 0 if there is none. */
@@ -73,43 +69,31 @@ public final class BackupObserver implements AutoCloseable {
 
   /** Returns the coordinator that most recently began to report itself as the leader. */
   public Optional<String> findLeader() {
-    return Optional.ofNullable(leader);
+    return statuses.findLeader();
   }
 
-  /** Returns the markers of the announced cut {@code epoch}, if a standby has listed it. */
-  public Optional<CutMarkers> findMarkers(long epoch) {
-    tryListNewCuts();
-    return Optional.ofNullable(cuts.get(epoch)).map(BackupObserver::toMarkers);
+  CutLog getCuts() {
+    return cuts;
+  }
+
+  StatusLog getStatuses() {
+    return statuses;
   }
 
   /** Ends the observation and returns it. */
-  public Observations stopObserving() throws IOException {
+  Observations stopObserving(List<Interval> quorumOutages) throws IOException {
     tasks.close();
     tasks.requireNoFailure();
-    tryListNewCuts();
+    cuts.refreshCuts();
     synchronized (this) {
       return new Observations(
           List.copyOf(announcements),
-          cuts.values().stream().map(BackupObserver::toMarkers).toList(),
+          cuts.listCuts().stream().map(CutLog::toMarkers).toList(),
           List.copyOf(ages),
-          List.of());
+          cuts.listUnrestorableRanges(),
+          cuts.listExpiries(),
+          quorumOutages);
     }
-  }
-
-  /** Returns the cuts as they were first listed, oldest first. */
-  public List<Cut> listObservedCuts() {
-    return List.copyOf(cuts.values());
-  }
-
-  /** Lists all observed cuts again, and returns the epochs whose markers or hash chains differ. */
-  public List<Long> findChangedCuts() throws IOException {
-    if (cuts.isEmpty()) {
-      return List.of();
-    }
-    return catalog.listCuts(cuts.firstKey(), cuts.lastKey()).stream()
-        .filter(cut -> !cut.streams().equals(requireNonNull(cuts.get(cut.epoch())).streams()))
-        .map(Cut::epoch)
-        .toList();
   }
 
   @Override
@@ -150,15 +134,7 @@ public final class BackupObserver implements AutoCloseable {
         ages.add(new AgeSample(requestedNanos, status.savedEpoch(), status.ageMs()));
       }
     }
-    Set<String> leaders =
-        status.nodes().stream()
-            .filter(node -> node.state().equals("leader"))
-            .map(NodeStatus::name)
-            .collect(Collectors.toSet());
-    leaders.stream()
-        .filter(name -> leaders.size() == 1 || !reportedLeaders.contains(name))
-        .forEach(name -> leader = name);
-    reportedLeaders = leaders;
+    statuses.addStatus(System.nanoTime(), status);
     latestStatus = status;
   }
 
@@ -170,22 +146,19 @@ public final class BackupObserver implements AutoCloseable {
     }
   }
 
-  private void tryListNewCuts() {
-    long firstEpoch = cuts.isEmpty() ? 1 : cuts.lastKey() + 1;
-    long lastEpoch = savedEpoch;
+  private void pollHeldEpochs() {
     try {
-      if (firstEpoch <= lastEpoch) {
-        catalog.listCuts(firstEpoch, lastEpoch).forEach(cut -> cuts.putIfAbsent(cut.epoch(), cut));
-      }
-    } catch (IOException | UsageException _) {
-      // The next attempt covers these epochs. The checker counts those that are never listed.
+      Map<String, Long> epochsBySource =
+          catalog.readWatermark().reports().stream()
+              .flatMap(report -> report.sources().stream())
+              .collect(
+                  Collectors.toMap(
+                      CatalogProtocol.SourceReport::source,
+                      CatalogProtocol.SourceReport::heldEpoch,
+                      Math::max));
+      statuses.addHeldEpochs(System.nanoTime(), epochsBySource);
+    } catch (IOException _) {
+      // No standby answers.
     }
-  }
-
-  private static CutMarkers toMarkers(Cut cut) {
-    return new CutMarkers(
-        cut.epoch(),
-        cut.streams().stream()
-            .collect(Collectors.toMap(Cut.StreamMarker::stream, Cut.StreamMarker::position)));
   }
 }

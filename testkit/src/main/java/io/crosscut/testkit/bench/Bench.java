@@ -13,6 +13,7 @@ import io.crosscut.testkit.fault.HostEmulation;
 import io.crosscut.testkit.fault.NodeFaults;
 import io.crosscut.testkit.local.ClusterPlan;
 import io.crosscut.testkit.local.ClusterReadiness;
+import io.crosscut.testkit.local.Directories;
 import io.crosscut.testkit.local.LocalCluster;
 import io.crosscut.testkit.local.LocalNode;
 import io.crosscut.testkit.local.Workspace;
@@ -20,11 +21,13 @@ import io.crosscut.workload.Schedule;
 import io.crosscut.workload.Workload;
 import io.crosscut.workload.generator.LoadGenerator;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one workload and its schedule on a new local cluster, checks it, and stops everything. */
 public final class Bench {
@@ -40,9 +43,12 @@ public final class Bench {
   private final BenchOptions options;
   private final BenchListener listener;
   private final ClusterPlan plan;
-  private final SkippedItems skipped = new SkippedItems();
-  private final Findings findings = new Findings();
-  private final LinkAnalysis linkAnalysis = new LinkAnalysis();
+
+  /** Evaluates a finished run while its cluster still exists. */
+  @FunctionalInterface
+  private interface Evaluation<T> {
+    T evaluateRun(RunRecord run) throws IOException;
+  }
 
   public Bench(Workload unscaledWorkload, BenchOptions options, BenchListener listener) {
     Duration interval = options.epochInterval();
@@ -59,16 +65,39 @@ public final class Bench {
     this.options = options;
     this.listener = listener;
     plan = ClusterPlan.fromWorkload(workload, interval);
-    skipped.addUnsupportedSettings(workload);
-    if (plan.listStreams().size() < workload.getTopology().getMinSourceHosts()) {
-      skipped.addItem(
-          "topology.min_source_hosts", "there are only " + plan.listStreams().size() + " streams");
-    }
   }
 
   public BenchReport runWorkload() throws IOException, InterruptedException {
-    try (Workspace workspace = new Workspace(options.directory())) {
-      LocalCluster cluster = workspace.createCluster(plan, options.withBackup());
+    RunRecord baseline = options.comparesWithoutBackup() ? runBaseline() : null;
+    return runCluster(
+        options.directory(),
+        options.withBackup(),
+        run -> new ReportBuilder(run).buildReport(options, plan.hosts(), baseline));
+  }
+
+  /** Runs without backup on the same file system, and leaves nothing. */
+  private RunRecord runBaseline() throws IOException, InterruptedException {
+    if (options.directory() == null) {
+      return runCluster(null, false, run -> run);
+    }
+    Directories.requireUnused(options.directory());
+    Path directory = options.directory().resolve("no-backup");
+    RunRecord baseline = runCluster(directory, false, run -> run);
+    Directories.deleteRecursively(directory);
+    return baseline;
+  }
+
+  private <T> T runCluster(@Nullable Path directory, boolean withBackup, Evaluation<T> evaluation)
+      throws IOException, InterruptedException {
+    SkippedItems skipped = new SkippedItems();
+    skipped.addUnsupportedSettings(workload, plan.listStreams().size());
+    if (withBackup && !needsSpares()) {
+      skipped.addItem(
+          "the agents' warm spares", "the machine is small and no fault targets an agent");
+    }
+    try (Workspace workspace = new Workspace(directory)) {
+      LocalCluster cluster = workspace.createCluster(plan, withBackup);
+      cluster.enableAccessTiming();
       EffectTable effects = HostEmulation.prepareCluster(cluster, workload);
       List<LocalNode> initialNodes =
           listNeededNodes(cluster).filter(node -> !startsLate(node)).toList();
@@ -86,8 +115,7 @@ public final class Bench {
                   workload, ServiceDirectories.fromConfig(cluster.getConfig()));
           LinkClient link =
               linkConfig == null ? null : new LinkClient(linkConfig.controlAddress());
-          BackupObserver observer =
-              options.withBackup() ? new BackupObserver(cluster.getConfig()) : null) {
+          BackupObserver observer = withBackup ? new BackupObserver(cluster.getConfig()) : null) {
         if (observer != null) {
           observer.start();
         }
@@ -97,27 +125,29 @@ public final class Bench {
         listener.onStage(
             "Running " + workload.getName() + " for " + Math.round(workload.durationS()) + " s");
         Timeline timeline = new Timeline(generator.start());
-        return runSchedule(
-            workspace,
-            generator,
-            new FaultContext(
-                workload,
-                timeline,
-                cluster,
-                new NodeFaults(cluster),
-                effects,
-                observer,
-                link,
-                plan.listStreams(),
-                generator::getWriteCountsByStream,
-                skipped));
+        return evaluation.evaluateRun(
+            runSchedule(
+                workspace,
+                new FaultContext(
+                    workload,
+                    timeline,
+                    cluster,
+                    new NodeFaults(cluster, generator.getClientProcesses()),
+                    effects,
+                    observer,
+                    link,
+                    plan.listStreams(),
+                    generator,
+                    skipped)));
       }
     }
   }
 
-  private BenchReport runSchedule(
-      Workspace workspace, LoadGenerator generator, FaultContext context)
+  private RunRecord runSchedule(Workspace workspace, FaultContext context)
       throws IOException, InterruptedException {
+    LoadGenerator generator = context.generator();
+    Findings findings = new Findings();
+    LinkAnalysis linkAnalysis = new LinkAnalysis();
     ResourceSampler resources = new ResourceSampler(context.cluster());
     RestoreDrills restores =
         context.observer() == null
@@ -129,6 +159,10 @@ public final class Bench {
         FaultScheduler faults = new FaultScheduler(context, listener::onFault)) {
       resources.takeSample();
       samplers.startPeriodicTask("resources", SAMPLE_PERIOD, resources::takeSample);
+      samplers.startPeriodicTask(
+          "sizes",
+          Duration.ofSeconds(1),
+          () -> resources.sampleSizes((int) context.timeline().getElapsedS()));
       samplers.startPeriodicTask(
           "supervisor",
           SAMPLE_PERIOD,
@@ -165,17 +199,15 @@ public final class Bench {
       findings.addError(context.cluster().describeCrash(node));
     }
     listener.onStage("Checking the history");
-    RunRecord run =
-        new RunRecord(
-            context,
-            generator.getHistory(),
-            generator.getEndNanos(),
-            appliedFaults,
-            restores == null ? List.of() : restores.getDrills(),
-            linkAnalysis,
-            findings);
-    return new ReportBuilder(run)
-        .buildReport(options.scale(), plan.hosts(), generator.getReport(), resources);
+    return new RunRecord(
+        context,
+        generator.getHistory(),
+        generator.getEndNanos(),
+        appliedFaults,
+        restores == null ? List.of() : restores.getDrills(),
+        linkAnalysis,
+        resources,
+        findings);
   }
 
   private void awaitEndOfLoad(LoadGenerator generator, FaultScheduler faults, FaultContext context)
@@ -241,16 +273,14 @@ public final class Bench {
    * On a small machine, idle spares take a fifth of the CPU, so they run only if a fault needs
    * them.
    */
+  private boolean needsSpares() {
+    return Runtime.getRuntime().availableProcessors() > SMALL_MACHINE_CORE_COUNT
+        || workload.getSchedule().faults().stream()
+            .anyMatch(fault -> fault.target() != null && fault.target().startsWith("agent"));
+  }
+
   private Stream<LocalNode> listNeededNodes(LocalCluster cluster) {
-    boolean needsSpares =
-        Runtime.getRuntime().availableProcessors() > SMALL_MACHINE_CORE_COUNT
-            || workload.getSchedule().faults().stream()
-                .anyMatch(fault -> fault.target() != null && fault.target().startsWith("agent"));
-    if (!needsSpares && options.withBackup()) {
-      skipped.addItem(
-          "the agents' warm spares", "the machine is small and no fault targets an agent");
-    }
-    return cluster.listNodes().stream().filter(node -> needsSpares || node.instance() == 0);
+    return cluster.listNodes().stream().filter(node -> needsSpares() || node.instance() == 0);
   }
 
   private boolean startsLate(LocalNode node) {

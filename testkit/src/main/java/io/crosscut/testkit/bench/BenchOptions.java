@@ -10,6 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param scale the factor by which the workload is scaled
  * @param directory null for a temporary directory
  * @param epochInterval null for the default
+ * @param comparesWithoutBackup whether a run without backup comes first, to compare write latency
+ * @param isStrict whether a missed {@link Requirement} fails the run
  */
 public record BenchOptions(
-    double scale, @Nullable Path directory, @Nullable Duration epochInterval, boolean withBackup) {}
+    double scale,
+    @Nullable Path directory,
+    @Nullable Duration epochInterval,
+    boolean withBackup,
+    boolean comparesWithoutBackup,
+    boolean isStrict) {}

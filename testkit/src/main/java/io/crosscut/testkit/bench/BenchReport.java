@@ -1,11 +1,14 @@
 package io.crosscut.testkit.bench;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.testkit.fault.AppliedFault;
 import io.crosscut.testkit.local.HostCounts;
 import io.crosscut.testkit.local.LocalNode;
+import io.crosscut.testkit.stall.AccessTimes;
 import io.crosscut.workload.Schedule;
 import io.crosscut.workload.check.CheckedCounts;
+import io.crosscut.workload.check.Observations;
 import io.crosscut.workload.check.Percentiles;
 import io.crosscut.workload.generator.LoadReport.ChainReport;
 import io.crosscut.workload.generator.LoadReport.Rates;
@@ -25,6 +28,8 @@ public record BenchReport(
     @Nullable Percentiles lossWindowMs,
     @Nullable Percentiles reportedAgeMs,
     Percentiles writeLatencyMs,
+    AccessTimes backupAccess,
+    List<LatencyComparison> writeLatencyComparison,
     @JsonProperty("seconds_above_1s") @Nullable Double secondsAbove1s,
     @Nullable BandwidthBound bandwidthBoundMs,
     @Nullable LinkFigures link,
@@ -35,11 +40,21 @@ public record BenchReport(
     List<String> errors,
     CheckedCounts checked,
     List<FaultResult> faults,
+    List<Requirement> requirements,
+    int leaderChanges,
+    List<Observations.Gap> gaps,
+    List<HistoryBreak> breaks,
+    @Nullable Compaction compaction,
     List<FreshnessResult> freshness,
     List<RestoreResult> restores,
     List<SkippedItems.Item> skipped,
     List<ChainReport> chains,
-    List<Long> maxLossWindowMsBySecond) {
+    List<Long> maxLossWindowMsBySecond,
+    Map<String, List<Long>> rssBytesBySecond,
+    Map<String, List<Long>> diskBytesBySecond) {
+  /** The time in which a standby was compacting, and the loss window during and outside it. */
+  public record Compaction(
+      double seconds, Percentiles lossWindowDuringMs, Percentiles lossWindowOutsideMs) {}
 
   /** The worst loss window of an ideal sender. */
   public record BandwidthBound(double max) {}
@@ -59,9 +74,13 @@ public record BenchReport(
       List<String> nodes,
       @Nullable Integer diskChanges,
       @Nullable Double maxLossWindowMs,
-      @Nullable Double recoveryS) {
+      @Nullable Double recoveryS,
+      List<Requirement> requirements) {
     static FaultResult create(
-        AppliedFault applied, @Nullable Double maxLossWindowMs, @Nullable Double recoveryS) {
+        AppliedFault applied,
+        @Nullable Double maxLossWindowMs,
+        @Nullable Double recoveryS,
+        List<Requirement> requirements) {
       Schedule.Fault fault = applied.getFault();
       return new FaultResult(
           fault.atS(),
@@ -70,7 +89,8 @@ public record BenchReport(
           applied.listNodes().stream().map(LocalNode::name).distinct().toList(),
           applied.getDiskChangeCount(),
           maxLossWindowMs,
-          recoveryS);
+          recoveryS,
+          requirements);
     }
   }
 

@@ -5,11 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.LinkConfig;
-import io.crosscut.testkit.bench.BenchReport.FaultResult;
 import io.crosscut.testkit.bench.BenchReport.FreshnessLimits;
 import io.crosscut.testkit.bench.BenchReport.FreshnessResult;
-import io.crosscut.testkit.fault.AppliedFault;
 import io.crosscut.workload.Schedule;
+import io.crosscut.workload.check.Interval;
 import io.crosscut.workload.check.LossWindow;
 import io.crosscut.workload.check.Percentiles;
 import java.util.List;
@@ -65,28 +64,22 @@ final class FreshnessAnalysis {
         .toList();
   }
 
-  /** A fault answers for the time until the first fault after its undo, or the end of load. */
-  FaultResult measureFault(AppliedFault applied) {
-    Schedule.Fault fault = applied.getFault();
-    long fromNanos = Math.min(applied.getAppliedNanos(), run.loadEndNanos());
-    long lastEffectNanos =
-        applied.getUndoneNanos() == Long.MAX_VALUE
-            ? applied.getAppliedNanos()
-            : applied.getUndoneNanos();
-    long toNanos =
-        run.faults().stream()
-            .filter(later -> later.getFault().atS() > fault.atS())
-            .mapToLong(AppliedFault::getAppliedNanos)
-            .filter(nanos -> nanos > lastEffectNanos)
-            .reduce(run.loadEndNanos(), Math::min);
-    boolean isFinal =
-        fromNanos == toNanos || fault.atS() >= Bench.findRegionLossS(run.context().workload());
-    return FaultResult.create(
-        applied,
-        Math.max(
-            lossWindow.getWindowMs(fromNanos),
-            lossWindow.measureLoss(fromNanos, toNanos).windowMs().max()),
-        isFinal ? null : lossWindow.findRecoveryS(fromNanos, toNanos, normalLimitMs));
+  double measureMaxMs(Interval interval) {
+    return Math.max(
+        lossWindow.getWindowMs(interval.fromNanos()), measureIntervals(List.of(interval)).max());
+  }
+
+  Percentiles measureIntervals(List<Interval> intervals) {
+    return lossWindow.measureLoss(intervals).windowMs();
+  }
+
+  /** Returns the seconds until the backup was no longer behind; null if it still was at the end. */
+  @Nullable Double findRecoveryS(Interval interval) {
+    return lossWindow.findRecoveryS(interval.fromNanos(), interval.toNanos(), normalLimitMs);
+  }
+
+  double getNormalLimitMs() {
+    return normalLimitMs;
   }
 
   /** A window ends at the loss of the region at the latest. */

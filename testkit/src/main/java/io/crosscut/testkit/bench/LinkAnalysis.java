@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.link.LinkSettings;
 import io.crosscut.link.LinkStatus;
+import io.crosscut.workload.check.Interval;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -30,6 +32,36 @@ final class LinkAnalysis {
 
   synchronized long getBytesToStandby() {
     return samples.lastEntry().getValue().toStandby().bytes();
+  }
+
+  /**
+   * Returns the bytes that reached the standbys during {@code interval}, to the nearest samples.
+   */
+  synchronized long countBytes(Interval interval) {
+    return getStatusAt(interval.toNanos()).toStandby().bytes()
+        - getStatusAt(interval.fromNanos()).toStandby().bytes();
+  }
+
+  synchronized double getBytesPerS(long nanos) {
+    return getSettingsAt(nanos).mbitS() * 1e6 / Byte.SIZE;
+  }
+
+  /**
+   * Returns the seconds from {@code startNanos} until an ideal sender, which has delivered {@code
+   * deliveredBytes} of {@code epochs} by then, has caught up with the open epoch.
+   */
+  synchronized double computeCatchUpS(
+      Collection<EpochLoad> epochs, long startNanos, long deliveredBytes) {
+    long byteCount = -deliveredBytes;
+    long endNanos = startNanos;
+    for (EpochLoad epoch : epochs) {
+      byteCount += epoch.compressedBytes();
+      endNanos = computeTransmissionEnd(startNanos, Math.max(0, byteCount));
+      if (endNanos <= epoch.endedNanos()) {
+        break;
+      }
+    }
+    return (endNanos - startNanos) / 1e9;
   }
 
   /** Covers the sample intervals at both ends of which {@code isBehind} holds. */
@@ -95,8 +127,10 @@ final class LinkAnalysis {
   }
 
   private LinkSettings getSettingsAt(long nanos) {
-    return requireNonNullElse(samples.floorEntry(nanos), samples.firstEntry())
-        .getValue()
-        .settings();
+    return getStatusAt(nanos).settings();
+  }
+
+  private LinkStatus getStatusAt(long nanos) {
+    return requireNonNullElse(samples.floorEntry(nanos), samples.firstEntry()).getValue();
   }
 }

@@ -1,33 +1,38 @@
 package io.crosscut.testkit.bench;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.crosscut.catalog.Cut;
+import io.crosscut.catalog.RestorableCuts;
 import io.crosscut.core.UsageException;
+import io.crosscut.core.config.Role;
+import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.testkit.bench.BenchReport.BandwidthBound;
 import io.crosscut.testkit.bench.BenchReport.FaultResult;
 import io.crosscut.testkit.bench.BenchReport.FreshnessResult;
 import io.crosscut.testkit.bench.BenchReport.LinkFigures;
 import io.crosscut.testkit.bench.BenchReport.RestoreResult;
-import io.crosscut.testkit.bench.WriteStallCheck.Interval;
 import io.crosscut.testkit.fault.AppliedFault;
-import io.crosscut.testkit.fault.HostEmulation;
 import io.crosscut.testkit.local.HostCounts;
+import io.crosscut.testkit.stall.AccessTimes;
 import io.crosscut.workload.Schedule;
 import io.crosscut.workload.check.CheckedCounts;
 import io.crosscut.workload.check.Checker;
+import io.crosscut.workload.check.DataLoss;
+import io.crosscut.workload.check.Interval;
 import io.crosscut.workload.check.LossWindow;
 import io.crosscut.workload.check.Observations;
 import io.crosscut.workload.check.Observations.AgeSample;
 import io.crosscut.workload.check.Percentiles;
+import io.crosscut.workload.check.ViolationType;
 import io.crosscut.workload.generator.LoadReport;
 import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,6 +55,8 @@ final class ReportBuilder {
       @Nullable BandwidthBound bandwidthBound,
       @Nullable LinkFigures link,
       List<FaultResult> faults,
+      List<Requirement> requirements,
+      BenchReport.@Nullable Compaction compaction,
       List<FreshnessResult> freshness,
       List<RestoreResult> restores,
       List<Long> maximaBySecond) {}
@@ -62,9 +69,10 @@ final class ReportBuilder {
     toNanos = run.loadEndNanos();
   }
 
-  BenchReport buildReport(
-      double scale, HostCounts hosts, LoadReport load, ResourceSampler resources)
+  BenchReport buildReport(BenchOptions options, HostCounts hosts, @Nullable RunRecord baseline)
       throws IOException {
+    LoadReport load = run.context().generator().getReport();
+    ResourceSampler resources = run.resources();
     if (load.failedOperationCount() > 0) {
       findings.addError(
           "the services refused "
@@ -73,15 +81,24 @@ final class ReportBuilder {
               + load.firstFailure());
     }
     BackupObserver observer = run.context().observer();
-    BackupFigures backup = observer == null ? skipBackupChecks() : checkBackup(observer, resources);
+    AccessTimes accessTimes =
+        AccessTimes.readTotal(run.context().cluster().getAccessTimesDirectory());
+    BackupFigures backup =
+        observer == null ? skipBackupChecks() : checkBackup(observer, accessTimes);
+    boolean meetsRequirements =
+        Stream.concat(
+                backup.requirements().stream(),
+                backup.faults().stream().flatMap(fault -> fault.requirements().stream()))
+            .allMatch(Requirement::passed);
     boolean passed =
         findings.getCounts().values().stream().allMatch(count -> count == 0)
             && findings.listErrors().isEmpty()
+            && (meetsRequirements || !options.isStrict())
             && backup.freshness().stream()
                 .allMatch(window -> window.passed() || window.tier() != Schedule.Tier.BRIEF);
     return new BenchReport(
         run.context().workload().getName(),
-        scale,
+        options.scale(),
         Runtime.getRuntime().availableProcessors(),
         hosts,
         passed,
@@ -90,6 +107,10 @@ final class ReportBuilder {
         backup.lossWindowMs(),
         backup.reportedAgeMs(),
         load.writeLatencyMs(),
+        accessTimes,
+        baseline == null
+            ? List.of()
+            : LatencyComparison.compareRuns(run, backup.faults(), baseline),
         backup.secondsAbove1s(),
         backup.bandwidthBound(),
         backup.link(),
@@ -100,11 +121,18 @@ final class ReportBuilder {
         findings.listErrors(),
         checked,
         backup.faults(),
+        backup.requirements(),
+        observer == null ? 0 : observer.getStatuses().getLeaderChangeCount(),
+        observer == null ? List.of() : observer.getCuts().listGaps(),
+        observer == null ? List.of() : observer.getCuts().getRestorableCuts().breaks(),
+        backup.compaction(),
         backup.freshness(),
         backup.restores(),
         skipped.listItems(),
         load.chains(),
-        backup.maximaBySecond());
+        backup.maximaBySecond(),
+        resources.listRssBytesBySecond(),
+        resources.listDiskBytesBySecond());
   }
 
   private BackupFigures skipBackupChecks() {
@@ -113,42 +141,64 @@ final class ReportBuilder {
             Stream.of("freshness", "restores"))
         .forEach(what -> skipped.addItem(what, "--no-backup"));
     List<FaultResult> faults =
-        run.faults().stream().map(applied -> FaultResult.create(applied, null, null)).toList();
-    return new BackupFigures(null, null, null, null, null, faults, List.of(), List.of(), List.of());
+        run.faults().stream()
+            .map(applied -> FaultResult.create(applied, null, null, List.of()))
+            .toList();
+    return new BackupFigures(
+        null, null, null, null, null, faults, List.of(), null, List.of(), List.of(), List.of());
   }
 
-  private BackupFigures checkBackup(BackupObserver observer, ResourceSampler resources)
+  private BackupFigures checkBackup(BackupObserver observer, AccessTimes accessTimes)
       throws IOException {
-    Observations observations = observer.stopObserving();
+    Observations observations =
+        observer.stopObserving(run.context().nodeFaults().listQuorumOutages());
+    List<Cut> cuts = observer.getCuts().listCuts();
     checkCutsAreUnchanged(observer);
-    checkWriteStalls(resources);
-    Checker checker = new Checker(run.context().workload(), run.history());
+    checkEpochRecords(observer.getCuts().listConflictingEpochs());
+    CompletableFuture<Void> stallCheck =
+        CompletableFuture.runAsync(() -> checkWriteStalls(accessTimes));
+    Checker checker =
+        new Checker(run.context().workload(), run.history(), listDataLosses(observer));
+    CompletableFuture<List<RestoreResult>> drillCheck =
+        CompletableFuture.supplyAsync(
+            () -> run.drills().parallelStream().map(drill -> checkDrill(checker, drill)).toList());
     Checker.AnnouncedCutsResult announced = checker.checkAnnouncedCuts(observations);
     findings.addViolations(announced.violations());
-    checked = announced.checked();
+    addCheckedCounts(announced.checked());
     if (observations.cuts().isEmpty()) {
       findings.addError("no cut was saved, so nothing could be checked");
     }
-    List<RestoreResult> restores =
-        run.drills().stream().map(drill -> checkDrill(checker, drill)).toList();
+    List<RestoreResult> restores = drillCheck.join();
+    stallCheck.join();
     checkDigests(restores);
 
     FreshnessAnalysis freshness = new FreshnessAnalysis(run, announced.lossWindow());
     LossWindow.Summary summary = freshness.measureRun();
-    List<Cut> cuts = observer.listObservedCuts();
     LinkAnalysis.Backlog backlog =
         run.link().measureBacklog(fromNanos, toNanos, freshness::isBehind);
-    return new BackupFigures(
-        summary.windowMs(),
-        summarizeAges(observations.ages()),
-        summary.secondsAbove1s(),
-        computeBandwidthBound(cuts),
+    LinkFigures link =
         new LinkFigures(
             run.link().getBytesToStandby(),
             cuts.stream().mapToLong(Cut::compressedBytes).sum(),
             backlog.utilization(),
-            backlog.seconds()),
-        run.faults().stream().map(freshness::measureFault).toList(),
+            backlog.seconds());
+    NavigableMap<Long, LinkAnalysis.EpochLoad> epochs =
+        collectEpochLoads(cuts, announced.endNanosByEpoch());
+    double boundMs =
+        run.link().computeBandwidthBoundMs(List.copyOf(epochs.values()), fromNanos, toNanos);
+    RunRequirements requirements = new RunRequirements(run);
+    requirements.checkBurst(link, boundMs, freshness.listMaximaBySecond());
+    requirements.checkGaps(observer.getCuts().listGaps());
+    requirements.checkResourceBounds();
+    return new BackupFigures(
+        summary.windowMs(),
+        summarizeAges(observations.ages()),
+        summary.secondsAbove1s(),
+        new BandwidthBound(boundMs),
+        link,
+        run.faults().stream().map(new FaultAnalysis(run, freshness, epochs)::measureFault).toList(),
+        requirements.listRequirements(),
+        null,
         run.context().workload().getSchedule().freshness().stream()
             .flatMap(window -> freshness.measureWindow(window).stream())
             .toList(),
@@ -156,15 +206,50 @@ final class ReportBuilder {
         freshness.listMaximaBySecond());
   }
 
-  private @Nullable BandwidthBound computeBandwidthBound(List<Cut> cuts) {
-    if (HostEmulation.changesClocks(run.context().workload())) {
-      skipped.addItem(
-          "bandwidth_bound_ms",
-          "it needs the epochs' wall-clock times, which the workload changes");
-      return null;
+  private void checkEpochRecords(List<Long> epochs) {
+    findings.addViolations(
+        ViolationType.Check.ORDERING.toString(),
+        epochs.size(),
+        "agents journaled different records for the epochs " + epochs.stream().limit(10).toList());
+  }
+
+  /** Pairs each wipe and rollback of a service with the next break that was reported for it. */
+  private List<DataLoss> listDataLosses(BackupObserver observer) {
+    RestorableCuts restorable = observer.getCuts().getRestorableCuts();
+    List<HistoryBreak> breaks = new ArrayList<>(restorable.breaks());
+    List<DataLoss> losses = new ArrayList<>();
+    for (AppliedFault applied : run.faults()) {
+      Interval lostTime = applied.findLostTime().orElse(null);
+      if (lostTime == null) {
+        continue;
+      }
+      for (String source : applied.listNames(Role.STANDIN)) {
+        Optional<HistoryBreak> reported =
+            breaks.stream().filter(candidate -> candidate.source().equals(source)).findFirst();
+        reported.ifPresent(breaks::remove);
+        losses.add(
+            new DataLoss(
+                Set.copyOf(run.context().listStreams(List.of(source))),
+                lostTime,
+                reported
+                    .map(
+                        found ->
+                            restorable
+                                    .savedEpochs()
+                                    .findFirstAbsent(Math.max(1, found.lastClosedEpoch()))
+                                - 1)
+                    .orElse(null),
+                observer
+                    .getCuts()
+                    .findMarkers(observer.getSavedEpochAt(applied.getAppliedNanos()))
+                    .orElse(null)));
+      }
     }
-    return new BandwidthBound(
-        run.link().computeBandwidthBoundMs(listEpochLoads(cuts), fromNanos, toNanos));
+    return losses;
+  }
+
+  private synchronized void addCheckedCounts(CheckedCounts counts) {
+    checked = checked.add(counts);
   }
 
   private RestoreResult checkDrill(Checker checker, RestoreDrills.Drill drill) {
@@ -172,9 +257,8 @@ final class ReportBuilder {
         checker.checkRestoredCut(drill.content(), drill.markers(), toNanos);
     findings.addViolations(result.violations());
     // The cut itself is already counted among the announced ones.
-    checked =
-        checked.add(
-            new CheckedCounts(0, result.checked().writes(), result.checked().dependencies()));
+    addCheckedCounts(
+        new CheckedCounts(0, result.checked().writes(), result.checked().dependencies()));
     RestoreCommandRunner.Summary summary = drill.summary();
     if (summary.epoch() != result.epoch()) {
       findings.addViolation(
@@ -218,7 +302,7 @@ final class ReportBuilder {
 
   private void checkCutsAreUnchanged(BackupObserver observer) {
     try {
-      List<Long> changedEpochs = observer.findChangedCuts();
+      List<Long> changedEpochs = observer.getCuts().findChangedCuts();
       findings.addViolations(
           Findings.IMMUTABILITY,
           changedEpochs.size(),
@@ -236,7 +320,14 @@ final class ReportBuilder {
     }
   }
 
-  private void checkWriteStalls(ResourceSampler resources) {
+  private void checkWriteStalls(AccessTimes accessTimes) {
+    findings.addViolations(
+        Findings.WRITE_STALL,
+        accessTimes.stallCount(),
+        "a service waited up to " + accessTimes.maxWaitMs() + " ms for its control block");
+    if (accessTimes.accessCount() == 0) {
+      skipped.addItem("write_stall check", "no stand-in reported its control-block accesses");
+    }
     List<Interval> outages = new ArrayList<>();
     List<Interval> sourceFaults = new ArrayList<>();
     for (AppliedFault applied : run.faults()) {
@@ -247,7 +338,8 @@ final class ReportBuilder {
       }
     }
     Predicate<Interval> isSaturated =
-        outage -> resources.isSaturated(outage.fromNanos(), Math.min(outage.toNanos(), toNanos));
+        outage ->
+            run.resources().isSaturated(outage.fromNanos(), Math.min(outage.toNanos(), toNanos));
     if (outages.stream().anyMatch(isSaturated)) {
       skipped.addItem(
           "write_stall check of waits below " + WriteStallCheck.MAX_WAIT_WHEN_SATURATED_MS + " ms",
@@ -262,12 +354,6 @@ final class ReportBuilder {
         result.stalledWriteCount()
             + " writes were more than 5 ms slower than normal while a part of the backup was"
             + " stopped");
-    if (result.comparedWriteCount() == 0) {
-      skipped.addItem(
-          "write_stall check",
-          "it compares writes with and without a fault of the backup, and this run lacks one of the"
-              + " two");
-    }
   }
 
   private @Nullable Percentiles summarizeAges(List<AgeSample> ages) {
@@ -292,19 +378,15 @@ final class ReportBuilder {
     return sortedValues[(int) Math.ceil(quantile * sortedValues.length) - 1];
   }
 
-  /** The coordinators share this machine's wall clock. No check depends on these times. */
-  private static List<LinkAnalysis.EpochLoad> listEpochLoads(List<Cut> cuts) {
-    Instant now = Instant.now();
-    long nowNanos = System.nanoTime();
-    return cuts.stream()
-        .map(
-            cut ->
-                new LinkAnalysis.EpochLoad(
-                    nowNanos
-                        - Duration.between(
-                                requireNonNullElse(cut.endedAt(), cut.markersPlacedBefore()), now)
-                            .toNanos(),
-                    cut.compressedBytes()))
-        .toList();
+  private static NavigableMap<Long, LinkAnalysis.EpochLoad> collectEpochLoads(
+      List<Cut> cuts, Map<Long, Long> endNanosByEpoch) {
+    NavigableMap<Long, LinkAnalysis.EpochLoad> epochs = new TreeMap<>();
+    for (Cut cut : cuts) {
+      Long endNanos = endNanosByEpoch.get(cut.epoch());
+      if (endNanos != null) {
+        epochs.put(cut.epoch(), new LinkAnalysis.EpochLoad(endNanos, cut.compressedBytes()));
+      }
+    }
+    return epochs;
   }
 }

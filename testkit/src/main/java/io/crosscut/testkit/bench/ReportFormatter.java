@@ -22,6 +22,18 @@ public final class ReportFormatter {
     StringBuilder text =
         new StringBuilder(
             formatTraffic(report.offeredPerS(), report.achievedPerS(), report.writeLatencyMs()));
+    text.append(
+        formatRow(
+            "Backup access",
+            String.format(
+                Locale.ROOT,
+                "%,d accesses; longest wait %.1f ms, longest with preemption %.1f ms",
+                report.backupAccess().accessCount(),
+                report.backupAccess().maxWaitMs(),
+                report.backupAccess().maxElapsedMs())));
+    report
+        .writeLatencyComparison()
+        .forEach(phase -> text.append(formatRow("Comparison", formatComparison(phase))));
     if (report.lossWindowMs() != null) {
       text.append(
           formatRow(
@@ -43,7 +55,32 @@ public final class ReportFormatter {
         formatRow(
             "Peak RSS, MB",
             formatByKey(report.peakRssBytes(), bytes -> Long.toString(bytes / 1_000_000))));
-    report.faults().forEach(fault -> text.append(formatRow("Fault", formatFault(fault))));
+    for (FaultResult fault : report.faults()) {
+      text.append(formatRow("Fault", formatFault(fault)));
+      fault
+          .requirements()
+          .forEach(
+              requirement -> text.append(formatRow("", "  " + formatRequirement(requirement))));
+    }
+    report
+        .requirements()
+        .forEach(
+            requirement -> text.append(formatRow("Requirement", formatRequirement(requirement))));
+    if (report.leaderChanges() > 0) {
+      text.append(formatRow("Leader changes", Integer.toString(report.leaderChanges())));
+    }
+    report
+        .gaps()
+        .forEach(
+            gap ->
+                text.append(
+                    formatRow("Gap", "epochs " + gap.firstEpoch() + " to " + gap.lastEpoch())));
+    report
+        .breaks()
+        .forEach(
+            found ->
+                text.append(
+                    formatRow("Break", found.source() + " after cut " + found.lastClosedEpoch())));
     report
         .freshness()
         .forEach(window -> text.append(formatRow("Freshness", formatFreshness(window))));
@@ -138,6 +175,29 @@ public final class ReportFormatter {
         + (fault.recoveryS() == null
             ? ""
             : String.format(Locale.ROOT, ", normal after %.2f s", fault.recoveryS()));
+  }
+
+  private static String formatRequirement(Requirement requirement) {
+    return String.format(
+        Locale.ROOT,
+        "%s %s, limit %.3f: %s",
+        requirement.name(),
+        requirement.value() == null
+            ? "not reached"
+            : String.format(Locale.ROOT, "%.3f", requirement.value()),
+        requirement.limit(),
+        requirement.passed() ? "passed" : "MISSED");
+  }
+
+  private static String formatComparison(LatencyComparison phase) {
+    return String.format(
+        Locale.ROOT,
+        "%s: p99.9 %.1f, max %.1f ms; without backup %.1f, %.1f ms",
+        phase.phase(),
+        phase.withBackupMs().p999(),
+        phase.withBackupMs().max(),
+        phase.withoutBackupMs().p999(),
+        phase.withoutBackupMs().max());
   }
 
   private static String formatFreshness(FreshnessResult window) {

@@ -1,19 +1,23 @@
 package io.crosscut.testkit.bench;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.core.config.Role;
+import io.crosscut.testkit.local.Directories;
 import io.crosscut.testkit.local.LocalCluster;
 import io.crosscut.testkit.local.LocalNode;
 import io.crosscut.testkit.process.ProcessInspector;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Samples the CPU time and the peak memory of a cluster's processes, by role. */
+/** Samples the CPU time, memory and disk use of a cluster's processes, by role. */
 final class ResourceSampler {
   /** The pseudo-role of the process that generates the load and checks it. */
   private static final String RUNNER = "runner";
@@ -25,6 +29,9 @@ final class ResourceSampler {
   private final Map<String, Long> totalCpuNanos = new TreeMap<>();
   private final Map<String, Long> peakRssBytes = new TreeMap<>();
   private final NavigableMap<Long, Map<String, Long>> cpuNanosByTime = new TreeMap<>();
+
+  private final Map<String, List<Long>> rssBytesBySecond = new TreeMap<>();
+  private final Map<String, List<Long>> diskBytesBySecond = new TreeMap<>();
 
   ResourceSampler(LocalCluster cluster) {
     this.cluster = cluster;
@@ -42,6 +49,33 @@ final class ResourceSampler {
           .ifPresent(process -> sampleProcess(node.role().toString(), process));
     }
     cpuNanosByTime.put(System.nanoTime(), Map.copyOf(totalCpuNanos));
+  }
+
+  /**
+   * Samples the largest memory and data directory of each role, as the values up to {@code second}.
+   */
+  void sampleSizes(int second) throws IOException {
+    for (Role role : List.of(Role.AGENT, Role.COORDINATOR, Role.STANDBY, Role.STANDIN)) {
+      long rssBytes = 0;
+      long diskBytes = 0;
+      for (LocalNode node : cluster.listNodes(role)) {
+        rssBytes =
+            Math.max(
+                rssBytes, cluster.findProcess(node).map(ProcessInspector::readRssBytes).orElse(0L));
+        diskBytes =
+            Math.max(diskBytes, Directories.measureBytes(requireNonNull(node.dataDirectory())));
+      }
+      extendSeries(rssBytesBySecond, role, second, rssBytes);
+      extendSeries(diskBytesBySecond, role, second, diskBytes);
+    }
+  }
+
+  synchronized Map<String, List<Long>> listRssBytesBySecond() {
+    return rssBytesBySecond;
+  }
+
+  synchronized Map<String, List<Long>> listDiskBytesBySecond() {
+    return diskBytesBySecond;
   }
 
   /** Returns the mean cores between the first and the last sample within the interval. */
@@ -89,5 +123,13 @@ final class ResourceSampler {
                     cpuNanos - requireNonNullElse(previousCpuNanos.put(process, cpuNanos), 0L),
                     Long::sum));
     peakRssBytes.merge(role, ProcessInspector.readPeakRssBytes(process), Math::max);
+  }
+
+  private synchronized void extendSeries(
+      Map<String, List<Long>> seriesByRole, Role role, int second, long value) {
+    List<Long> series = seriesByRole.computeIfAbsent(role.toString(), _ -> new ArrayList<>());
+    while (series.size() <= second) {
+      series.add(value);
+    }
   }
 }

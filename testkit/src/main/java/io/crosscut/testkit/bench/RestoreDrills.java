@@ -83,6 +83,7 @@ final class RestoreDrills {
             "kill_restore_at_fraction" + label,
             "the runner does not interrupt restores");
     long newestEpoch = observer.getSavedEpoch();
+    observer.getCuts().refreshCuts();
     for (String selector : restore.getCuts()) {
       List<Long> epochs = selectEpochs(selector, newestEpoch);
       if (epochs.isEmpty()) {
@@ -216,7 +217,11 @@ final class RestoreDrills {
                 resumeConsumers);
         drills.add(
             new Drill(
-                selector, standbys, summary, content, observer.findMarkers(epoch).orElse(null)));
+                selector,
+                standbys,
+                summary,
+                content,
+                observer.getCuts().findMarkers(epoch).orElse(null)));
       } catch (IOException e) {
         findings.addViolation(
             Findings.DURABILITY,

@@ -13,6 +13,7 @@ record RunRecord(
     List<AppliedFault> faults,
     List<RestoreDrills.Drill> drills,
     LinkAnalysis link,
+    ResourceSampler resources,
     Findings findings) {
   private static final double WARM_UP_S = 5;
 
@@ -20,5 +21,11 @@ record RunRecord(
   long getMeasuredFromNanos() {
     long warmNanos = context.timeline().toNanos(WARM_UP_S);
     return warmNanos < loadEndNanos ? warmNanos : context.timeline().startNanos();
+  }
+
+  /** Returns whether {@code applied} ended the load or followed it. */
+  boolean isAfterLoad(AppliedFault applied) {
+    return applied.getAppliedNanos() >= loadEndNanos
+        || applied.getFault().atS() >= Bench.findRegionLossS(context.workload());
   }
 }

@@ -28,15 +28,12 @@ public final class SkippedItems {
   }
 
   /** Adds the settings of {@code workload} that no local run applies. */
-  void addUnsupportedSettings(Workload workload) {
-    Workload.TopologySpec topology = workload.getTopology();
+  void addUnsupportedSettings(Workload workload, int streamCount) {
     addIfSet(workload.getLink().lossPercent(), "link.loss_percent", NO_PACKETS_REASON);
     addIfSet(workload.getLink().mtu(), "link.mtu", NO_PACKETS_REASON);
-    addIfSet(topology.retentionS(), "topology.retention_s", "the standbys keep every cut");
-    addIfSet(
-        topology.standbyDiskBytes(),
-        "topology.standby_disk_bytes",
-        "the standbys have no disk limit");
+    if (streamCount < workload.getTopology().getMinSourceHosts()) {
+      addItem("topology.min_source_hosts", "there are only " + streamCount + " streams");
+    }
   }
 
   public synchronized List<Item> listItems() {

@@ -2,6 +2,7 @@ package io.crosscut.testkit.bench;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.workload.check.Interval;
 import io.crosscut.workload.history.History;
 import java.util.List;
 import java.util.function.Predicate;
@@ -22,13 +23,6 @@ final class WriteStallCheck {
   static final long MAX_WAIT_WHEN_SATURATED_MS = 250;
 
   private static final int MIN_WRITE_COUNT = 10;
-
-  /** A range of {@link System#nanoTime} values. */
-  record Interval(long fromNanos, long toNanos) {
-    boolean contains(long nanos) {
-      return fromNanos <= nanos && nanos < toNanos;
-    }
-  }
 
   /** The check was performed if {@code comparedWriteCount} is above 0. */
   record Result(long stalledWriteCount, long comparedWriteCount) {}
@@ -76,7 +70,7 @@ final class WriteStallCheck {
             write ->
                 normalLatencies
                     .get(history.getPositionStream(write))
-                    .recordValue(getLatencyNanos(history, write)));
+                    .recordValue(history.getLatencyNanos(write)));
     long[] normalP99Nanos =
         normalLatencies.stream()
             .mapToLong(latencies -> latencies.getValueAtPercentile(99))
@@ -101,7 +95,7 @@ final class WriteStallCheck {
               if (outage >= 0) {
                 writeCounts[outage][stream]++;
                 slowCounts[outage][stream] +=
-                    getLatencyNanos(history, write) > normalP99Nanos[stream] + maxWaitsNanos[outage]
+                    history.getLatencyNanos(write) > normalP99Nanos[stream] + maxWaitsNanos[outage]
                         ? 1
                         : 0;
               }
@@ -132,10 +126,6 @@ final class WriteStallCheck {
             .filter(write -> fault.contains(history.getIssuedNanos(write)))
             .mapToLong(history::getAcknowledgedNanos)
             .reduce(fault.toNanos(), Math::max));
-  }
-
-  private static long getLatencyNanos(History history, int write) {
-    return Math.max(0, history.getAcknowledgedNanos(write) - history.getIssuedNanos(write));
   }
 
   private static int findInterval(List<Interval> intervals, long nanos) {

@@ -46,7 +46,8 @@ public final class Demo implements BenchListener {
             + " messages.\n");
     int scale = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_SCALE);
     BenchReport report =
-        new Bench(readWorkload(), new BenchOptions(scale, directory, null, true), this)
+        new Bench(
+                readWorkload(), new BenchOptions(scale, directory, null, true, false, false), this)
             .runWorkload();
     printResult(report);
     return report.passed();

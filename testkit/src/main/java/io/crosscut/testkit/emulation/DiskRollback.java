@@ -1,16 +1,14 @@
 package io.crosscut.testkit.emulation;
 
-import io.crosscut.testkit.local.Directories;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import io.crosscut.core.platform.Disk;
-import java.io.Closeable;
 import io.crosscut.core.platform.DiskFile;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.testkit.emulation.UndoRecord.DirectorySynced;
 import io.crosscut.testkit.emulation.UndoRecord.FileSynced;
 import io.crosscut.testkit.emulation.UndoRecord.Modified;
 import io.crosscut.testkit.emulation.UndoRecord.Relinked;
+import io.crosscut.testkit.local.Directories;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -21,33 +19,45 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Changes the disk of a stopped node from its {@link UndoJournal}. */
 public final class DiskRollback implements Closeable {
-private final Path journalDirectory;
-private final @Nullable UndoJournal journal;
-private final Disk disk;
+  private final Path journalDirectory;
+  private final @Nullable UndoJournal journal;
+  private final Disk disk;
 
-/** If {@code isJournaled}, the changes can be undone in turn; otherwise closing deletes the journal. */
-public DiskRollback(Path journalDirectory, boolean isJournaled) throws IOException {
-this.journalDirectory = journalDirectory;
-journal = isJournaled ? new UndoJournal(journalDirectory) : null;
-disk = journal == null ? new SystemDisk() : new JournalingDisk(new SystemDisk(), journal);
-}
+  /**
+   * If {@code isJournaled}, the changes can be undone in turn; otherwise closing deletes the
+   * journal.
+   */
+  public DiskRollback(Path journalDirectory, boolean isJournaled) throws IOException {
+    this.journalDirectory = journalDirectory;
+    journal = isJournaled ? new UndoJournal(journalDirectory) : null;
+    disk = journal == null ? new SystemDisk() : new JournalingDisk(new SystemDisk(), journal);
+  }
 
-/** Deletes {@code directory} with its content. */
-public void deleteDirectory(Path directory) throws IOException {
-if (Files.exists(directory)) {
-try (Stream<Path> paths = Files.walk(directory)) {
-  for (Path file : paths.filter(Files::isRegularFile).toList()) { disk.delete(file); }
-}}
-Directories.deleteRecursively(directory);
-}
+  /** Deletes {@code directory} with its content. */
+  public void deleteDirectory(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path file : paths.filter(Files::isRegularFile).toList()) {
+          disk.delete(file);
+        }
+      }
+    }
+    Directories.deleteRecursively(directory);
+  }
 
-@Override public void close() throws IOException {
-if (journal == null) { Directories.deleteRecursively(journalDirectory); } else { journal.close(); }
-}
-
+  @Override
+  public void close() throws IOException {
+    if (journal == null) {
+      Directories.deleteRecursively(journalDirectory);
+    } else {
+      journal.close();
+    }
+  }
 
   /** Undoes each change that no sync followed, as power loss does, and returns their count. */
   public int undoUnsyncedChanges() throws IOException {
@@ -55,10 +65,13 @@ if (journal == null) { Directories.deleteRecursively(journalDirectory); } else {
     Set<Long> syncedInodes = new HashSet<>();
     Set<Path> syncedDirectories = new HashSet<>();
     List<UndoRecord> changes = new ArrayList<>();
-    for (UndoRecord undoRecord : records.reversed().stream().takeWhile(entry -> !(entry instanceof UndoRecord.DiskSynced)).toList()) {
+    for (UndoRecord undoRecord :
+        records.reversed().stream()
+            .takeWhile(entry -> !(entry instanceof UndoRecord.DiskSynced))
+            .toList()) {
       switch (undoRecord) {
         case UndoRecord.DiskSynced _ -> {}
-case FileSynced sync -> syncedInodes.add(sync.inode());
+        case FileSynced sync -> syncedInodes.add(sync.inode());
         case DirectorySynced sync -> syncedDirectories.add(Path.of(sync.path()));
         case Modified change -> {
           if (!syncedInodes.contains(change.inode())) {
@@ -78,7 +91,7 @@ case FileSynced sync -> syncedInodes.add(sync.inode());
   /**
    * Undoes each change after the {@link System#nanoTime} {@code nanos}, and returns their count.
    */
-  public int undoChangesAfter( long nanos) throws IOException {
+  public int undoChangesAfter(long nanos) throws IOException {
     List<UndoRecord> records = UndoJournal.readRecords(journalDirectory);
     return undoChanges(
         records.reversed().stream()
@@ -120,7 +133,10 @@ case FileSynced sync -> syncedInodes.add(sync.inode());
         }
       }
     }
-    if (journal != null) { journal.appendRecord(new UndoRecord.DiskSynced(System.nanoTime())); } return newestFirst.size();
+    if (journal != null) {
+      journal.appendRecord(new UndoRecord.DiskSynced(System.nanoTime()));
+    }
+    return newestFirst.size();
   }
 
   /** Also correct if the process was killed before it made the recorded change. */
@@ -129,11 +145,18 @@ case FileSynced sync -> syncedInodes.add(sync.inode());
     if (change.source() != null
         && Files.notExists(Path.of(change.source()))
         && Files.exists(path)) {
-      Files.createDirectories(Path.of(change.source()).getParent()); disk.rename(path, Path.of(change.source()));
+      Files.createDirectories(Path.of(change.source()).getParent());
+      disk.rename(path, Path.of(change.source()));
     }
-    if (Files.exists(path)) { disk.delete(path); }
+    if (Files.exists(path)) {
+      disk.delete(path);
+    }
     if (change.oldFileLink() != null) {
-      if (journal != null) { journal.appendRecord(new Relinked(System.nanoTime(), change.path(), null, null)); } Files.createDirectories(path.getParent()); Files.createLink(path, Path.of(change.oldFileLink()));
+      if (journal != null) {
+        journal.appendRecord(new Relinked(System.nanoTime(), change.path(), null, null));
+      }
+      Files.createDirectories(path.getParent());
+      Files.createLink(path, Path.of(change.oldFileLink()));
     }
   }
 }

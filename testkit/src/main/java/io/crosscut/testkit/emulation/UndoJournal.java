@@ -1,9 +1,9 @@
 package io.crosscut.testkit.emulation;
 
-import java.io.Closeable;
 import io.crosscut.core.codec.Cbor;
 import io.crosscut.core.system.SystemDisk;
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -84,5 +84,8 @@ final class UndoJournal implements Closeable {
     return records;
   }
 
-@Override public void close() throws IOException { output.close(); }
+  @Override
+  public void close() throws IOException {
+    output.close();
+  }
 }

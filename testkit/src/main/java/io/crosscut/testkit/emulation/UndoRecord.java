@@ -35,6 +35,6 @@ sealed interface UndoRecord {
 
   record DirectorySynced(long startNanos, String path) implements UndoRecord {}
 
-/** The runner has replaced the disk's content, all of which counts as synced. */
-record DiskSynced(long startNanos) implements UndoRecord {}
+  /** The runner has replaced the disk's content, all of which counts as synced. */
+  record DiskSynced(long startNanos) implements UndoRecord {}
 }

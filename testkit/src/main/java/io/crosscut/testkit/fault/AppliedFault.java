@@ -1,7 +1,5 @@
 package io.crosscut.testkit.fault;
 
-import io.crosscut.workload.check.Interval;
-import java.util.Optional;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.core.config.Role;
@@ -9,8 +7,10 @@ import io.crosscut.testkit.bench.BackgroundTasks.Task;
 import io.crosscut.testkit.bench.Timeline;
 import io.crosscut.testkit.local.LocalNode;
 import io.crosscut.workload.Schedule.Fault;
+import io.crosscut.workload.check.Interval;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,8 @@ public final class AppliedFault {
   private final long appliedNanos = System.nanoTime();
   private final Set<LocalNode> nodes = new LinkedHashSet<>();
   private volatile long undoneNanos = Long.MAX_VALUE;
-  private @Nullable Integer diskChangeCount; private volatile @Nullable Long diskNanos;
+  private @Nullable Integer diskChangeCount;
+  private volatile @Nullable Long diskNanos;
 
   AppliedFault(Fault fault) {
     this.fault = fault;
@@ -39,12 +40,20 @@ public final class AppliedFault {
     return undoneNanos;
   }
 
-  public Interval getInterval() { return new Interval(appliedNanos, undoneNanos); }
+  public Interval getInterval() {
+    return new Interval(appliedNanos, undoneNanos);
+  }
 
-/** Returns the names of the nodes with {@code role} that the fault hit. */
-public List<String> listNames(Role role) { return listNodes().stream().filter(node -> node.role() == role).map(LocalNode::name).distinct().toList(); }
+  /** Returns the names of the nodes with {@code role} that the fault hit. */
+  public List<String> listNames(Role role) {
+    return listNodes().stream()
+        .filter(node -> node.role() == role)
+        .map(LocalNode::name)
+        .distinct()
+        .toList();
+  }
 
-public synchronized List<LocalNode> listNodes() {
+  public synchronized List<LocalNode> listNodes() {
     return List.copyOf(nodes);
   }
 
@@ -53,21 +62,34 @@ public synchronized List<LocalNode> listNodes() {
     return diskChangeCount;
   }
 
-  /** Returns whether the fault hit a service or a client, and not only its backup traffic or clock. */
+  /**
+   * Returns whether the fault hit a service or a client, and not only its backup traffic or clock.
+   */
   public boolean affectsService() {
     return switch (fault.action()) {
       case DELAY_BACKUP_TRAFFIC, STEP_CLOCK -> false;
-case PARTITION -> listNodes().stream().anyMatch(LocalNode::isClient) || fault.from().stream().anyMatch(peer -> peer.startsWith("client") || peer.equals("previous"));
-case ADD_PARTITIONS -> true;
-default -> listNodes().stream().anyMatch(node -> node.role() == Role.STANDIN || node.isClient()); };
+      case PARTITION ->
+          listNodes().stream().anyMatch(LocalNode::isClient)
+              || fault.from().stream()
+                  .anyMatch(peer -> peer.startsWith("client") || peer.equals("previous"));
+      case ADD_PARTITIONS -> true;
+      default ->
+          listNodes().stream().anyMatch(node -> node.role() == Role.STANDIN || node.isClient());
+    };
   }
 
   /** Returns the time whose disk changes a wipe or rollback removed; empty for other faults. */
-public Optional<Interval> findLostTime() { return Optional.ofNullable(diskNanos).map(nanos -> new Interval(nanos, undoneNanos)); }
+  public Optional<Interval> findLostTime() {
+    return Optional.ofNullable(diskNanos).map(nanos -> new Interval(nanos, undoneNanos));
+  }
 
-void setDiskNanos(long nanos) { diskNanos = nanos; }
+  void setDiskNanos(long nanos) {
+    diskNanos = nanos;
+  }
 
-synchronized void addDiskChanges(int changeCount) { diskChangeCount = requireNonNullElse(diskChangeCount, 0) + changeCount; }
+  synchronized void addDiskChanges(int changeCount) {
+    diskChangeCount = requireNonNullElse(diskChangeCount, 0) + changeCount;
+  }
 
   /** Returns a task that runs {@code undo} after {@code for_s}, or never without it. */
   Task scheduleUndo(Timeline timeline, Task undo) {

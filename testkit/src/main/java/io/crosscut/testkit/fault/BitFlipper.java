@@ -2,16 +2,13 @@ package io.crosscut.testkit.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.testkit.local.Directories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileVisitResult;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -28,7 +25,7 @@ final class BitFlipper {
   static int flipBits(Path directory, int bitCount, RandomGenerator random) throws IOException {
     NavigableMap<Long, Path> filesByFirstBit = new TreeMap<>();
     long storedBitCount = 0;
-    for (Map.Entry<Path, Long> file : readFileSizes(directory).entrySet()) {
+    for (Map.Entry<Path, Long> file : Directories.readFileSizes(directory).entrySet()) {
       filesByFirstBit.put(storedBitCount, file.getKey());
       storedBitCount += file.getValue() * Byte.SIZE;
     }
@@ -60,26 +57,5 @@ final class BitFlipper {
     } catch (NoSuchFileException deleted) {
       return false;
     }
-  }
-
-  private static Map<Path, Long> readFileSizes(Path directory) throws IOException {
-    Map<Path, Long> sizes = new TreeMap<>();
-    Files.walkFileTree(
-        directory,
-        new SimpleFileVisitor<>() {
-          @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-            sizes.put(file, attributes.size());
-            return FileVisitResult.CONTINUE;
-          }
-
-          @Override
-          public FileVisitResult visitFileFailed(Path file, IOException error) throws IOException {
-            return error instanceof NoSuchFileException
-                ? FileVisitResult.CONTINUE
-                : super.visitFileFailed(file, error);
-          }
-        });
-    return sizes;
   }
 }

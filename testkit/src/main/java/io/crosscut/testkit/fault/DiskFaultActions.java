@@ -1,7 +1,5 @@
 package io.crosscut.testkit.fault;
 
-import java.util.stream.Stream;
-import io.crosscut.workload.Schedule;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,18 +9,17 @@ import io.crosscut.testkit.bench.Timeline;
 import io.crosscut.testkit.emulation.DiskRollback;
 import io.crosscut.testkit.emulation.HostEffect;
 import io.crosscut.testkit.emulation.LimitedDisk;
-import io.crosscut.testkit.local.Directories;
 import io.crosscut.testkit.local.LocalNode;
+import io.crosscut.workload.Schedule;
 import io.crosscut.workload.Schedule.Fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** The faults that change what a disk holds or accepts. */
 final class DiskFaultActions {
@@ -39,7 +36,9 @@ final class DiskFaultActions {
 
   private final StateSnapshots snapshots;
 
-  DiskFaultActions(FaultContext context, FaultTargets targets, StateSnapshots snapshots, long seed) { this.snapshots = snapshots;
+  DiskFaultActions(
+      FaultContext context, FaultTargets targets, StateSnapshots snapshots, long seed) {
+    this.snapshots = snapshots;
     this.context = context;
     this.targets = targets;
     nodeFaults = context.nodeFaults();
@@ -50,7 +49,9 @@ final class DiskFaultActions {
   Task wipeDisks(AppliedFault applied)
       throws FaultNotApplicableException, IOException, InterruptedException {
     targets.selectDiskUsers(applied);
-    return replaceDisks(applied, Long.MIN_VALUE, killAndChangeDisks(applied, DiskFaultActions::deleteData)); }
+    return replaceDisks(
+        applied, Long.MIN_VALUE, killAndChangeDisks(applied, DiskFaultActions::deleteData));
+  }
 
   Task destroyNodes(AppliedFault applied)
       throws FaultNotApplicableException, IOException, InterruptedException {
@@ -69,7 +70,9 @@ final class DiskFaultActions {
         HostFaultActions.createPartition(hosts, targets.listAllHosts(), true);
     context.effects().addEffects(silence);
     Task rollback =
-        killAndChangeDisks(applied, (_, disk) -> applied.addDiskChanges(disk.undoUnsyncedChanges())); rebootHosts(hosts);
+        killAndChangeDisks(
+            applied, (_, disk) -> applied.addDiskChanges(disk.undoUnsyncedChanges()));
+    rebootHosts(hosts);
     Task restart =
         applied.scheduleRestart(
             timeline,
@@ -88,10 +91,18 @@ final class DiskFaultActions {
     targets.selectDiskUsers(applied);
     double toS = requireNonNull(applied.getFault().toS());
     long diskNanos = snapshots.getRollbackNanos(toS);
-return replaceDisks(applied, diskNanos, killAndChangeDisks(applied, (node, disk) -> {
-  applied.addDiskChanges(disk.undoChangesAfter(diskNanos));
-  if (node.role() == Role.STANDIN) { snapshots.restoreSnapshot(node, toS); }
-})); }
+    return replaceDisks(
+        applied,
+        diskNanos,
+        killAndChangeDisks(
+            applied,
+            (node, disk) -> {
+              applied.addDiskChanges(disk.undoChangesAfter(diskNanos));
+              if (node.role() == Role.STANDIN) {
+                snapshots.restoreSnapshot(node, toS);
+              }
+            }));
+  }
 
   /** A node that exits on the disk's error is restarted when the disk has space again. */
   Task fillDisks(AppliedFault applied) throws FaultNotApplicableException, IOException {
@@ -142,42 +153,82 @@ return replaceDisks(applied, diskNanos, killAndChangeDisks(applied, (node, disk)
     return applied::markUndone;
   }
 
-  /** Returns the task that runs {@code change}, which leaves the disks as of {@code diskNanos}, and restarts. */
-private Task replaceDisks(AppliedFault applied, long diskNanos, Task change) throws IOException {
-List<String> sources = applied.listNames(Role.STANDIN);
-rebootHosts(sources);
-applied.setDiskNanos(diskNanos);
-if (sources.stream().anyMatch(source -> context.cluster().getConfig().getStandin(source).service().equals("queue"))) { context.generator().restartConsumers(); }
-Task restart = applied.scheduleRestart(timeline, () -> nodeFaults.restartNodes(applied.listNodes()));
-return () -> { change.run(); restart.run(); };
-}
-
-private void rebootHosts(List<String> hosts) throws IOException {
-context.effects().addEffects(hosts.stream().map(host -> new HostEffect.Reboot(host, new UUID(random.nextLong(), random.nextLong()), System.nanoTime())).toList());
-}
-
-@FunctionalInterface private interface DiskChange { void changeDisk(LocalNode node, DiskRollback disk) throws IOException; }
-
-/** Kills the fault's nodes now, and returns the task that runs {@code change} on their disks. */
-private Task killAndChangeDisks(AppliedFault applied, DiskChange change) throws IOException, InterruptedException { List<LocalNode> nodes = applied.listNodes();
-nodeFaults.killNodes(nodes);
-return () -> {
-// Overlapping faults must not change one disk concurrently.
-synchronized (this) {
-  for (LocalNode node : nodes) {
-    if (node.instance() == 0 && !node.isClient()) {
-      try (DiskRollback disk = new DiskRollback(context.effects().getJournalDirectory(node.name()), isUndoneLater(applied.getFault(), node))) { change.changeDisk(node, disk); }
+  /**
+   * Returns the task that runs {@code change}, which leaves the disks as of {@code diskNanos}, and
+   * restarts.
+   */
+  private Task replaceDisks(AppliedFault applied, long diskNanos, Task change) throws IOException {
+    List<String> sources = applied.listNames(Role.STANDIN);
+    rebootHosts(sources);
+    applied.setDiskNanos(diskNanos);
+    if (sources.stream()
+        .anyMatch(
+            source -> context.cluster().getConfig().getStandin(source).service().equals("queue"))) {
+      context.generator().restartConsumers();
     }
+    Task restart =
+        applied.scheduleRestart(timeline, () -> nodeFaults.restartNodes(applied.listNodes()));
+    return () -> {
+      change.run();
+      restart.run();
+    };
   }
-}};
-}
 
-private boolean isUndoneLater(Fault fault, LocalNode node) {
-return context.workload().getSchedule().faults().stream().anyMatch(later -> later.action() == Schedule.Action.ROLLBACK && later.atS() > fault.atS() && HostEmulation.canHit(later, node.role())
- && requireNonNull(later.toS()) <= timeline.getElapsedS() + requireNonNullElse(fault.forS(), 0.0));
-}
+  private void rebootHosts(List<String> hosts) throws IOException {
+    context
+        .effects()
+        .addEffects(
+            hosts.stream()
+                .map(
+                    host ->
+                        new HostEffect.Reboot(
+                            host,
+                            new UUID(random.nextLong(), random.nextLong()),
+                            System.nanoTime()))
+                .toList());
+  }
 
-private static void deleteData(LocalNode node, DiskRollback disk) throws IOException { disk.deleteDirectory(requireNonNull(node.dataDirectory())); }
+  @FunctionalInterface
+  private interface DiskChange {
+    void changeDisk(LocalNode node, DiskRollback disk) throws IOException;
+  }
+
+  /** Kills the fault's nodes now, and returns the task that runs {@code change} on their disks. */
+  private Task killAndChangeDisks(AppliedFault applied, DiskChange change)
+      throws IOException, InterruptedException {
+    List<LocalNode> nodes = applied.listNodes();
+    nodeFaults.killNodes(nodes);
+    return () -> {
+      // Overlapping faults must not change one disk concurrently.
+      synchronized (this) {
+        for (LocalNode node : nodes) {
+          if (node.instance() == 0 && !node.isClient()) {
+            try (DiskRollback disk =
+                new DiskRollback(
+                    context.effects().getJournalDirectory(node.name()),
+                    isUndoneLater(applied.getFault(), node))) {
+              change.changeDisk(node, disk);
+            }
+          }
+        }
+      }
+    };
+  }
+
+  private boolean isUndoneLater(Fault fault, LocalNode node) {
+    return context.workload().getSchedule().faults().stream()
+        .anyMatch(
+            later ->
+                later.action() == Schedule.Action.ROLLBACK
+                    && later.atS() > fault.atS()
+                    && HostEmulation.canHit(later, node.role())
+                    && requireNonNull(later.toS())
+                        <= timeline.getElapsedS() + requireNonNullElse(fault.forS(), 0.0));
+  }
+
+  private static void deleteData(LocalNode node, DiskRollback disk) throws IOException {
+    disk.deleteDirectory(requireNonNull(node.dataDirectory()));
+  }
 
   /** An exit with any other error remains an entry of the report's {@code errors}. */
   private List<LocalNode> holdExitedNodes(AppliedFault applied)

@@ -1,6 +1,5 @@
 package io.crosscut.testkit.fault;
 
-import io.crosscut.workload.generator.LoadGenerator;
 import io.crosscut.core.config.Role;
 import io.crosscut.link.LinkClient;
 import io.crosscut.testkit.bench.BackupObserver;
@@ -10,16 +9,14 @@ import io.crosscut.testkit.emulation.EffectTable;
 import io.crosscut.testkit.local.LocalCluster;
 import io.crosscut.testkit.local.LocalNode;
 import io.crosscut.workload.Workload;
+import io.crosscut.workload.generator.LoadGenerator;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What faults act on. {@code observer} and {@code link} are null in a run without backup.
  *
  * @param streams all stream names, in the order that an index selects from
- 
  */
 public record FaultContext(
     Workload workload,
@@ -38,6 +35,14 @@ public record FaultContext(
         .filter(node -> nodeFaults.isUnaffected(node) && cluster.findProcess(node).isPresent())
         .map(LocalNode::name)
         .filter(this::hearsPeer)
+        .toList();
+  }
+
+  /** Returns the streams of those of {@code hosts} that have a stand-in. */
+  public List<String> listStreams(List<String> hosts) {
+    return cluster.getConfig().standins().stream()
+        .filter(standin -> hosts.contains(standin.name()))
+        .flatMap(standin -> standin.streams().stream())
         .toList();
   }
 

@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 /** Applies a workload's faults at their times, in the file's order where the times are equal. */
 public final class FaultScheduler implements AutoCloseable {
   private final FaultContext context;
-  private final StateSnapshots snapshots; private final FaultActions actions;
+  private final StateSnapshots snapshots;
+  private final FaultActions actions;
   private final Consumer<AppliedFault> listener;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final List<AppliedFault> appliedFaults = new CopyOnWriteArrayList<>();
@@ -22,11 +23,13 @@ public final class FaultScheduler implements AutoCloseable {
   public FaultScheduler(FaultContext context, Consumer<AppliedFault> listener) {
     this.context = context;
     this.listener = listener;
-    snapshots = new StateSnapshots(context); actions = new FaultActions(context, snapshots);
+    snapshots = new StateSnapshots(context);
+    actions = new FaultActions(context, snapshots);
   }
 
   public void start() {
-    tasks.startTask("snapshots", snapshots::takeSnapshots); tasks.startTask("faults", this::applyFaults);
+    tasks.startTask("snapshots", snapshots::takeSnapshots);
+    tasks.startTask("faults", this::applyFaults);
   }
 
   /** Waits until every fault up to {@code timeS} is applied. */

@@ -1,6 +1,5 @@
 package io.crosscut.testkit.fault;
 
-import java.util.Random;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,16 +13,20 @@ import io.crosscut.workload.Schedule.Fault;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 
 /** Selects the processes and hosts of each fault, and remembers them for {@code previous}. */
 final class FaultTargets {
   private final LocalCluster cluster;
-  private final FaultContext context; private final Random random;
+  private final FaultContext context;
+  private final Random random;
   private volatile List<List<LocalNode>> previousTargets = List.of();
 
   FaultTargets(FaultContext context, long seed) {
     cluster = context.cluster();
-    this.context = context; random = new Random(seed); }
+    this.context = context;
+    random = new Random(seed);
+  }
 
   /** Returns the smallest processes that serve the target, and records them in {@code applied}. */
   List<LocalNode> selectNodes(AppliedFault applied) throws FaultNotApplicableException {
@@ -34,10 +37,13 @@ final class FaultTargets {
   }
 
   /** An agent's spare shares its disk, and a service's disk is that of its host. */
-void selectDiskUsers(AppliedFault applied) throws FaultNotApplicableException {
-List<String> names = selectNodes(applied).stream().map(LocalNode::name).toList();
-applied.addNodes(cluster.listNodes().stream().filter(node -> names.contains(node.name()) || names.contains(getHost(node))).toList());
- }
+  void selectDiskUsers(AppliedFault applied) throws FaultNotApplicableException {
+    List<String> names = selectNodes(applied).stream().map(LocalNode::name).toList();
+    applied.addNodes(
+        cluster.listNodes().stream()
+            .filter(node -> names.contains(node.name()) || names.contains(getHost(node)))
+            .toList());
+  }
 
   /** Returns the target's hosts, and records all their processes in {@code applied}. */
   List<String> selectHosts(AppliedFault applied) throws FaultNotApplicableException {
@@ -99,7 +105,15 @@ applied.addNodes(cluster.listNodes().stream().filter(node -> names.contains(node
     return HostEffect.getHost(cluster.getConfig(), node.name());
   }
 
-/** The configuration can change between faults. */
-private TargetResolver createResolver() {
-return new TargetResolver(cluster.getConfig(), context.streams(), context.workload().getTopology().getClientProcesses(), cluster::isSpare, () -> Optional.ofNullable(context.observer()).flatMap(BackupObserver::findLeader), context.generator()::getWriteCountsByStream, random); }
+  /** The configuration can change between faults. */
+  private TargetResolver createResolver() {
+    return new TargetResolver(
+        cluster.getConfig(),
+        context.streams(),
+        context.workload().getTopology().getClientProcesses(),
+        cluster::isSpare,
+        () -> Optional.ofNullable(context.observer()).flatMap(BackupObserver::findLeader),
+        context.generator()::getWriteCountsByStream,
+        random);
+  }
 }

@@ -36,8 +36,7 @@ public final class HostEmulation {
     EffectTable table = new EffectTable(cluster.getEmulationDirectory());
     List<Fault> faults = workload.getSchedule().faults();
     Workload.ClockSpec clocks = workload.clocks();
-    if (clocks == null
-        && faults.stream().noneMatch(HostEmulation::isEmulated)) {
+    if (clocks == null && faults.stream().noneMatch(HostEmulation::isEmulated)) {
       return table;
     }
     cluster.enableEmulation();
@@ -71,19 +70,25 @@ public final class HostEmulation {
   }
 
   /** A source host that returns with an empty disk has rebooted. */
-private static boolean isEmulated(Fault fault) { return EMULATED_ACTIONS.contains(fault.action()) || (fault.action() == Action.WIPE && canHit(fault, Role.STANDIN)); }
+  private static boolean isEmulated(Fault fault) {
+    return EMULATED_ACTIONS.contains(fault.action())
+        || (fault.action() == Action.WIPE && canHit(fault, Role.STANDIN));
+  }
 
-/** A journal costs system calls, so only the hosts that {@code fault} could hit keep one. */
+  /** A journal costs system calls, so only the hosts that {@code fault} could hit keep one. */
   private static boolean needsJournal(Fault fault, Role role) {
-    return (fault.action() == Action.POWER_LOSS || fault.action() == Action.ROLLBACK) && canHit(fault, role); }
+    return (fault.action() == Action.POWER_LOSS || fault.action() == Action.ROLLBACK)
+        && canHit(fault, role);
+  }
 
-/** Returns whether the target of {@code fault} can be on the host of a node with {@code role}. */
-static boolean canHit(Fault fault, Role role) {
+  /** Returns whether the target of {@code fault} can be on the host of a node with {@code role}. */
+  static boolean canHit(Fault fault, Role role) {
     return switch (requireNonNull(fault.target()).split(":", 2)[0]) {
       case "standby" -> role == Role.STANDBY;
       case "coordinator" -> role == Role.COORDINATOR;
       case "primary", "previous" -> true;
-      case "client" -> false; default -> role == Role.STANDIN || role == Role.AGENT;
+      case "client" -> false;
+      default -> role == Role.STANDIN || role == Role.AGENT;
     };
   }
 

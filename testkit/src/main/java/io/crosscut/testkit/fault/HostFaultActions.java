@@ -1,15 +1,14 @@
 package io.crosscut.testkit.fault;
 
-import io.crosscut.workload.generator.ClientProcess;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
-import io.crosscut.core.config.Role;
 import io.crosscut.testkit.bench.BackgroundTasks.Task;
 import io.crosscut.testkit.emulation.HostEffect;
 import io.crosscut.testkit.local.LocalNode;
 import io.crosscut.workload.Schedule.Fault;
+import io.crosscut.workload.generator.ClientProcess;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -38,13 +37,29 @@ final class HostFaultActions {
     List<String> otherPeers = namedPeers.stream().filter(peer -> !hosts.contains(peer)).toList();
     List<String> peers = otherPeers.isEmpty() ? namedPeers : otherPeers;
     boolean isOneWay = Objects.equals(fault.oneWay(), true);
-List<HostEffect.Partition> effects = createPartition(hosts, peers, isOneWay);
-if (!fault.from().isEmpty() && Stream.of(hosts, otherPeers).allMatch(side -> listStreams(side).stream().anyMatch(stream -> stream.startsWith("db/")))) {
-  context.skipped().addItem("traffic between database servers in " + FaultScheduler.describeFault(fault), "their recovery of abandoned transfers bypasses the emulated network");
-}
-context.effects().addEffects(effects);
-List<Runnable> clientUndos = effects.stream().flatMap(effect -> blockClientTraffic(effect).stream()).toList();
-return applied.scheduleUndo(context.timeline(), () -> { context.effects().removeEffects(effects); clientUndos.forEach(Runnable::run); }); }
+    List<HostEffect.Partition> effects = createPartition(hosts, peers, isOneWay);
+    if (!fault.from().isEmpty()
+        && Stream.of(hosts, otherPeers)
+            .allMatch(
+                side ->
+                    context.listStreams(side).stream()
+                        .anyMatch(stream -> stream.startsWith("db/")))) {
+      context
+          .skipped()
+          .addItem(
+              "traffic between database servers in " + FaultScheduler.describeFault(fault),
+              "their recovery of abandoned transfers bypasses the emulated network");
+    }
+    context.effects().addEffects(effects);
+    List<Runnable> clientUndos =
+        effects.stream().flatMap(effect -> blockClientTraffic(effect).stream()).toList();
+    return applied.scheduleUndo(
+        context.timeline(),
+        () -> {
+          context.effects().removeEffects(effects);
+          clientUndos.forEach(Runnable::run);
+        });
+  }
 
   Task delayBackupTraffic(AppliedFault applied) throws FaultNotApplicableException, IOException {
     List<String> hosts = targets.selectHosts(applied);
@@ -86,25 +101,27 @@ return applied.scheduleUndo(context.timeline(), () -> { context.effects().remove
         .toList();
   }
 
-  /** Applies the part of {@code effect} that concerns clients, and returns the tasks that undo it. */
-private List<Runnable> blockClientTraffic(HostEffect.Partition effect) {
-List<Runnable> undos = new ArrayList<>();
-List<ClientProcess> clients = context.generator().getClientProcesses();
-for (int index = 0; index < clients.size(); index++) {
-  ClientProcess client = clients.get(index);
-  String name = LocalNode.createClient(index).name();
-  boolean isSender = effect.host().equals(name);
-  if (isSender || effect.receivers().contains(name)) {
-    ClientProcess.Direction direction = isSender ? ClientProcess.Direction.REQUESTS : ClientProcess.Direction.REPLIES;
-    List<String> streams = listStreams(isSender ? effect.receivers() : List.of(effect.host()));
-    client.blockTraffic(direction, streams);
-    undos.add(() -> client.unblockTraffic(direction, streams));
+  /**
+   * Applies the part of {@code effect} that concerns clients, and returns the tasks that undo it.
+   */
+  private List<Runnable> blockClientTraffic(HostEffect.Partition effect) {
+    List<Runnable> undos = new ArrayList<>();
+    List<ClientProcess> clients = context.generator().getClientProcesses();
+    for (int index = 0; index < clients.size(); index++) {
+      ClientProcess client = clients.get(index);
+      String name = LocalNode.createClient(index).name();
+      boolean isSender = effect.host().equals(name);
+      if (isSender || effect.receivers().contains(name)) {
+        ClientProcess.Direction direction =
+            isSender ? ClientProcess.Direction.REQUESTS : ClientProcess.Direction.REPLIES;
+        List<String> streams =
+            context.listStreams(isSender ? effect.receivers() : List.of(effect.host()));
+        client.blockTraffic(direction, streams);
+        undos.add(() -> client.unblockTraffic(direction, streams));
+      }
+    }
+    return undos;
   }
-}
-return undos; }
-
-private List<String> listStreams(List<String> hosts) {
-return context.cluster().getConfig().standins().stream().filter(standin -> hosts.contains(standin.name())).flatMap(standin -> standin.streams().stream()).toList(); }
 
   private Task applyEffects(AppliedFault applied, List<? extends HostEffect> effects)
       throws IOException {

@@ -1,18 +1,15 @@
 package io.crosscut.testkit.fault;
 
-import io.crosscut.workload.check.Interval;
 import io.crosscut.core.config.Role;
-import java.util.stream.Stream;
-import io.crosscut.workload.generator.ClientProcess;
-import static java.util.Objects.requireNonNull;
-
-import io.crosscut.testkit.local.Directories;
 import io.crosscut.testkit.local.LocalCluster;
 import io.crosscut.testkit.local.LocalNode;
 import io.crosscut.testkit.process.Signal;
+import io.crosscut.workload.check.Interval;
+import io.crosscut.workload.generator.ClientProcess;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Stops and pauses processes. Faults can overlap, so a node restarts or resumes only when the last
@@ -23,37 +20,50 @@ public final class NodeFaults {
   private final List<LocalNode> stoppedNodes = new ArrayList<>();
   private final List<LocalNode> pausedNodes = new ArrayList<>();
 
-  private final List<ClientProcess> clients; private final List<Interval> quorumOutages = new ArrayList<>();
+  private final List<ClientProcess> clients;
+  private final List<Interval> quorumOutages = new ArrayList<>();
 
-public NodeFaults(LocalCluster cluster, List<ClientProcess> clients) { this.clients = clients;
+  public NodeFaults(LocalCluster cluster, List<ClientProcess> clients) {
+    this.clients = clients;
     this.cluster = cluster;
   }
 
   public synchronized void killNodes(List<LocalNode> nodes)
       throws IOException, InterruptedException {
     stoppedNodes.addAll(nodes);
-    selectClients(nodes).forEach(ClientProcess::killProcess); cluster.killNodes(nodes); trackQuorum();
+    selectClients(nodes).forEach(ClientProcess::killProcess);
+    cluster.killNodes(nodes);
+    trackQuorum();
   }
 
   /** Undoes one {@link #killNodes}. */
   public synchronized void restartNodes(List<LocalNode> nodes) throws IOException {
     List<LocalNode> releasedNodes = releaseNodes(stoppedNodes, nodes);
-    trackQuorum(); selectClients(releasedNodes).forEach(ClientProcess::restartProcess); cluster.startNodes(releasedNodes.stream().filter(node -> !node.isClient()).toList());
+    trackQuorum();
+    selectClients(releasedNodes).forEach(ClientProcess::restartProcess);
+    cluster.startNodes(releasedNodes.stream().filter(node -> !node.isClient()).toList());
     cluster.sendSignal(releasedNodes.stream().filter(pausedNodes::contains).toList(), Signal.STOP);
   }
 
   synchronized void pauseNodes(List<LocalNode> nodes) {
     pausedNodes.addAll(nodes);
-    cluster.sendSignal(nodes, Signal.STOP); selectClients(nodes).forEach(client -> client.setPaused(true)); trackQuorum();
+    cluster.sendSignal(nodes, Signal.STOP);
+    selectClients(nodes).forEach(client -> client.setPaused(true));
+    trackQuorum();
   }
 
   /** Undoes one {@link #pauseNodes}. */
   synchronized void resumeNodes(List<LocalNode> nodes) {
-    List<LocalNode> releasedNodes = releaseNodes(pausedNodes, nodes); trackQuorum(); cluster.sendSignal(releasedNodes, Signal.CONT); selectClients(releasedNodes).forEach(client -> client.setPaused(false));
+    List<LocalNode> releasedNodes = releaseNodes(pausedNodes, nodes);
+    trackQuorum();
+    cluster.sendSignal(releasedNodes, Signal.CONT);
+    selectClients(releasedNodes).forEach(client -> client.setPaused(false));
   }
 
   /** Returns when faults held all standbys but at most one. */
-public synchronized List<Interval> listQuorumOutages() { return List.copyOf(quorumOutages); }
+  public synchronized List<Interval> listQuorumOutages() {
+    return List.copyOf(quorumOutages);
+  }
 
   /** Returns whether no fault holds {@code node}. */
   public synchronized boolean isUnaffected(LocalNode node) {
@@ -66,13 +76,21 @@ public synchronized List<Interval> listQuorumOutages() { return List.copyOf(quor
     return nodes.stream().filter(node -> !heldNodes.contains(node)).toList();
   }
 
-private Stream<ClientProcess> selectClients(List<LocalNode> nodes) { return nodes.stream().filter(LocalNode::isClient).map(node -> clients.get(node.instance())); }
+  private Stream<ClientProcess> selectClients(List<LocalNode> nodes) {
+    return nodes.stream().filter(LocalNode::isClient).map(node -> clients.get(node.instance()));
+  }
 
-/** Call it after stopping processes and before releasing them. */
-private void trackQuorum() {
-boolean hasQuorum = cluster.listNodes(Role.STANDBY).stream().filter(this::isUnaffected).count() >= 2;
-boolean hadQuorum = quorumOutages.isEmpty() || quorumOutages.getLast().toNanos() != Long.MAX_VALUE;
-if (hasQuorum != hadQuorum) {
-  quorumOutages.add(hasQuorum ? new Interval(quorumOutages.removeLast().fromNanos(), System.nanoTime()) : new Interval(System.nanoTime(), Long.MAX_VALUE));
-}}
+  /** Call it after stopping processes and before releasing them. */
+  private void trackQuorum() {
+    boolean hasQuorum =
+        cluster.listNodes(Role.STANDBY).stream().filter(this::isUnaffected).count() >= 2;
+    boolean hadQuorum =
+        quorumOutages.isEmpty() || quorumOutages.getLast().toNanos() != Long.MAX_VALUE;
+    if (hasQuorum != hadQuorum) {
+      quorumOutages.add(
+          hasQuorum
+              ? new Interval(quorumOutages.removeLast().fromNanos(), System.nanoTime())
+              : new Interval(System.nanoTime(), Long.MAX_VALUE));
+    }
+  }
 }

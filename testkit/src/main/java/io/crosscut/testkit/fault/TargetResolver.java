@@ -1,6 +1,5 @@
 package io.crosscut.testkit.fault;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.core.config.ClusterConfig;
@@ -19,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Resolves the target of a fault to the smallest processes that serve it. Thread-safe. */
@@ -43,7 +43,9 @@ final class TargetResolver {
    */
   TargetResolver(
       ClusterConfig config,
-      List<String> streams, int clientCount, Predicate<LocalNode> isSpare,
+      List<String> streams,
+      int clientCount,
+      Predicate<LocalNode> isSpare,
       Supplier<Optional<String>> leader,
       Supplier<Map<String, Long>> writeCountsByStream,
       Random random) {
@@ -53,7 +55,9 @@ final class TargetResolver {
     this.writeCountsByStream = writeCountsByStream;
     this.isSpare = isSpare;
     nodesByName =
-        Stream.concat(LocalNode.listNodes(config).stream(), IntStream.range(0, clientCount).mapToObj(LocalNode::createClient))
+        Stream.concat(
+                LocalNode.listNodes(config).stream(),
+                IntStream.range(0, clientCount).mapToObj(LocalNode::createClient))
             .collect(
                 Collectors.groupingBy(LocalNode::name, LinkedHashMap::new, Collectors.toList()));
     this.random = random;
@@ -124,7 +128,8 @@ final class TargetResolver {
       case "coordinator" -> listNodes(node -> node.role() == Role.COORDINATOR);
       case "standby" -> listNodes(node -> node.role() == Role.STANDBY);
       case "primary" -> listNodes(LocalNode::isInPrimaryRegion);
-      case "client" -> listNodes(LocalNode::isClient); default -> throw new IllegalArgumentException("unknown target kind " + kind);
+      case "client" -> listNodes(LocalNode::isClient);
+      default -> throw new IllegalArgumentException("unknown target kind " + kind);
     };
   }
 

@@ -33,6 +33,8 @@ public record ClusterPlan(
     int objectPartitionCount,
     HostCounts hosts,
     @Nullable Double queueRetentionS,
+    @Nullable Double retentionS,
+    @Nullable Long standbyDiskBytes,
     Workload.LinkSpec link,
     @Nullable Integer epochIntervalMs) {
   private static final int GROUP_SIZE = 3;
@@ -47,6 +49,8 @@ public record ClusterPlan(
         8,
         new HostCounts(1, 1, 1),
         null,
+        null,
+        null,
         new Workload.LinkSpec(null, null, null, null, null),
         null);
   }
@@ -59,6 +63,8 @@ public record ClusterPlan(
         topology.getObjectPartitions(),
         HostCounts.fromWorkload(workload, Runtime.getRuntime().availableProcessors()),
         topology.queueRetentionS(),
+        topology.retentionS(),
+        topology.standbyDiskBytes() == null ? null : Math.round(topology.standbyDiskBytes()),
         workload.getLink(),
         epochInterval == null ? null : Math.toIntExact(epochInterval.toMillis()));
   }
@@ -98,7 +104,7 @@ public record ClusterPlan(
                 ports.allocateAddress(),
                 ports.allocateAddress(),
                 dataRoot.resolve(standby),
-                null));
+                standbyDiskBytes));
       }
       for (StandinConfig standin : standins) {
         String agent = "agent-" + standin.name();
@@ -117,7 +123,7 @@ public record ClusterPlan(
         null,
         epochIntervalMs,
         null,
-        null,
+        retentionS,
         null,
         coordinators,
         standbys,

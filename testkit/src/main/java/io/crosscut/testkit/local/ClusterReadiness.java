@@ -2,7 +2,6 @@ package io.crosscut.testkit.local;
 
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.ClusterStatus;
-import io.crosscut.core.config.Role;
 import io.crosscut.core.platform.Address;
 import java.io.IOException;
 import java.net.Socket;
@@ -43,8 +42,7 @@ public final class ClusterReadiness {
       LocalCluster cluster, List<LocalNode> nodes, Duration timeout)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    boolean hasBackup =
-        nodes.stream().anyMatch(LocalNode::isPartOfBackup);
+    boolean hasBackup = nodes.stream().anyMatch(LocalNode::isPartOfBackup);
     try (CatalogClient catalog = hasBackup ? new CatalogClient(cluster.getConfig()) : null) {
       List<LocalNode> silentNodes = new ArrayList<>(nodes);
       while (true) {

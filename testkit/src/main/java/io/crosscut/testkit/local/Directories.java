@@ -3,10 +3,16 @@ package io.crosscut.testkit.local;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ConfigFiles;
 import java.io.IOException;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Operations on directory trees. */
@@ -55,5 +61,32 @@ public final class Directories {
                 + "; name a new or empty directory");
       }
     }
+  }
+
+  /** Returns the size of each file under {@code directory}, which may be changing or absent. */
+  public static Map<Path, Long> readFileSizes(Path directory) throws IOException {
+    Map<Path, Long> sizes = new TreeMap<>();
+    Files.walkFileTree(
+        directory,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            sizes.put(file, attributes.size());
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException error) throws IOException {
+            return error instanceof NoSuchFileException
+                ? FileVisitResult.CONTINUE
+                : super.visitFileFailed(file, error);
+          }
+        });
+    return sizes;
+  }
+
+  /** Returns the sum of {@link #readFileSizes}. */
+  public static long measureBytes(Path directory) throws IOException {
+    return readFileSizes(directory).values().stream().mapToLong(size -> size).sum();
   }
 }

@@ -1,6 +1,5 @@
 package io.crosscut.testkit.local;
 
-import java.util.stream.Stream;
 import io.crosscut.workload.ChainSpec;
 import io.crosscut.workload.StepSpec;
 import io.crosscut.workload.Workload;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The number of source hosts of each service. A host is a stand-in and its agent. */
 public record HostCounts(int database, int queue, int objects) {
@@ -18,7 +18,8 @@ public record HostCounts(int database, int queue, int objects) {
 
   /**
    * Sizes each service for its peak write rate, within what {@code coreCount} can run, then adds
-   * hosts until {@code min_source_hosts} is met and each host that a fault names exists, or every stream has its own.
+   * hosts until {@code min_source_hosts} is met and each host that a fault names exists, or every
+   * stream has its own.
    */
   static HostCounts fromWorkload(Workload workload, int coreCount) {
     Workload.TopologySpec topology = workload.getTopology();
@@ -39,7 +40,10 @@ public record HostCounts(int database, int queue, int objects) {
                     (long) Math.ceil(writeRates[service] / WRITES_PER_HOST[service]),
                     1,
                     maxHostCount)));
-    int minTotal = Math.min(Math.max(topology.getMinSourceHosts(), findHighestHostIndex(workload) + 1), IntStream.of(streamCounts).sum());
+    int minTotal =
+        Math.min(
+            Math.max(topology.getMinSourceHosts(), findHighestHostIndex(workload) + 1),
+            IntStream.of(streamCounts).sum());
     while (IntStream.of(hostCounts).sum() < minTotal) {
       int serviceWithMostStreamsPerHost =
           IntStream.range(0, hostCounts.length)
@@ -69,7 +73,12 @@ public record HostCounts(int database, int queue, int objects) {
     return writeRates;
   }
 
-private static int findHighestHostIndex(Workload workload) {
-return workload.getSchedule().faults().stream().flatMap(fault -> Stream.concat(Stream.ofNullable(fault.target()), fault.from().stream()))
-.filter(target -> target.matches("(agent|source_host):\\d+")).mapToInt(target -> Integer.parseInt(target.substring(target.indexOf(':') + 1))).max().orElse(0); }
+  private static int findHighestHostIndex(Workload workload) {
+    return workload.getSchedule().faults().stream()
+        .flatMap(fault -> Stream.concat(Stream.ofNullable(fault.target()), fault.from().stream()))
+        .filter(target -> target.matches("(agent|source_host):\\d+"))
+        .mapToInt(target -> Integer.parseInt(target.substring(target.indexOf(':') + 1)))
+        .max()
+        .orElse(0);
+  }
 }

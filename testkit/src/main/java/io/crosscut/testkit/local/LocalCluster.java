@@ -1,6 +1,5 @@
 package io.crosscut.testkit.local;
 
-import io.crosscut.testkit.stall.TimedControlBlocks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.agent.AgentWatchdog;
@@ -15,6 +14,7 @@ import io.crosscut.testkit.emulation.EmulatedHost;
 import io.crosscut.testkit.process.Launcher;
 import io.crosscut.testkit.process.ProcessInspector;
 import io.crosscut.testkit.process.Signal;
+import io.crosscut.testkit.stall.TimedControlBlocks;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,7 +50,8 @@ public final class LocalCluster implements Closeable {
   private final Map<LocalNode, ProcessHandle> processes = new ConcurrentHashMap<>();
   private final Map<LocalNode, Process> children = new ConcurrentHashMap<>();
   private final Map<LocalNode, Long> logStartOffsets = new ConcurrentHashMap<>();
-  private boolean isEmulated; private boolean timesAccesses;
+  private boolean isEmulated;
+  private boolean timesAccesses;
 
   private LocalCluster(Path directory, Launcher launcher, PortReservation ports)
       throws IOException {
@@ -105,11 +106,15 @@ public final class LocalCluster implements Closeable {
   }
 
   /** Makes the stand-ins that start from now on write to {@link #getAccessTimesDirectory}. */
-public synchronized void enableAccessTiming() { timesAccesses = true; }
+  public synchronized void enableAccessTiming() {
+    timesAccesses = true;
+  }
 
-public Path getAccessTimesDirectory() { return getEmulationDirectory().resolve("access-times"); }
+  public Path getAccessTimesDirectory() {
+    return getEmulationDirectory().resolve("access-times");
+  }
 
-public ClusterConfig getConfig() {
+  public ClusterConfig getConfig() {
     return config;
   }
 
@@ -196,7 +201,11 @@ public ClusterConfig getConfig() {
         if (isEmulated && node.role() != Role.LINK) {
           arguments.addAll(List.of(EmulatedHost.OPTION, getEmulationDirectory().toString()));
         }
-        if (timesAccesses && node.role() == Role.STANDIN) { arguments.addAll(List.of(TimedControlBlocks.OPTION, getAccessTimesDirectory().toString())); } Process child = launcher.startCommand(arguments, logFile, logFile);
+        if (timesAccesses && node.role() == Role.STANDIN) {
+          arguments.addAll(
+              List.of(TimedControlBlocks.OPTION, getAccessTimesDirectory().toString()));
+        }
+        Process child = launcher.startCommand(arguments, logFile, logFile);
         children.put(node, child);
         processes.put(node, child.toHandle());
       }

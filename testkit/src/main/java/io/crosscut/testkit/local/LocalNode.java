@@ -38,14 +38,22 @@ public record LocalNode(
     return List.copyOf(nodes);
   }
 
-  /** Returns client process {@code index} of a workload, which like a command has no node's role. */
-public static LocalNode createClient(int index) { return new LocalNode("client-" + index, Role.OPERATOR, index, null, null); }
+  /**
+   * Returns client process {@code index} of a workload, which like a command has no node's role.
+   */
+  public static LocalNode createClient(int index) {
+    return new LocalNode("client-" + index, Role.OPERATOR, index, null, null);
+  }
 
-public boolean isClient() { return role == Role.OPERATOR; }
+  public boolean isClient() {
+    return role == Role.OPERATOR;
+  }
 
-public boolean isPartOfBackup() { return role == Role.COORDINATOR || role == Role.AGENT || role == Role.STANDBY; }
+  public boolean isPartOfBackup() {
+    return role == Role.COORDINATOR || role == Role.AGENT || role == Role.STANDBY;
+  }
 
-public boolean isInPrimaryRegion() {
+  public boolean isInPrimaryRegion() {
     return role == Role.COORDINATOR || role == Role.AGENT || role == Role.STANDIN;
   }
 

@@ -45,7 +45,16 @@ public final class ProcessInspector {
 
   /** Returns the largest resident set size so far; 0 if the process has ended. */
   public static long readPeakRssBytes(ProcessHandle process) {
-    return 1024 * Long.parseLong(readStatus(process).getOrDefault("VmHWM", "0").replace(" kB", ""));
+    return readByteCount(process, "VmHWM");
+  }
+
+  /** Returns the resident set size; 0 if the process has ended. */
+  public static long readRssBytes(ProcessHandle process) {
+    return readByteCount(process, "VmRSS");
+  }
+
+  private static long readByteCount(ProcessHandle process, String field) {
+    return 1024 * Long.parseLong(readStatus(process).getOrDefault(field, "0").replace(" kB", ""));
   }
 
   /** Returns the command line; empty if the process has ended or is not readable. */

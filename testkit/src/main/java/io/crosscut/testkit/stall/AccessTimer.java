@@ -1,14 +1,16 @@
 package io.crosscut.testkit.stall;
 
-import java.util.concurrent.locks.LockSupport;
-import java.lang.management.ManagementFactory;
-import java.io.IOException;
-import java.util.concurrent.atomic.AtomicLong;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.lang.management.ThreadMXBean;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+
 /**
  * Times the accesses of one thread. A second thread inspects an access that is still running, to
  * tell a wait from preemption; journal/write-stall.md has the alternatives.
@@ -42,18 +44,26 @@ final class AccessTimer {
     }
   }
 
-  void beginAccess() { accessStartNanos.setRelease(System.nanoTime()); }
+  void beginAccess() {
+    accessStartNanos.setRelease(System.nanoTime());
+  }
 
   void endAccess() {
     long startNanos = accessStartNanos.getPlain();
     accessStartNanos.setRelease(IDLE);
     long elapsedNanos = System.nanoTime() - startNanos;
     accessCount.setRelease(accessCount.getPlain() + 1);
-    if (elapsedNanos > maxElapsedNanos) { maxElapsedNanos = elapsedNanos; }
-    if (waitStartNanos == startNanos) { recordWait(startNanos, elapsedNanos); }
+    if (elapsedNanos > maxElapsedNanos) {
+      maxElapsedNanos = elapsedNanos;
+    }
+    if (waitStartNanos == startNanos) {
+      recordWait(startNanos, elapsedNanos);
+    }
   }
 
-  boolean isThreadAlive() { return thread.isAlive(); }
+  boolean isThreadAlive() {
+    return thread.isAlive();
+  }
 
   /** Records the current access if it is a wait, so that one which never ends counts too. */
   void inspectAccess() {
@@ -61,12 +71,18 @@ final class AccessTimer {
     if (startNanos != IDLE && (waitStartNanos == startNanos || isWaiting(startNanos))) {
       waitStartNanos = startNanos;
       long elapsedNanos = System.nanoTime() - startNanos;
-      if (accessStartNanos.get() == startNanos) { recordWait(startNanos, elapsedNanos); }
+      if (accessStartNanos.get() == startNanos) {
+        recordWait(startNanos, elapsedNanos);
+      }
     }
   }
 
   synchronized AccessTimes getTimes() {
-    return new AccessTimes(accessCount.get(), Math.max(maxElapsedNanos, maxWaitNanos) / 1e6, maxWaitNanos / 1e6, stallCount);
+    return new AccessTimes(
+        accessCount.get(),
+        Math.max(maxElapsedNanos, maxWaitNanos) / 1e6,
+        maxWaitNanos / 1e6,
+        stallCount);
   }
 
   /** A preempted thread is runnable and gets no CPU time; a waiting one sleeps or spins. */
@@ -74,14 +90,19 @@ final class AccessTimer {
     for (int observation = 0; observation < OBSERVATION_COUNT; observation++) {
       long cpuNanos = THREADS.getThreadCpuTime(thread.threadId());
       LockSupport.parkNanos(OBSERVATION_INTERVAL_NANOS);
-      if (accessStartNanos.get() != startNanos || !(isSleeping() || hasRunSince(cpuNanos))) { return false; }
+      if (accessStartNanos.get() != startNanos || !(isSleeping() || hasRunSince(cpuNanos))) {
+        return false;
+      }
     }
     return accessStartNanos.get() == startNanos;
   }
 
-  /** Time that a hypervisor takes can count as CPU time, but a stack trace needs a running thread. */
+  /**
+   * Time that a hypervisor takes can count as CPU time, but a stack trace needs a running thread.
+   */
   private boolean hasRunSince(long cpuNanos) {
-    return THREADS.getThreadCpuTime(thread.threadId()) > cpuNanos && thread.getStackTrace().length > 0;
+    return THREADS.getThreadCpuTime(thread.threadId()) > cpuNanos
+        && thread.getStackTrace().length > 0;
   }
 
   private boolean isSleeping() {

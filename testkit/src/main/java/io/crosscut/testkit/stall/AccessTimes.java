@@ -1,12 +1,13 @@
 package io.crosscut.testkit.stall;
 
+import io.crosscut.core.system.SystemDisk;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import io.crosscut.core.system.SystemDisk;
-import java.util.Arrays;
-import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
+
 /**
  * The time that services spent in their control blocks, which is all their interaction with backup.
  *
@@ -14,7 +15,8 @@ import java.nio.file.Path;
  * @param maxWaitMs the longest access in which the thread itself blocked or spun
  * @param stallCount the waits of more than 5 ms
  */
-public record AccessTimes(long accessCount, double maxElapsedMs, double maxWaitMs, long stallCount) {
+public record AccessTimes(
+    long accessCount, double maxElapsedMs, double maxWaitMs, long stallCount) {
   static final AccessTimes NONE = new AccessTimes(0, 0, 0, 0);
 
   private static final int FILE_BYTES = 4 * Long.BYTES;
@@ -23,17 +25,32 @@ public record AccessTimes(long accessCount, double maxElapsedMs, double maxWaitM
   public static AccessTimes readTotal(Path directory) throws IOException {
     AccessTimes total = NONE;
     for (String name : new SystemDisk().listNames(directory)) {
-      ByteBuffer content = ByteBuffer.wrap(Arrays.copyOf(Files.readAllBytes(directory.resolve(name)), FILE_BYTES));
-      total = total.addTimes(new AccessTimes(content.getLong(), content.getDouble(), content.getDouble(), content.getLong()));
+      ByteBuffer content =
+          ByteBuffer.wrap(Arrays.copyOf(Files.readAllBytes(directory.resolve(name)), FILE_BYTES));
+      total =
+          total.addTimes(
+              new AccessTimes(
+                  content.getLong(), content.getDouble(), content.getDouble(), content.getLong()));
     }
     return total;
   }
 
   AccessTimes addTimes(AccessTimes other) {
-    return new AccessTimes(accessCount + other.accessCount, Math.max(maxElapsedMs, other.maxElapsedMs), Math.max(maxWaitMs, other.maxWaitMs), stallCount + other.stallCount);
+    return new AccessTimes(
+        accessCount + other.accessCount,
+        Math.max(maxElapsedMs, other.maxElapsedMs),
+        Math.max(maxWaitMs, other.maxWaitMs),
+        stallCount + other.stallCount);
   }
 
   void writeTo(FileChannel file) throws IOException {
-    file.write(ByteBuffer.allocate(FILE_BYTES).putLong(accessCount).putDouble(maxElapsedMs).putDouble(maxWaitMs).putLong(stallCount).flip(), 0);
+    file.write(
+        ByteBuffer.allocate(FILE_BYTES)
+            .putLong(accessCount)
+            .putDouble(maxElapsedMs)
+            .putDouble(maxWaitMs)
+            .putLong(stallCount)
+            .flip(),
+        0);
   }
 }

@@ -1,21 +1,24 @@
 package io.crosscut.testkit.stall;
 
-import java.nio.file.StandardOpenOption;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.standins.log.ControlBlock;
+import io.crosscut.standins.log.ControlBlockDirectory;
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Executors;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.util.Optional;
 import java.nio.file.Files;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.Set;
-import io.crosscut.standins.log.ControlBlock;
-import java.io.Closeable;
-import io.crosscut.standins.log.ControlBlockDirectory;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+
 /** Times every load and store of a stand-in's control block, and keeps the result in a file. */
 public final class TimedControlBlocks implements ControlBlockDirectory, Closeable {
   /** The option of {@code crosscut standin} that names the directory of the results. */
@@ -27,7 +30,9 @@ public final class TimedControlBlocks implements ControlBlockDirectory, Closeabl
   private final ControlBlockDirectory blocks;
   private final FileChannel outputFile;
   private final Set<AccessTimer> timers = ConcurrentHashMap.newKeySet();
-  private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("access-timer").daemon().factory());
+  private final ScheduledExecutorService executor =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("access-timer").daemon().factory());
   private AccessTimes timesOfExitedThreads = AccessTimes.NONE;
 
   @SuppressWarnings("ThreadLocalUsage") // A process has one instance.
@@ -36,16 +41,29 @@ public final class TimedControlBlocks implements ControlBlockDirectory, Closeabl
   /** Starts timing {@code blocks}; {@link AccessTimes#readTotal} reads {@code outputDirectory}. */
   public TimedControlBlocks(ControlBlockDirectory blocks, Path outputDirectory) throws IOException {
     this.blocks = blocks;
-    outputFile = FileChannel.open(Files.createTempFile(Files.createDirectories(outputDirectory), null, null), StandardOpenOption.WRITE);
-    Future<?> _ = executor.scheduleWithFixedDelay(() -> timers.forEach(AccessTimer::inspectAccess), 0, INSPECTION_INTERVAL_MS, MILLISECONDS);
-    Future<?> _ = executor.scheduleWithFixedDelay(this::writeTimes, 0, OUTPUT_INTERVAL_MS, MILLISECONDS);
+    outputFile =
+        FileChannel.open(
+            Files.createTempFile(Files.createDirectories(outputDirectory), null, null),
+            StandardOpenOption.WRITE);
+    Future<?> _ =
+        executor.scheduleWithFixedDelay(
+            () -> timers.forEach(AccessTimer::inspectAccess),
+            0,
+            INSPECTION_INTERVAL_MS,
+            MILLISECONDS);
+    Future<?> _ =
+        executor.scheduleWithFixedDelay(this::writeTimes, 0, OUTPUT_INTERVAL_MS, MILLISECONDS);
   }
 
   @Override
-  public ControlBlock openOrCreateBlock(String name) throws IOException { return new TimedBlock(blocks.openOrCreateBlock(name)); }
+  public ControlBlock openOrCreateBlock(String name) throws IOException {
+    return new TimedBlock(blocks.openOrCreateBlock(name));
+  }
 
   @Override
-  public Optional<ControlBlock> findBlock(String name) throws IOException { return blocks.findBlock(name).map(TimedBlock::new); }
+  public Optional<ControlBlock> findBlock(String name) throws IOException {
+    return blocks.findBlock(name).map(TimedBlock::new);
+  }
 
   @Override
   public void close() throws IOException {
@@ -62,11 +80,16 @@ public final class TimedControlBlocks implements ControlBlockDirectory, Closeabl
   }
 
   private void writeTimes() {
-    for (AccessTimer timer : timers) {
-      if (!timer.isThreadAlive() && timers.remove(timer)) { timesOfExitedThreads = timesOfExitedThreads.addTimes(timer.getTimes()); }
+    for (AccessTimer timer : List.copyOf(timers)) {
+      if (!timer.isThreadAlive() && timers.remove(timer)) {
+        timesOfExitedThreads = timesOfExitedThreads.addTimes(timer.getTimes());
+      }
     }
     try {
-      timers.stream().map(AccessTimer::getTimes).reduce(timesOfExitedThreads, AccessTimes::addTimes).writeTo(outputFile);
+      timers.stream()
+          .map(AccessTimer::getTimes)
+          .reduce(timesOfExitedThreads, AccessTimes::addTimes)
+          .writeTo(outputFile);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -99,6 +122,8 @@ public final class TimedControlBlocks implements ControlBlockDirectory, Closeabl
     }
 
     @Override
-    public boolean isCurrent() throws IOException { return block.isCurrent(); }
+    public boolean isCurrent() throws IOException {
+      return block.isCurrent();
+    }
   }
 }

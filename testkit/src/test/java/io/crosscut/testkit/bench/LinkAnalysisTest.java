@@ -55,6 +55,16 @@ class LinkAnalysisTest {
     assertThat(analysis.measureBacklog(0, 300 * MS, _ -> false).utilization()).isNull();
   }
 
+  @Test
+  void catchUpCoversTheBacklogAndWhatArrivesMeanwhile() {
+    addSample(0, 8, true, 0);
+    List<EpochLoad> epochs =
+        createEpochs(0, 50_000, 50_000, 50_000, 50_000, 50_000, 50_000, 50_000, 50_000);
+
+    assertThat(analysis.computeCatchUpS(epochs, 300 * MS, 0)).isEqualTo(0.3);
+    assertThat(analysis.computeCatchUpS(epochs, 300 * MS, 100_000)).isEqualTo(0.1);
+  }
+
   /** At 8 Mbit/s, 1,000 bytes take 1 ms. */
   private void addSample(long timeMs, double mbitS, boolean up, long busyMs) {
     LinkStatus.Counters counters = new LinkStatus.Counters(0, busyMs * MS);

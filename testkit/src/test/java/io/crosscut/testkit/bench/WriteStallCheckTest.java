@@ -2,8 +2,8 @@ package io.crosscut.testkit.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.testkit.bench.WriteStallCheck.Interval;
 import io.crosscut.testkit.bench.WriteStallCheck.Result;
+import io.crosscut.workload.check.Interval;
 import io.crosscut.workload.history.History;
 import java.util.List;
 import java.util.function.LongUnaryOperator;

@@ -11,6 +11,7 @@ import io.crosscut.core.storage.AtomicFiles;
 import io.crosscut.core.system.SystemDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,7 +42,7 @@ class EmulatedDiskTest {
     writeText(restarted, file, " and more", 4);
     assertThat(file).hasContent("SYnc and more");
 
-    assertThat(DiskRollback.undoUnsyncedChanges(journalDirectory)).isEqualTo(3);
+    assertThat(undoUnsyncedChanges()).isEqualTo(3);
     assertThat(file).hasContent("synced");
   }
 
@@ -49,7 +50,7 @@ class EmulatedDiskTest {
   void powerLossKeepsSyncedChanges() throws IOException {
     writeText(disk, file, " twice", 6);
     syncFile(file);
-    assertThat(DiskRollback.undoUnsyncedChanges(journalDirectory)).isZero();
+    assertThat(undoUnsyncedChanges()).isZero();
     assertThat(file).hasContent("synced twice");
   }
 
@@ -64,7 +65,7 @@ class EmulatedDiskTest {
     syncFile(created);
     disk.rename(created, file);
 
-    DiskRollback.undoUnsyncedChanges(journalDirectory);
+    undoUnsyncedChanges();
     assertThat(file).hasContent("synced");
     assertThat(deleted).hasContent("old");
     assertThat(created).doesNotExist();
@@ -75,7 +76,7 @@ class EmulatedDiskTest {
     writeText(disk, directory.resolve("temporary"), "replacement", 0);
     disk.rename(directory.resolve("temporary"), file);
     disk.syncDirectory(directory);
-    DiskRollback.undoUnsyncedChanges(journalDirectory);
+    undoUnsyncedChanges();
     assertThat(file).isEmptyFile();
   }
 
@@ -88,9 +89,27 @@ class EmulatedDiskTest {
     AtomicFiles.replace(disk, file, UTF_8.encode("third"));
     AtomicFiles.replace(disk, directory.resolve("other"), UTF_8.encode("other"));
 
-    DiskRollback.undoChangesAfter(journalDirectory, nanos);
+    undoChangesAfter(nanos);
     assertThat(file).hasContent("synced");
     assertThat(disk.listNames(directory)).containsExactly("file", "journal");
+  }
+
+  @Test
+  void rollbackUndoesEarlierRollbackAndWipe() throws IOException {
+    Path stored = Files.createDirectory(directory.resolve("data")).resolve("stored");
+    writeText(disk, stored, "first", 0);
+    long firstNanos = System.nanoTime();
+    writeText(disk, stored, " second", 5);
+    long secondNanos = System.nanoTime();
+    undoChangesAfter(firstNanos);
+    assertThat(stored).hasContent("first");
+    try (DiskRollback rollback = new DiskRollback(journalDirectory, true)) {
+      rollback.deleteDirectory(directory.resolve("data"));
+    }
+
+    undoChangesAfter(secondNanos);
+
+    assertThat(stored).hasContent("first second");
   }
 
   @Test
@@ -131,6 +150,18 @@ class EmulatedDiskTest {
   private void syncFile(Path path) throws IOException {
     try (DiskFile handle = disk.openForWriting(path)) {
       handle.sync();
+    }
+  }
+
+  private int undoUnsyncedChanges() throws IOException {
+    try (DiskRollback rollback = new DiskRollback(journalDirectory, false)) {
+      return rollback.undoUnsyncedChanges();
+    }
+  }
+
+  private void undoChangesAfter(long nanos) throws IOException {
+    try (DiskRollback rollback = new DiskRollback(journalDirectory, true)) {
+      rollback.undoChangesAfter(nanos);
     }
   }
 }

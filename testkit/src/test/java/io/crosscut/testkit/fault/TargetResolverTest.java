@@ -1,6 +1,5 @@
 package io.crosscut.testkit.fault;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +32,8 @@ class TargetResolverTest {
           2,
           new HostCounts(2, 3, 1),
           null,
+          null,
+          null,
           new Workload.LinkSpec(null, null, null, null, null),
           null);
 
@@ -44,10 +46,12 @@ class TargetResolverTest {
       resolver =
           new TargetResolver(
               cluster.getConfig(),
-              PLAN.listStreams(), 2,
+              PLAN.listStreams(),
+              2,
               node -> node.instance() == 0,
               () -> Optional.of("coordinator-2"),
-              () -> Map.of("db/3", 50L, "db/0", 40L, "db/2", 40L, "queue/events/1", 60L), new Random(1));
+              () -> Map.of("db/3", 50L, "db/0", 40L, "db/2", 40L, "queue/events/1", 60L),
+              new Random(1));
     }
   }
 
@@ -55,7 +59,8 @@ class TargetResolverTest {
   @CsvSource({
     "coordinator, coordinator-2",
     "coordinator:0, coordinator-0",
-    "standby:1, standby-1", "client:all, client-0 client-1",
+    "standby:1, standby-1",
+    "client:all, client-0 client-1",
     "standby:all, standby-0 standby-1 standby-2",
     "shard:2, database-0",
     "shard:hottest, database-1",

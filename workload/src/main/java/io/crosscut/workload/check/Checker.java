@@ -58,6 +58,11 @@ public final class Checker {
   private final NavigableMap<Long, Presence> checkedCuts = new TreeMap<>();
 
   /** Indexes {@code history}, whose generator must have stopped. Any thread may run checks. */
+  public Checker(Workload workload, History history) {
+    this(workload, history, List.of());
+  }
+
+  /** Creates the checker of a run in which production had {@code losses}, oldest first. */
   public Checker(Workload workload, History history, List<DataLoss> losses) {
     this.workload = workload;
     this.history = history;

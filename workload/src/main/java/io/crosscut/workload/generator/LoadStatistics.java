@@ -149,13 +149,13 @@ final class LoadStatistics {
                         startedCounts[chain],
                         chainLatencyMicros.get(chain).getTotalCount(),
                         droppedCounts[chain],
-                        convertToPercentiles(chainLatencyMicros.get(chain))))
+                        Percentiles.fromMicros(chainLatencyMicros.get(chain))))
             .toList();
     return new LoadReport(
         seconds,
         phase.offered().divideBy(seconds),
         phase.achieved().divideBy(seconds),
-        convertToPercentiles(phase.writeLatencyMicros()),
+        Percentiles.fromMicros(phase.writeLatencyMicros()),
         chains,
         failedOperationCount,
         firstFailure);
@@ -166,13 +166,5 @@ final class LoadStatistics {
       return afterEnd;
     }
     return nanos - context.getStartNanos() < WARM_UP_NANOS ? warmUp : measured;
-  }
-
-  private static Percentiles convertToPercentiles(Histogram micros) {
-    return new Percentiles(
-        micros.getValueAtPercentile(50) / 1e3,
-        micros.getValueAtPercentile(99) / 1e3,
-        micros.getValueAtPercentile(99.9) / 1e3,
-        micros.getMaxValue() / 1e3);
   }
 }

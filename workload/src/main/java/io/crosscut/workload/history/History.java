@@ -235,6 +235,11 @@ public final class History {
     return steps.getCell(getStep(write), STEP_ISSUED);
   }
 
+  /** Returns the time from the issue of an acknowledged write to its acknowledgement. */
+  public long getLatencyNanos(int write) {
+    return Math.max(0, getAcknowledgedNanos(write) - getIssuedNanos(write));
+  }
+
   public Operation getOperation(int write) {
     return getLabel(getStep(write)).operation();
   }

@@ -1,0 +1,161 @@
+package io.crosscut.testkit.bench;
+
+import io.crosscut.catalog.CatalogClient;
+import io.crosscut.catalog.Cut;
+import io.crosscut.catalog.DeltaClient;
+import io.crosscut.catalog.RestorableCuts;
+import io.crosscut.catalog.RestorePlan;
+import io.crosscut.core.UsageException;
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.protocol.CatalogProtocol;
+import io.crosscut.core.protocol.EpochRecord;
+import io.crosscut.core.protocol.Retention;
+import io.crosscut.workload.check.Observations;
+import io.crosscut.workload.check.Observations.CutMarkers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** The saved cuts as they were first listed, and their gaps and expiry. Thread-safe. */
+final class CutLog {
+  private final CatalogClient catalog;
+  private final Duration retention;
+  private final NavigableMap<Long, Cut> cuts = new TreeMap<>();
+  private final List<Observations.Expiry> expiries = new ArrayList<>();
+  private final Set<Long> conflictingEpochs = new TreeSet<>();
+  private RestorableCuts restorable =
+      new RestorableCuts(IntervalSet.EMPTY, Retention.NONE, List.of(), false);
+
+  CutLog(CatalogClient catalog, Duration retention) {
+    this.catalog = catalog;
+    this.retention = retention;
+  }
+
+  /** Lists the new cuts if two standbys answer. The checker counts cuts that are never listed. */
+  synchronized void refreshCuts() {
+    try {
+      RestorableCuts latest = catalog.readRestorableCuts();
+      if (!latest.confirmed()) {
+        return;
+      }
+      IntervalSet vanished =
+          restorable.getRestorableEpochs().subtract(latest.getRestorableEpochs());
+      if (!vanished.isEmpty()) {
+        expiries.add(
+            new Observations.Expiry(vanished.getLast(), System.nanoTime() - retention.toNanos()));
+      }
+      restorable = latest;
+      long firstEpoch =
+          Math.max(latest.retention().floorEpoch(), cuts.isEmpty() ? 1 : cuts.lastKey() + 1);
+      for (IntervalSet.Range range :
+          latest.savedEpochs().subtract(IntervalSet.ofRange(0, firstEpoch - 1)).listRanges()) {
+        compareEpochRecords(range);
+        catalog.listCuts(range.first(), range.last()).forEach(cut -> cuts.put(cut.epoch(), cut));
+      }
+    } catch (IOException | UsageException _) {
+      // The next call covers these epochs.
+    }
+  }
+
+  synchronized RestorableCuts getRestorableCuts() {
+    return restorable;
+  }
+
+  synchronized Optional<CutMarkers> findMarkers(long epoch) {
+    return Optional.ofNullable(cuts.get(epoch)).map(CutLog::toMarkers);
+  }
+
+  /** Returns the cuts, oldest first. */
+  synchronized List<Cut> listCuts() {
+    return List.copyOf(cuts.values());
+  }
+
+  synchronized List<Observations.Expiry> listExpiries() {
+    return List.copyOf(expiries);
+  }
+
+  /** Returns the epochs for which two agents journaled different records. */
+  synchronized List<Long> listConflictingEpochs() {
+    return List.copyOf(conflictingEpochs);
+  }
+
+  /** Returns the ranges between the first and the last saved cut that were never saved. */
+  synchronized List<Observations.Gap> listGaps() {
+    return listAbsentRanges(restorable.savedEpochs()).stream()
+        .filter(gap -> gap.firstEpoch() > 1)
+        .toList();
+  }
+
+  /**
+   * Returns the ranges that the catalog no longer has to list, because they are gaps or expired.
+   */
+  synchronized List<Observations.Gap> listUnrestorableRanges() {
+    return listAbsentRanges(restorable.getRestorableEpochs());
+  }
+
+  /** Lists the retained cuts again, and returns the epochs whose markers or hash chains differ. */
+  synchronized List<Long> findChangedCuts() throws IOException {
+    RestorableCuts latest = catalog.readRestorableCuts();
+    long floorEpoch = latest.retention().floorEpoch();
+    List<Long> changedEpochs = new ArrayList<>();
+    try {
+      for (IntervalSet.Range range :
+          latest.savedEpochs().subtract(IntervalSet.ofRange(0, floorEpoch - 1)).listRanges()) {
+        catalog.listCuts(range.first(), range.last()).stream()
+            .filter(cut -> !cut.streams().equals(cuts.getOrDefault(cut.epoch(), cut).streams()))
+            .forEach(cut -> changedEpochs.add(cut.epoch()));
+      }
+    } catch (IOException | UsageException e) {
+      if (catalog.readRestorableCuts().retention().floorEpoch() == floorEpoch) {
+        throw e;
+      }
+      return findChangedCuts();
+    }
+    return changedEpochs;
+  }
+
+  static CutMarkers toMarkers(Cut cut) {
+    return new CutMarkers(
+        cut.epoch(),
+        cut.streams().stream()
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    Cut.StreamMarker::stream, Cut.StreamMarker::position)));
+  }
+
+  private void compareEpochRecords(IntervalSet.Range range) throws IOException {
+    DeltaClient deltas = new DeltaClient(catalog, 0);
+    Map<Long, EpochRecord> recordsByEpoch = new HashMap<>();
+    for (RestorePlan.SourcePlan source : catalog.planRestore(range.last()).sources()) {
+      SequenceId sequence = source.ranges().getLast().sequence().getDeltas();
+      long epoch = Math.max(range.first(), sequence.generation());
+      while (epoch <= range.last()) {
+        for (CatalogProtocol.Delta delta : deltas.readDeltas(sequence, epoch, range.last())) {
+          epoch++;
+          EpochRecord journaled = delta.manifest().markerEntry().nextEpoch();
+          if (journaled != null
+              && (journaled.epoch() != epoch
+                  || !recordsByEpoch.computeIfAbsent(epoch, _ -> journaled).equals(journaled))) {
+            conflictingEpochs.add(epoch);
+          }
+        }
+      }
+    }
+  }
+
+  private static List<Observations.Gap> listAbsentRanges(IntervalSet epochs) {
+    return IntervalSet.ofRange(1, epochs.getLast()).subtract(epochs).listRanges().stream()
+        .map(range -> new Observations.Gap(range.first(), range.last()))
+        .toList();
+  }
+}

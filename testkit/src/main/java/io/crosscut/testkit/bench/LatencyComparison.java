@@ -1,0 +1,67 @@
+package io.crosscut.testkit.bench;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.crosscut.testkit.fault.AppliedFault;
+import io.crosscut.testkit.fault.FaultScheduler;
+import io.crosscut.workload.check.Interval;
+import io.crosscut.workload.check.Percentiles;
+import io.crosscut.workload.history.History;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * The write latency in one phase of a run, and in the same seconds of a run without backup.
+ *
+ * @param phase a fault, the recovery after it, or the whole run
+ */
+public record LatencyComparison(
+    String phase, double fromS, double toS, Percentiles withBackupMs, Percentiles withoutBackupMs) {
+  /** {@code results} are those of the faults of {@code run}. */
+  static List<LatencyComparison> compareRuns(
+      RunRecord run, List<BenchReport.FaultResult> results, RunRecord baseline) {
+    Timeline timeline = run.context().timeline();
+    double endS = timeline.toSeconds(run.loadEndNanos());
+    List<LatencyComparison> phases = new ArrayList<>();
+    phases.add(
+        comparePhase(
+            "whole run", timeline.toSeconds(run.getMeasuredFromNanos()), endS, run, baseline));
+    for (int index = 0; index < results.size(); index++) {
+      AppliedFault applied = run.faults().get(index);
+      String name = FaultScheduler.describeFault(applied.getFault());
+      double appliedS = timeline.toSeconds(applied.getAppliedNanos());
+      double undoneS = Math.min(endS, timeline.toSeconds(applied.getUndoneNanos()));
+      double recoveredS =
+          Math.min(endS, appliedS + requireNonNullElse(results.get(index).recoveryS(), endS));
+      if (!run.isAfterLoad(applied)) {
+        phases.add(comparePhase(name, appliedS, undoneS, run, baseline));
+      }
+      if (recoveredS > undoneS) {
+        phases.add(comparePhase("backlog after " + name, undoneS, recoveredS, run, baseline));
+      }
+    }
+    return phases;
+  }
+
+  private static LatencyComparison comparePhase(
+      String phase, double fromS, double toS, RunRecord run, RunRecord baseline) {
+    return new LatencyComparison(
+        phase, fromS, toS, measureLatency(run, fromS, toS), measureLatency(baseline, fromS, toS));
+  }
+
+  private static Percentiles measureLatency(RunRecord run, double fromS, double toS) {
+    History history = run.history();
+    Interval interval =
+        new Interval(
+            run.context().timeline().toNanos(fromS), run.context().timeline().toNanos(toS));
+    Histogram micros = new Histogram(3);
+    IntStream.range(0, history.getWriteCount())
+        .filter(
+            write ->
+                history.isAcknowledged(write) && interval.contains(history.getIssuedNanos(write)))
+        .forEach(write -> micros.recordValue(history.getLatencyNanos(write) / 1000));
+    return Percentiles.fromMicros(micros);
+  }
+}
