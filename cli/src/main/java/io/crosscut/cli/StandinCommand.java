@@ -1,18 +1,18 @@
 package io.crosscut.cli;
 
-import io.crosscut.testkit.stall.TimedControlBlocks;
-import picocli.CommandLine.Option;
-import io.crosscut.standins.log.MappedControlBlockDirectory;
-import org.jspecify.annotations.Nullable;
-import io.crosscut.standins.log.ControlBlockDirectory;
-import java.nio.file.Path;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigWatcher;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.standins.StandinServer;
+import io.crosscut.standins.log.ControlBlockDirectory;
+import io.crosscut.standins.log.MappedControlBlockDirectory;
+import io.crosscut.testkit.stall.TimedControlBlocks;
 import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code crosscut standin}. */
 @Command(
@@ -20,16 +20,18 @@ import picocli.CommandLine.Command;
     description = "Runs one server of the stand-in database, queue or object store.")
 final class StandinCommand extends NodeCommand {
   /** Set by {@code bench}, which measures how long writes wait on backup. */
-@Option(names = TimedControlBlocks.OPTION, hidden = true) @Nullable Path accessTimesDirectory;
+  @Option(names = TimedControlBlocks.OPTION, hidden = true)
+  @Nullable Path accessTimesDirectory;
 
-@Override
+  @Override
   Throwable runNode(ClusterConfig config, Clock clock, Disk disk) throws IOException {
-ControlBlockDirectory blocks = new MappedControlBlockDirectory(config.getControlDirectory());
-if (accessTimesDirectory != null) { blocks = new TimedControlBlocks(blocks, accessTimesDirectory); }
-StandinServer server = StandinServer.start(config, name, clock, disk, blocks);
+    ControlBlockDirectory blocks = new MappedControlBlockDirectory(config.getControlDirectory());
+    if (accessTimesDirectory != null) {
+      blocks = new TimedControlBlocks(blocks, accessTimesDirectory);
+    }
+    StandinServer server = StandinServer.start(config, name, clock, disk, blocks);
     try (ConfigWatcher _ = new ConfigWatcher(configOption.file, config, server::updateConfig)) {
       return server.awaitFailure();
     }
-
   }
 }
