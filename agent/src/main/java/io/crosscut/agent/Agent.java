@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.AgentConfig;
 import io.crosscut.core.config.Role;
-import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
@@ -15,6 +14,7 @@ import io.crosscut.core.source.Source;
 import io.crosscut.core.storage.DataDirectory;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,8 +43,8 @@ public final class Agent {
   private final SourceAccess access;
   private final ReplicaGroup group;
   private @Nullable Ownership ownership;
-  private @Nullable MarkerPlacer placer;
-  private @Nullable Shipper shipper;
+  private @Nullable GenerationController generations;
+  private @Nullable SealController seal;
 
   private Agent(Platform platform, ClusterConfig config, AgentConfig self, Source source) {
     this.platform = platform;
@@ -53,16 +53,7 @@ public final class Agent {
     this.source = source;
     hello = Hello.create(config, Role.AGENT, self.name());
     access = new SourceAccess(platform);
-    group =
-        new ReplicaGroup(
-            config.standbys().stream()
-                .map(
-                    standby ->
-                        new StandbyLink(
-                            platform,
-                            Endpoint.ofStandby(standby.name(), standby.getAddressFromPrimary()),
-                            hello))
-                .toList());
+    group = ReplicaGroup.connect(platform, config, hello);
   }
 
   /** Starts an agent, as a spare if another process is running it. Call it on the event loop. */
@@ -95,7 +86,8 @@ public final class Agent {
             }
             platform.loop().schedule(POLL_INTERVAL_NANOS, () -> awaitOwnership(false));
           }
-        });
+        },
+        () -> {});
   }
 
   /** Runs on the source thread. A spare polls this, because it costs less than a claim. */
@@ -125,59 +117,37 @@ public final class Agent {
           } else {
             platform.loop().schedule(POLL_INTERVAL_NANOS, () -> awaitSource(journal));
           }
-        });
+        },
+        () -> {});
   }
 
   private void startWorking(MarkerJournal journal) {
-    access.submit(
-        () -> {
-          source.admitStreams(config.getStandin(self.source()).streams().size(), 1);
-          return true;
-        },
-        _ -> {});
-    shipper =
-        new Shipper(
-            platform,
-            config.getEpochInterval(),
-            config.getStandin(self.source()).toSourceTopology(),
-            source,
-            journal,
-            access,
-            group);
-    placer = new MarkerPlacer(platform, access, source, journal, shipper::pollSource);
-
-    shipper.start();
+    SourceContext context =
+        new SourceContext(platform, config, hello, source, journal, access, new ClusterProgress());
+    generations = new GenerationController(context, self, group);
+    seal = new SealController(context, group);
     sendReport();
-    placer.subscribe(config, self);
   }
 
   private void sendReport() {
     AgentReport report =
-        new AgentReport(
-            getState(),
-            access.getDivergence().orElse(""),
-            placer == null ? 0 : placer.getMarkerEpoch(),
-            shipper == null ? 0 : shipper.getSendingEpoch(),
-            group.findRoundTripNanos());
+        generations == null || seal == null
+            ? new AgentReport(
+                isActive() ? AgentState.SOURCE_NOT_READY : AgentState.SPARE,
+                "",
+                0,
+                0,
+                group.findRoundTripNanos(),
+                null,
+                List.of())
+            : new AgentReport(
+                generations.getState(),
+                generations.findDivergence().orElse(""),
+                generations.getMarkerEpoch(),
+                generations.getSendingEpoch(),
+                group.findRoundTripNanos(),
+                generations.getSeedProgress(),
+                seal.updateSeal());
     group.getLinks().forEach(link -> link.sendControlMessage(report));
-  }
-
-  private AgentState getState() {
-    if (!isActive()) {
-      return AgentState.SPARE;
-    }
-    if (access.getDivergence().isPresent()) {
-      return AgentState.DIVERGED;
-    }
-    if (placer == null || shipper == null) {
-      return AgentState.SOURCE_NOT_READY;
-    }
-    if (access.isStalled()) {
-      return AgentState.DISK_STALLED;
-    }
-    if (placer.isAwaitingAnnouncement()) {
-      return AgentState.EPOCH_NOT_ANNOUNCED;
-    }
-    return shipper.getSendingEpoch() > 0 ? AgentState.SHIPPING : AgentState.RESUMING;
   }
 }

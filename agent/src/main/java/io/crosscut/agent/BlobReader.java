@@ -2,6 +2,7 @@ package io.crosscut.agent;
 
 import io.crosscut.core.frame.BlobExtent;
 import io.crosscut.core.frame.Frames;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.source.Source;
 import io.crosscut.core.source.SourceDivergedException;
@@ -18,13 +19,13 @@ import java.util.UUID;
 final class BlobReader {
   static final int MAX_CHUNKS_PER_READ = 4;
 
-  private final String sourceName;
+  private final SequenceId sequence;
   private final Source source;
   private final byte[] chunk = new byte[Frames.TARGET_BYTES];
   private Map<UUID, Integer> nextChunkIndexes = new HashMap<>();
 
-  BlobReader(String sourceName, Source source) {
-    this.sourceName = sourceName;
+  BlobReader(SequenceId sequence, Source source) {
+    this.sequence = sequence;
     this.source = source;
   }
 
@@ -64,7 +65,7 @@ final class BlobReader {
     int length = blob.getChunkBytes(index);
     return source.readBlob(
             blob.id(), BlobExtent.getChunkOffset(index), ByteBuffer.wrap(chunk, 0, length))
-        ? Optional.of(Frames.encode(sourceName, blob.getFrameSet(), index, chunk, length))
+        ? Optional.of(Frames.encode(sequence, blob.getFrameSet(), index, chunk, length))
         : Optional.empty();
   }
 }

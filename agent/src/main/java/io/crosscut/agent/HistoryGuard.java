@@ -4,6 +4,7 @@ import io.crosscut.core.source.MarkerEntry;
 import io.crosscut.core.source.MarkerJournal;
 import io.crosscut.core.source.Source;
 import io.crosscut.core.source.SourceDivergedException;
+import io.crosscut.core.source.SourceTrimmedException;
 import java.io.IOException;
 
 /**
@@ -38,7 +39,15 @@ final class HistoryGuard {
                 + epoch
                 + " in the journal differs from the standby's; the host had an old or empty disk");
       }
-      source.verifyMarker(entry.marker());
+      verifyUnlessTrimmed(entry);
+    }
+  }
+
+  /** Verifies that the log still contains the journal's newest marker. */
+  void verifyLastMarker() throws IOException {
+    MarkerEntry entry = journal.getLastEntry();
+    if (entry != null) {
+      verifyUnlessTrimmed(entry);
     }
   }
 
@@ -56,6 +65,14 @@ final class HistoryGuard {
 
   /** Returns the epoch before the oldest delta whose marker is in the journal. */
   long getOldestResumeEpoch() {
-    return journal.getFirstEpoch() - 1;
+    return Math.max(journal.getFirstEpoch(), journal.getGeneration()) - 1;
+  }
+
+  private void verifyUnlessTrimmed(MarkerEntry entry) throws IOException {
+    try {
+      source.verifyMarker(entry.marker());
+    } catch (SourceTrimmedException trimmed) {
+      // The log has grown past the marker, and a read from there reports that.
+    }
   }
 }

@@ -1,15 +1,11 @@
 package io.crosscut.agent;
 
-import io.crosscut.core.config.ClusterConfig;
-import io.crosscut.core.config.NodeConfig.AgentConfig;
-import io.crosscut.core.epoch.EpochFeed;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.MarkerEntry;
 import io.crosscut.core.source.MarkerJournal;
 import io.crosscut.core.source.Source;
-import io.crosscut.core.topology.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 
-/** Receives epoch records from the coordinators, and places and journals a marker for each. */
+/** Places and journals a marker for each announced epoch. */
 final class MarkerPlacer {
   private static final int MAX_MARKERS_PER_SYNC = 1024;
 
@@ -29,7 +25,9 @@ final class MarkerPlacer {
   private final SourceAccess access;
   private final Source source;
   private final MarkerJournal journal;
+  private final LongConsumer sourceEpochListener;
   private final Runnable markerListener;
+  private final Runnable failureListener;
 
   private final NavigableMap<Long, EpochRecord> pendingRecords = new TreeMap<>();
   private long markerEpoch;
@@ -40,21 +38,35 @@ final class MarkerPlacer {
 
   private long observedSourceEpoch;
   private boolean busy;
+  private boolean running;
 
-  /** Calls {@code markerListener} whenever new markers are durable. */
+  /**
+   * Calls {@code markerListener} whenever new markers are durable, and {@code failureListener} if
+   * the source cannot continue its history.
+   */
   MarkerPlacer(
-      Platform platform,
-      SourceAccess access,
-      Source source,
-      MarkerJournal journal,
-      Runnable markerListener) {
-    this.platform = platform;
-    this.access = access;
-    this.source = source;
-    this.journal = journal;
-
+      SourceContext context,
+      LongConsumer sourceEpochListener,
+      Runnable markerListener,
+      Runnable failureListener) {
+    platform = context.platform();
+    access = context.access();
+    source = context.source();
+    journal = context.journal();
+    this.sourceEpochListener = sourceEpochListener;
     this.markerListener = markerListener;
-    markerEpoch = journal.getLastEpoch();
+    this.failureListener = failureListener;
+  }
+
+  /** Continues the journal's generation after marker {@code lastEpoch}. */
+  void start(long lastEpoch) {
+    markerEpoch = lastEpoch;
+    running = true;
+    placeDueMarkers();
+  }
+
+  void stop() {
+    running = false;
   }
 
   long getMarkerEpoch() {
@@ -65,12 +77,7 @@ final class MarkerPlacer {
     return observedSourceEpoch > announcedEpoch;
   }
 
-  /** Subscribes to the coordinators once the source is ready. */
-  void subscribe(ClusterConfig config, AgentConfig self) {
-    new EpochFeed(platform, config, self, markerEpoch, new Subscription());
-  }
-
-  private void acceptRecords(List<EpochRecord> records) {
+  void acceptRecords(List<EpochRecord> records) {
     for (EpochRecord record : records) {
       if (record.epoch() > markerEpoch + 1) {
         pendingRecords.putIfAbsent(record.epoch(), record);
@@ -89,7 +96,7 @@ final class MarkerPlacer {
    * writes out of it. So markers wait until the epoch that the source showed has been announced.
    */
   private void placeDueMarkers() {
-    if (busy || announcedEpoch <= markerEpoch + 1) {
+    if (busy || !running || announcedEpoch <= markerEpoch + 1) {
       return;
     }
     if (observedAtEpoch <= markerEpoch + 1) {
@@ -100,8 +107,10 @@ final class MarkerPlacer {
           epoch -> {
             busy = false;
             observedSourceEpoch = epoch;
+            sourceEpochListener.accept(epoch);
             placeDueMarkers();
-          });
+          },
+          this::reportFailure);
     } else if (!isAwaitingAnnouncement()) {
       busy = true;
       long lastEpoch = Math.min(observedAtEpoch - 1, markerEpoch + MAX_MARKERS_PER_SYNC);
@@ -114,7 +123,8 @@ final class MarkerPlacer {
             pendingRecords.headMap(epoch + 1, true).clear();
             markerListener.run();
             placeDueMarkers();
-          });
+          },
+          this::reportFailure);
     }
   }
 
@@ -126,24 +136,22 @@ final class MarkerPlacer {
     for (long epoch = journal.getLastEpoch() + 1; epoch <= lastEpoch; epoch++) {
       marker = source.placeMarker(epoch, marker);
       entries.add(
-          new MarkerEntry(marker, records.get(epoch + 1), platform.clock().getWallMicros()));
+          new MarkerEntry(
+              journal.getGeneration(),
+              marker,
+              records.get(epoch + 1),
+              platform.clock().getWallMicros()));
     }
     journal.append(entries);
     return lastEpoch;
   }
 
-  private final class Subscription implements EpochFeed.Listener {
-    @Override
-    public void readSourceEpoch(LongConsumer callback) {
-      access.submit(source::getHighestEpoch, callback::accept);
-    }
-
-    @Override
-    public void onTopology(Topology topology) {}
-
-    @Override
-    public void onRecords(List<EpochRecord> records) {
-      acceptRecords(records);
+  private void reportFailure() {
+    busy = false;
+    observedAtEpoch = 0;
+    if (running) {
+      stop();
+      failureListener.run();
     }
   }
 }

@@ -2,9 +2,13 @@ package io.crosscut.agent;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.net.Dialer;
+import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.net.StripeSelector;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,6 +45,23 @@ final class ReplicaGroup {
       }
     }
     routeSelector = new StripeSelector<>(routes, Route::dialer);
+  }
+
+  static ReplicaGroup connect(Platform platform, ClusterConfig config, Hello hello) {
+    return new ReplicaGroup(
+        config.standbys().stream()
+            .map(
+                standby ->
+                    new StandbyLink(
+                        platform,
+                        Endpoint.ofStandby(standby.name(), standby.getAddressFromPrimary()),
+                        hello))
+            .toList());
+  }
+
+  /** Returns the latest acknowledgement of each connected node. */
+  List<Acknowledgement> listAcknowledgements() {
+    return links.stream().flatMap(link -> link.getAcknowledgement().stream()).toList();
   }
 
   List<StandbyLink> getLinks() {

@@ -3,34 +3,31 @@ package io.crosscut.agent;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.crosscut.core.config.SourceTopology;
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.net.Dialer;
-import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
 import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
 import io.crosscut.core.protocol.CatalogProtocol.Request;
-import io.crosscut.core.protocol.ShippingProtocol.Inventory;
-import io.crosscut.core.source.MarkerJournal;
-import io.crosscut.core.source.Source;
+import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
+import io.crosscut.core.source.SourceTrimmedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts a shipping session after the newest delta that two standbys have, once their markers are
- * found in the source's history, and paces it.
+ * Ships the deltas of one generation. It starts a session after the newest delta that two standbys
+ * have, once their markers are found in the source's history, and paces it.
  */
 final class Shipper implements StandbyLink.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Shipper.class);
-  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final int MAX_RESUME_REQUESTS = 6;
 
   /**
    * A delta that was acknowledged frame by frame and stays incomplete this long has lost frames.
@@ -43,44 +40,38 @@ final class Shipper implements StandbyLink.Listener {
    */
   private static final Duration PRIORITY_LEAD = Duration.ofMillis(300);
 
-  private final Platform platform;
-  private final SourceTopology topology;
-  private final Source source;
-  private final MarkerJournal journal;
+  private final SourceContext context;
+  private final SequenceId sequence;
   private final SourceAccess access;
   private final HistoryGuard guard;
-  private final BlobReader blobReader;
   private final ReplicaGroup group;
-  private final SendWindow window;
-  private final BackgroundLimit backgroundLimit = new BackgroundLimit();
+  private final FrameSender sender;
+  private final Runnable failureListener;
   private final long priorityLeadEpochs;
-  private @Nullable ShippingSession session;
-
   private boolean opening;
+  private boolean closed;
   private long oldestResumeEpoch;
+  private long sinceMaintenanceNanos;
+  private int resumeRequestCount;
   private long awaitedEpoch;
   private long incompleteNanos;
 
-  /** The source must be ready. */
+  /** Calls {@code failureListener} if the source has diverged or no longer has a needed delta. */
   Shipper(
-      Platform platform,
-      Duration epochInterval,
-      SourceTopology topology,
-      Source source,
-      MarkerJournal journal,
-      SourceAccess access,
-      ReplicaGroup group) {
-    this.platform = platform;
-    this.topology = topology;
-    this.source = source;
-    this.journal = journal;
-    this.access = access;
-    guard = new HistoryGuard(source, journal);
-    oldestResumeEpoch = guard.getOldestResumeEpoch();
-    blobReader = new BlobReader(topology.name(), source);
-    priorityLeadEpochs = 1 + PRIORITY_LEAD.dividedBy(epochInterval);
+      SourceContext context,
+      SequenceId sequence,
+      long oldestResumeEpoch,
+      ReplicaGroup group,
+      Runnable failureListener) {
+    this.context = context;
+    this.sequence = sequence;
+    this.oldestResumeEpoch = oldestResumeEpoch;
     this.group = group;
-    window = new SendWindow(platform.clock(), group);
+    this.failureListener = failureListener;
+    access = context.access();
+    guard = context.createGuard();
+    priorityLeadEpochs = 1 + PRIORITY_LEAD.dividedBy(context.config().getEpochInterval());
+    sender = new FrameSender(context.platform().clock(), group);
   }
 
   void start() {
@@ -89,18 +80,30 @@ final class Shipper implements StandbyLink.Listener {
       verifyNewestMarker(link);
     }
     requestResumePoint();
-    platform.loop().scheduleRepeatedly(POLL_INTERVAL_NANOS, this::runTimers);
-    platform.loop().scheduleRepeatedly(MAINTENANCE_INTERVAL_NANOS, this::maintainSession);
+  }
+
+  void close() {
+    closed = true;
+    sender.closeSession();
+    group.getLinks().forEach(link -> link.setListener(new StandbyLink.Listener() {}));
   }
 
   /** Returns the oldest delta that is not completely sent, or 0 while there is no session. */
   long getSendingEpoch() {
-    return session == null ? 0 : session.getSendingEpoch();
+    return sender.getSendingEpoch();
   }
 
   void pollSource() {
-    if (session != null) {
-      session.pollSource();
+    sender.pollSource();
+  }
+
+  /** Call this every {@link FrameSender#INTERVAL_NANOS}. */
+  void runTimers() {
+    sender.runTimers();
+    sinceMaintenanceNanos += FrameSender.INTERVAL_NANOS;
+    if (sinceMaintenanceNanos >= MAINTENANCE_INTERVAL_NANOS) {
+      sinceMaintenanceNanos = 0;
+      maintainSession();
     }
   }
 
@@ -110,132 +113,163 @@ final class Shipper implements StandbyLink.Listener {
       verifyNewestMarker(link);
       requestResumePoint();
     }
-    window.releaseReplicatedFrames();
-    window.sendFrames();
-    if (session != null) {
-      session.fillWindow();
-    }
+    ClusterProgress progress = context.progress();
+    progress.savedEpoch =
+        Math.max(progress.savedEpoch, link.getAcknowledgement().orElseThrow().savedEpoch());
+    sender.handleAcknowledgement();
   }
 
   @Override
   public void onDeltas(List<Delta> deltas) {
-    if (!deltas.isEmpty()) {
+    if (!deltas.isEmpty()
+        && deltas.getFirst().manifest().markerEntry().generation() == sequence.generation()) {
       openSession(deltas.getFirst().manifest());
     }
   }
 
   @Override
   public void onDataConnectionLost(Dialer dialer) {
-    window.requeueFrames(dialer);
+    sender.getWindow().requeueFrames(dialer);
   }
 
   private void verifyNewestMarker(StandbyLink link) {
-    Inventory inventory = link.getInventory();
-    access.submit(
-        () -> {
-          guard.verifyMarker(inventory.newestMarkerEpoch(), inventory.newestMarkerHash());
-          return true;
-        },
-        _ -> {});
-  }
-
-  private void runTimers() {
-    group.countSilence(POLL_INTERVAL_NANOS);
-    backgroundLimit.update(POLL_INTERVAL_NANOS, group.findRoundTripNanos(), window.getByteCount());
-    group.getLinks().forEach(StandbyLink::refreshRoundTrip);
-    window.requeueLostFrames(POLL_INTERVAL_NANOS);
-    window.sendFrames();
-    pollSource();
+    link.getAcknowledgement()
+        .map(Acknowledgement::newestMarker)
+        .ifPresent(
+            marker ->
+                access.submit(
+                    () -> {
+                      guard.verifyMarker(marker.epoch(), marker.hash());
+                      return true;
+                    },
+                    _ -> {},
+                    this::reportFailure));
   }
 
   private void maintainSession() {
     OptionalLong replicatedEpoch = group.findReplicatedEpoch();
-    if (session == null || replicatedEpoch.isEmpty()) {
+    if (getSendingEpoch() == 0 || replicatedEpoch.isEmpty()) {
       requestResumePoint();
       return;
     }
     if (!access.isStalled()) {
       // The session still reads the deltas that the standbys have meanwhile repaired from a peer.
-      long releasedEpoch = Math.min(replicatedEpoch.getAsLong(), session.getSendingEpoch() - 1);
-      access.submit(() -> guard.releaseBefore(releasedEpoch), epoch -> oldestResumeEpoch = epoch);
+      long releasedEpoch = Math.min(replicatedEpoch.getAsLong(), getSendingEpoch() - 1);
+      access.submit(
+          () -> guard.releaseBefore(releasedEpoch), this::raiseOldestResumeEpoch, () -> {});
     }
     // Peers repair each other, so the agent resends only a delta that no node can complete.
-    long epoch =
-        1
-            + group.getLinks().stream()
-                .mapToLong(link -> link.getInventory().getCompleteThrough())
-                .max()
-                .orElseThrow();
+    long epoch = findNewestCompleteEpoch() + 1;
     boolean stuck =
-        epoch == awaitedEpoch && epoch < session.getSendingEpoch() && !window.containsEpoch(epoch);
+        epoch == awaitedEpoch
+            && epoch < getSendingEpoch()
+            && !sender.getWindow().containsEpoch(epoch);
     incompleteNanos = stuck ? incompleteNanos + MAINTENANCE_INTERVAL_NANOS : 0;
     awaitedEpoch = epoch;
-    if (incompleteNanos >= INCOMPLETE_DELTA_TIMEOUT_NANOS) {
+    if (incompleteNanos < INCOMPLETE_DELTA_TIMEOUT_NANOS) {
+      return;
+    }
+    if (epoch > oldestResumeEpoch) {
       LOGGER.warn("no standby has all of delta {}, although it was sent; sending it again", epoch);
-      session.close();
-      session = null;
-      window.clear();
+      sender.closeSession();
       requestResumePoint();
+    } else if (group.listAcknowledgements().size() == group.getLinks().size()) {
+      LOGGER.error("neither a standby nor the source has all of delta {}", epoch);
+      reportFailure();
     }
   }
 
   /** The manifest before the first delta to send supplies the hash chains to continue from. */
   private void requestResumePoint() {
-    if (session != null || opening || group.findReplicatedEpoch().isEmpty()) {
+    if (!needsSession() || group.findReplicatedEpoch().isEmpty()) {
       return;
     }
     long epoch = Math.max(group.findReplicatedEpoch().getAsLong(), oldestResumeEpoch);
-    if (epoch == 0) {
+    if (epoch < sequence.generation()) {
       openSession(null);
     } else {
       group
           .getLinks()
           .forEach(
-              link ->
-                  link.sendControlMessage(
-                      new Request(
-                          0, new ReadDeltas(new SequenceId(topology.name(), 1, 1, 0), epoch, 1))));
+              link -> link.sendControlMessage(new Request(0, new ReadDeltas(sequence, epoch, 1))));
+      // That delta may have expired, if only one node is beyond the floor.
+      raiseOldestResumeEpoch(
+          ++resumeRequestCount > MAX_RESUME_REQUESTS ? findNewestCompleteEpoch() : 0);
     }
   }
 
   private void openSession(@Nullable DeltaManifest previous) {
-    long previousEpoch = previous == null ? 0 : previous.getEpoch();
-    if (session != null || opening) {
+    if (!needsSession()) {
       return;
     }
     opening = true;
-    long sessionId = platform.random().nextLong();
+    resumeRequestCount = 0;
+    long firstEpoch = previous == null ? sequence.generation() : previous.getEpoch() + 1;
+    long sessionId = context.platform().random().nextLong();
     access.submit(
-        () -> openReader(sessionId, previous, previousEpoch),
+        () -> openReader(sessionId, previous, firstEpoch),
         reader -> {
           opening = false;
-          reader.ifPresent(
-              opened ->
-                  session =
-                      new ShippingSession(
-                          access,
-                          opened,
-                          blobReader,
-                          window,
-                          this::getWindowLimit,
-                          previousEpoch + 1));
-          pollSource();
+          if (!closed) {
+            sender.startSession(
+                new ShippingSession(
+                    access,
+                    reader::readBatch,
+                    new BlobReader(sequence, context.source()),
+                    sender.getWindow(),
+                    this::getWindowLimit,
+                    firstEpoch,
+                    () -> skipUnreadableDelta(getSendingEpoch())));
+          }
+        },
+        () -> {
+          opening = false;
+          skipUnreadableDelta(firstEpoch);
         });
   }
 
-  /**
-   * Runs on the source thread. Empty if the journal was trimmed past {@code previousEpoch}
-   * meanwhile.
-   */
-  private Optional<DeltaReader> openReader(
-      long sessionId, @Nullable DeltaManifest previous, long previousEpoch) throws IOException {
-    if (previousEpoch < guard.getOldestResumeEpoch()) {
-      return Optional.empty();
+  /** Runs on the source thread. */
+  private DeltaReader openReader(long sessionId, @Nullable DeltaManifest previous, long firstEpoch)
+      throws IOException {
+    if (firstEpoch <= guard.getOldestResumeEpoch()) {
+      throw new SourceTrimmedException("the marker journal no longer has marker " + firstEpoch);
     }
     if (previous != null) {
-      guard.verifyMarker(previousEpoch, previous.markerEntry().computeHash());
+      guard.verifyMarker(previous.getEpoch(), previous.markerEntry().computeHash());
     }
-    return Optional.of(new DeltaReader(topology, source, journal, sessionId, previous));
+    return new DeltaReader(context, sequence, sessionId, previous);
+  }
+
+  /** One standby with delta {@code epoch} suffices, because its peers fetch it from there. */
+  private void skipUnreadableDelta(long epoch) {
+    sender.closeSession();
+    if (access.getDivergence().isEmpty() && findNewestCompleteEpoch() >= epoch) {
+      raiseOldestResumeEpoch(findNewestCompleteEpoch());
+      requestResumePoint();
+    } else {
+      reportFailure();
+    }
+  }
+
+  private boolean needsSession() {
+    return getSendingEpoch() == 0 && !opening && !closed;
+  }
+
+  private void raiseOldestResumeEpoch(long epoch) {
+    oldestResumeEpoch = Math.max(oldestResumeEpoch, epoch);
+  }
+
+  private long findNewestCompleteEpoch() {
+    return group.getLinks().stream()
+        .mapToLong(link -> link.getInventory().getCompleteThrough())
+        .max()
+        .orElseThrow();
+  }
+
+  private void reportFailure() {
+    if (!closed) {
+      failureListener.run();
+    }
   }
 
   /** Gives the whole window to the oldest epochs of the cluster, and spare capacity to the rest. */
@@ -245,6 +279,6 @@ final class Shipper implements StandbyLink.Listener {
     }
     return epoch > 0 && epoch - priorityLeadEpochs <= group.findOldestSendingEpoch()
         ? SendWindow.MAX_BYTES
-        : backgroundLimit.getLimitBytes();
+        : sender.getBackgroundLimitBytes();
   }
 }

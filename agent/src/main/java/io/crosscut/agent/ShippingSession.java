@@ -1,8 +1,9 @@
 package io.crosscut.agent;
 
-import io.crosscut.agent.Transfer.BlobTransfer;
-import io.crosscut.agent.Transfer.FrameTransfer;
 import io.crosscut.core.frame.BlobExtent;
+import io.crosscut.core.frame.Transfer;
+import io.crosscut.core.frame.Transfer.BlobTransfer;
+import io.crosscut.core.frame.Transfer.FrameTransfer;
 import io.crosscut.core.platform.Worker;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import java.util.ArrayDeque;
@@ -18,12 +19,14 @@ import java.util.stream.IntStream;
  */
 final class ShippingSession {
   private final SourceAccess access;
-  private final DeltaReader deltaReader;
+  private final Worker.Task<TransferBatch> recordReader;
   private final BlobReader blobReader;
   private final SendWindow window;
   private final LongUnaryOperator windowLimit;
   private final Deque<Transfer> transfers = new ArrayDeque<>();
+  private final Runnable failureListener;
   private long readingEpoch;
+  private long contentBytes;
   private boolean recordsDue = true;
   private boolean uploadsDue;
   private boolean reading;
@@ -32,13 +35,15 @@ final class ShippingSession {
   /** {@code windowLimit} gives the window's size in bytes for an epoch; 0 stands for uploads. */
   ShippingSession(
       SourceAccess access,
-      DeltaReader deltaReader,
+      Worker.Task<TransferBatch> recordReader,
       BlobReader blobReader,
       SendWindow window,
       LongUnaryOperator windowLimit,
-      long firstEpoch) {
+      long firstEpoch,
+      Runnable failureListener) {
     this.access = access;
-    this.deltaReader = deltaReader;
+    this.recordReader = recordReader;
+    this.failureListener = failureListener;
     this.blobReader = blobReader;
     this.window = window;
     this.windowLimit = windowLimit;
@@ -48,6 +53,11 @@ final class ShippingSession {
   /** Returns the oldest epoch that is not completely in the window. */
   long getSendingEpoch() {
     return transfers.isEmpty() ? readingEpoch : transfers.getFirst().epoch();
+  }
+
+  /** Returns the uncompressed size of the frames so far, without unfinished uploads. */
+  long getContentBytes() {
+    return contentBytes;
   }
 
   /** Looks for new records, markers and uploads. */
@@ -63,6 +73,7 @@ final class ShippingSession {
       if (next instanceof FrameTransfer(long epoch, Frame frame)) {
         transfers.removeFirst();
         window.addFrame(epoch, frame);
+        contentBytes += frame.contentBytes();
       } else if (reading) {
         return;
       } else if (next instanceof BlobTransfer blob) {
@@ -84,7 +95,7 @@ final class ShippingSession {
   private void readRecords() {
     recordsDue = false;
     submitRead(
-        deltaReader::readBatch,
+        recordReader,
         batch -> {
           transfers.addAll(batch.transfers());
           readingEpoch = batch.epoch();
@@ -137,6 +148,11 @@ final class ShippingSession {
           if (!closed) {
             callback.accept(result);
             fillWindow();
+          }
+        },
+        () -> {
+          if (!closed) {
+            failureListener.run();
           }
         });
   }

@@ -6,6 +6,7 @@ import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
 import io.crosscut.core.source.SourceDivergedException;
+import io.crosscut.core.source.SourceTrimmedException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,8 +19,6 @@ import org.slf4j.LoggerFactory;
 /**
  * The one thread that touches the source and the marker journal. Placing markers and reading
  * records must not overlap: a read that missed a new marker could pass it.
- *
- * <p>Once the source has diverged, no further task runs.
  */
 final class SourceAccess {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceAccess.class);
@@ -35,13 +34,29 @@ final class SourceAccess {
     thread = platform.loop().createWorker("source");
   }
 
-  <T> void submit(Worker.Task<T> task, Consumer<T> callback) {
+  /**
+   * Runs {@code task} unless the source has diverged. Calls {@code failureCallback} instead of
+   * {@code callback} if it has, or if it has discarded data that the task needs.
+   */
+  <T> void submit(Worker.Task<T> task, Consumer<T> callback, Runnable failureCallback) {
+    submitDespiteDivergence(
+        () -> {
+          requireNoDivergence();
+          return task.run();
+        },
+        callback,
+        failureCallback);
+  }
+
+  /** Acts like {@link #submit}, for a task that continues no history. */
+  <T> void submitDespiteDivergence(
+      Worker.Task<T> task, Consumer<T> callback, Runnable failureCallback) {
     submissionTimesNanos.addLast(clock.getMonotonicNanos());
     thread.submit(
-        () -> runUnlessDiverged(task),
+        () -> runTask(task),
         result -> {
           submissionTimesNanos.removeFirst();
-          result.ifPresent(callback);
+          result.ifPresentOrElse(callback, failureCallback);
         });
   }
 
@@ -49,20 +64,37 @@ final class SourceAccess {
     return Optional.ofNullable(divergence);
   }
 
+  void requireNoDivergence() throws SourceDivergedException {
+    String cause = divergence;
+    if (cause != null) {
+      throw new SourceDivergedException(cause);
+    }
+  }
+
+  /** Accepts the source's present history, of which a snapshot has been opened. */
+  void clearDivergence() {
+    divergence = null;
+  }
+
   boolean isStalled() {
     return !submissionTimesNanos.isEmpty()
         && clock.getMonotonicNanos() - submissionTimesNanos.getFirst() > STALL_THRESHOLD_NANOS;
   }
 
-  private <T> Optional<T> runUnlessDiverged(Worker.Task<T> task) throws IOException {
+  private <T> Optional<T> runTask(Worker.Task<T> task) throws IOException {
     try {
-      return divergence == null ? Optional.of(task.run()) : Optional.empty();
+      return Optional.of(task.run());
+    } catch (SourceTrimmedException e) {
+      LOGGER.warn("{}", e.getMessage());
     } catch (SourceDivergedException e) {
-      LOGGER.error(
-          "the source has diverged from its backup, so no further cut can be saved: {}",
-          e.getMessage());
-      divergence = String.valueOf(e.getMessage());
-      return Optional.empty();
+      if (divergence == null) {
+        LOGGER.error(
+            "the source has diverged from its backup, so no cut is saved until 'crosscut reseed':"
+                + " {}",
+            e.getMessage());
+        divergence = String.valueOf(e.getMessage());
+      }
     }
+    return Optional.empty();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.net.Dialer;
 import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.platform.Clock;
@@ -51,6 +52,7 @@ final class StandbyLink {
   private @Nullable Acknowledgement acknowledgement;
   private Map<FrameSetId, IntervalSet> partialSets = Map.of();
   private Listener listener = new Listener() {};
+  private @Nullable SequenceId sequence;
   private long acknowledgedAtNanos;
   private long silenceNanos;
   private long forwardingDelayNanos;
@@ -68,6 +70,19 @@ final class StandbyLink {
 
   void setListener(Listener listener) {
     this.listener = listener;
+  }
+
+  /** Ignores acknowledgements of other sequences, which a node with an older topology sends. */
+  void setSequence(SequenceId expected) {
+    sequence = expected;
+    if (acknowledgement != null && !acknowledgement.sequence().equals(expected)) {
+      forgetAcknowledgement();
+    }
+  }
+
+  void close() {
+    controlDialer.close();
+    dataDialers.forEach(Dialer::close);
   }
 
   List<Dialer> getDataDialers() {
@@ -160,10 +175,16 @@ final class StandbyLink {
     recordDelay(getRoundTripNanos() - bestRoundTripNanos);
   }
 
+  private void forgetAcknowledgement() {
+    acknowledgement = null;
+    partialSets = Map.of();
+  }
+
   private final class ControlListener implements Dialer.Listener {
     @Override
     public void onMessage(Message message) {
-      if (message instanceof Acknowledgement received) {
+      if (message instanceof Acknowledgement received
+          && (sequence == null || sequence.equals(received.sequence()))) {
         boolean first = acknowledgement == null;
         acknowledgement = received;
         partialSets = received.inventory().indexPartialSets();
@@ -178,8 +199,7 @@ final class StandbyLink {
 
     @Override
     public void onDisconnected() {
-      acknowledgement = null;
-      partialSets = Map.of();
+      forgetAcknowledgement();
     }
   }
 

@@ -7,36 +7,33 @@ import io.crosscut.catalog.WatermarkReader.Reading;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig;
-import io.crosscut.core.config.SourceTopology;
-import io.crosscut.core.config.Topology;
+import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.Answer;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
 import io.crosscut.core.protocol.CatalogProtocol.Deltas;
+import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.Query;
 import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
 import io.crosscut.core.protocol.CatalogProtocol.ReadTopology;
 import io.crosscut.core.protocol.CatalogProtocol.StoredTopology;
-import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.system.SystemClock;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.system.SystemEventLoop;
+import io.crosscut.core.topology.Topology;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads saved cuts and status from the standbys alone. Its methods block and are thread-safe. */
 public final class CatalogClient implements Closeable {
@@ -47,7 +44,8 @@ public final class CatalogClient implements Closeable {
   private final SystemEventLoop loop;
   private final Clock clock = new SystemClock();
   private final WatermarkReader watermarkReader;
-  private volatile @Nullable Topology topology;
+  private volatile Topology topology = Topology.NONE;
+  private volatile boolean allNodesPolled;
 
   public CatalogClient(ClusterConfig config) {
     this(config, config.standbys());
@@ -68,6 +66,10 @@ public final class CatalogClient implements Closeable {
             .join();
   }
 
+  List<StandbyClient> getNodes() {
+    return watermarkReader.getNodes();
+  }
+
   /** Returns the announced watermark. */
   public Reading readWatermark() throws IOException {
     return Futures.awaitResult(watermarkReader.readWatermark(0, SLOW_NODE_TIMEOUT));
@@ -83,7 +85,8 @@ public final class CatalogClient implements Closeable {
   }
 
   public ClusterStatus getStatus() throws IOException {
-    if (topology == null) {
+    if (!allNodesPolled) {
+      allNodesPolled = true;
       // A read returns with two answers, which leaves the third node's state unknown at first.
       Futures.awaitResult(watermarkReader.readWatermark(0, SLOW_NODE_TIMEOUT));
       Futures.awaitResult(
@@ -91,67 +94,67 @@ public final class CatalogClient implements Closeable {
               .pollAllNodes()
               .completeOnTimeout(List.of(), SLOW_NODE_TIMEOUT.toMillis(), MILLISECONDS));
     }
-    Topology sources = getTopology();
     Reading reading = readWatermark();
+    Topology stored = getTopology(reading);
     return new StatusBuilder(
             config,
-            sources,
+            stored.sources().isEmpty() ? Topology.fromConfig(config) : stored,
             reading,
             Map.copyOf(watermarkReader.getLatestReports()),
             clock.getMonotonicNanos())
         .buildStatus();
   }
 
-  /** Returns the sources that the standbys' cuts cover. */
+  /** Returns the newest topology that the standbys have. */
   public Topology getTopology() throws IOException {
-    Topology known = topology;
-    if (known == null) {
-      known =
-          queryAnyNode(0, new ReadTopology(), StoredTopology.class, _ -> true, "the topology")
-              .topology();
-      topology = known;
-    }
-    return known;
+    return getTopology(readWatermark());
   }
 
   public RestorableCuts readRestorableCuts() throws IOException {
     Reading reading = readWatermark();
     return new RestorableCuts(
-        reading.watermark().savedEpochs(), Retention.NONE, List.of(), reading.confirmed());
+        reading.watermark().savedEpochs(),
+        reading.getRetention(),
+        getTopology(reading).listBreaksBefore(Long.MAX_VALUE),
+        reading.confirmed());
   }
 
   /** Plans the restore of a cut, or throws a {@link UsageException} if it is not restorable. */
   public RestorePlan planRestore(long epoch) throws IOException {
     readRestorableCuts().requireRestorable(epoch);
-    return new RestorePlan(
-        epoch,
-        getTopology().sources().stream()
-            .map(
-                source ->
-                    new RestorePlan.SourcePlan(
-                        source,
-                        List.of(
-                            new DeltaRange(
-                                new SequenceId(source.name(), 1, 1, 0), 1, epoch, new long[0]))))
-            .toList(),
-        List.of());
+    return new CutReader(this, topology).planRestore(epoch);
   }
 
-  /** Returns the cuts from {@code firstEpoch} to {@code lastEpoch}, which must be saved. */
+  /**
+   * Returns the restorable cuts from {@code firstEpoch} to {@code lastEpoch}, which must be one.
+   */
   public List<Cut> listCuts(long firstEpoch, long lastEpoch) throws IOException {
-    requireSaved(lastEpoch, readWatermark());
-    Map<SourceTopology, List<Delta>> deltas = new LinkedHashMap<>();
-    for (SourceTopology source : getTopology().sources()) {
-      List<Delta> sourceDeltas = new ArrayList<>();
-      while (firstEpoch + sourceDeltas.size() <= lastEpoch) {
-        sourceDeltas.addAll(
-            readDeltas(0, source.name(), firstEpoch + sourceDeltas.size(), lastEpoch));
+    RestorableCuts cuts = readRestorableCuts();
+    cuts.requireRestorable(lastEpoch);
+    return new CutReader(this, topology)
+        .readCuts(cuts.getRestorableEpochs().intersect(IntervalSet.ofRange(firstEpoch, lastEpoch)));
+  }
+
+  /** Fetches the topology if a report shows a newer one than the cached one. */
+  private synchronized Topology getTopology(Reading reading) throws IOException {
+    for (NodeReport report : reading.reports()) {
+      Topology reported =
+          new Topology(
+              report.storage().topologyTimeline(), report.storage().topologyEpoch(), List.of());
+      if (reported.isNewerThan(topology.timeline(), topology.epoch())) {
+        topology =
+            queryAnyNode(
+                    0,
+                    new ReadTopology(),
+                    StoredTopology.class,
+                    answer ->
+                        !reported.isNewerThan(
+                            answer.topology().timeline(), answer.topology().epoch()),
+                    "the topology")
+                .topology();
       }
-      deltas.put(source, sourceDeltas);
     }
-    return LongStream.rangeClosed(firstEpoch, lastEpoch)
-        .mapToObj(epoch -> Cut.combineDeltas(deltas, Math.toIntExact(epoch - firstEpoch)))
-        .toList();
+    return topology;
   }
 
   /** Throws a {@link UsageException} unless {@code reading} shows cut {@code epoch} as saved. */

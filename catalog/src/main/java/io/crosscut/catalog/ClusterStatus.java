@@ -23,6 +23,7 @@ public record ClusterStatus(
     State state,
     boolean newerCutsMayExist,
     List<BlockingStream> blockingStreams,
+    List<SeedingSource> seeding,
     List<NodeStatus> nodes) {
 
   /** The summary of a status, from best to worst. */
@@ -39,7 +40,7 @@ public record ClusterStatus(
     /** No cut is saved yet. */
     @JsonProperty("empty")
     EMPTY,
-    /** A source has lost history, so no further cut can be saved. */
+    /** A source has lost history, so no cut is saved until it is reseeded. */
     @JsonProperty("diverged")
     DIVERGED
   }
@@ -59,6 +60,22 @@ public record ClusterStatus(
   /** A stream whose marker for the next cut is overdue. */
   public record BlockingStream(String stream, String reason) {}
 
-  /** One node as the standbys see it. */
-  public record NodeStatus(String name, Role role, String state) {}
+  /**
+   * A source whose snapshot is being shipped. Sizes are before compression, and the total is an
+   * estimate.
+   */
+  public record SeedingSource(String source, long sentBytes, long totalBytes) {}
+
+  /** One node as the standbys see it. Only a standby that answers has the last three values. */
+  public record NodeStatus(
+      String name,
+      Role role,
+      String state,
+      @Nullable Long diskBytes,
+      @Nullable Long diskLimitBytes,
+      @Nullable Boolean compacting) {
+    public NodeStatus(String name, Role role, String state) {
+      this(name, role, state, null, null, null);
+    }
+  }
 }

@@ -7,6 +7,7 @@ import io.crosscut.core.source.MarkerEntry;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -33,15 +34,14 @@ public record Cut(
   /** A record of {@code stream} is in the cut if its position is at most {@code position}. */
   public record StreamMarker(String stream, long position, String chain) {}
 
-  /** Combines the delta at {@code index} of each source's list. */
-  static Cut combineDeltas(Map<SourceTopology, List<Delta>> deltasBySource, int index) {
-    List<Delta> deltas = deltasBySource.values().stream().map(list -> list.get(index)).toList();
+  static Cut combineDeltas(Map<SourceTopology, Delta> deltasBySource) {
+    Collection<Delta> deltas = deltasBySource.values();
     List<MarkerEntry> markers =
         deltas.stream().map(delta -> delta.manifest().markerEntry()).toList();
     List<StreamMarker> streams = new ArrayList<>();
     deltasBySource.forEach(
-        (source, list) -> {
-          DeltaManifest manifest = list.get(index).manifest();
+        (source, delta) -> {
+          DeltaManifest manifest = delta.manifest();
           for (int stream = 0; stream < source.streams().size(); stream++) {
             streams.add(
                 new StreamMarker(
@@ -60,7 +60,7 @@ public record Cut(
         toInstant(markers.stream().mapToLong(MarkerEntry::placedBeforeMicros).max().orElseThrow()),
         deltas.stream().mapToLong(delta -> delta.manifest().recordCount()).sum(),
         deltas.stream().mapToLong(Delta::compressedBytes).sum(),
-        false,
+        deltas.stream().allMatch(delta -> delta.manifest().context().sealed()),
         streams);
   }
 

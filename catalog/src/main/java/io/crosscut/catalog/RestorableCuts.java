@@ -16,12 +16,7 @@ public record RestorableCuts(
     IntervalSet savedEpochs, Retention retention, List<HistoryBreak> breaks, boolean confirmed) {
   /** Returns the saved cuts from the floor on, and the held and leased ones. */
   public IntervalSet getRestorableEpochs() {
-    IntervalSet epochs =
-        savedEpochs.intersect(IntervalSet.ofRange(retention.floorEpoch(), savedEpochs.getLast()));
-    for (long epoch : retention.listBaseEpochs()) {
-      epochs = epochs.add(epoch);
-    }
-    return epochs.intersect(savedEpochs);
+    return retention.selectRestorable(savedEpochs);
   }
 
   /** Returns the ranges of epochs from the floor on that lie between saved cuts. */

@@ -7,17 +7,20 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.crosscut.catalog.ClusterStatus.AgeEvidence;
 import io.crosscut.catalog.ClusterStatus.BlockingStream;
 import io.crosscut.catalog.ClusterStatus.NodeStatus;
+import io.crosscut.catalog.ClusterStatus.SeedingSource;
 import io.crosscut.catalog.ClusterStatus.State;
 import io.crosscut.catalog.WatermarkReader.Reading;
 import io.crosscut.catalog.WatermarkReader.ReceivedReport;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.Role;
-import io.crosscut.core.config.Topology;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.SourceReport;
+import io.crosscut.core.protocol.CatalogProtocol.StorageReport;
 import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
+import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.core.topology.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,7 +45,7 @@ final class StatusBuilder {
   private static final Set<String> WORKING_STATES = Set.of(UP, "shipping", "leader", "follower");
 
   private final ClusterConfig config;
-  private final Topology topology;
+  private final List<SourceHistory> sources;
   private final Reading reading;
   private final Map<String, ReceivedReport> latestReports;
   private final long nowNanos;
@@ -55,7 +58,7 @@ final class StatusBuilder {
       Map<String, ReceivedReport> latestReports,
       long nowNanos) {
     this.config = config;
-    this.topology = topology;
+    sources = topology.listCurrentSources();
     this.reading = reading;
     this.latestReports = latestReports;
     this.nowNanos = nowNanos;
@@ -92,6 +95,7 @@ final class StatusBuilder {
         computeState(boundNanos, nodes),
         !reading.confirmed(),
         overdue ? listBlockingStreams() : List.of(),
+        listSeedingSources(),
         nodes);
   }
 
@@ -100,7 +104,7 @@ final class StatusBuilder {
   }
 
   private State computeState(long ageBoundNanos, List<NodeStatus> nodes) {
-    if (topology.sources().stream().anyMatch(source -> findDivergence(source.name()).isPresent())) {
+    if (sources.stream().anyMatch(source -> findDivergence(source).isPresent())) {
       return State.DIVERGED;
     }
     if (getSavedEpoch() == 0) {
@@ -114,32 +118,80 @@ final class StatusBuilder {
         : State.DEGRADED;
   }
 
-  private List<BlockingStream> listBlockingStreams() {
-    return topology.sources().stream()
+  private List<SeedingSource> listSeedingSources() {
+    return sources.stream()
+        .map(SourceHistory::getName)
         .flatMap(
             source ->
-                findBlockingReason(source.name()).stream()
+                findAgentReport(source)
+                    .map(AgentReport::seeding)
+                    .map(
+                        progress ->
+                            new SeedingSource(source, progress.sentBytes(), progress.totalBytes()))
+                    .stream())
+        .toList();
+  }
+
+  private List<BlockingStream> listBlockingStreams() {
+    long nextEpoch = findNextEpoch();
+    return sources.stream()
+        .filter(source -> source.getFirstEpoch() <= nextEpoch)
+        .flatMap(
+            source ->
+                findBlockingReason(source, nextEpoch).stream()
                     .flatMap(
                         reason ->
-                            source.streams().stream()
+                            source.definition().streams().stream()
                                 .map(stream -> new BlockingStream(stream, reason))))
         .toList();
   }
 
-  private Optional<String> findBlockingReason(String source) {
-    long nextEpoch = getSavedEpoch() + 1;
-    long holderCount =
-        listSourceReports(source).filter(report -> report.heldEpoch() >= nextEpoch).count();
+  /** Skips the gap before a new generation, once the old one has nothing more to give. */
+  private long findNextEpoch() {
+    long epoch = getSavedEpoch() + 1;
+    for (SourceHistory source :
+        sources.stream()
+            .sorted(
+                Comparator.comparingLong(history -> history.generations().getLast().firstEpoch()))
+            .toList()) {
+      if (countHolders(source.getName(), epoch) == 0 && source.generations().size() > 1) {
+        epoch = Math.max(epoch, source.generations().getLast().firstEpoch());
+      }
+    }
+    return Math.max(
+        epoch, sources.stream().mapToLong(SourceHistory::getFirstEpoch).min().orElse(0));
+  }
+
+  private long countHolders(String source, long epoch) {
+    return listSourceReports(source).filter(report -> report.heldEpochs().contains(epoch)).count();
+  }
+
+  private Optional<String> findBlockingReason(SourceHistory history, long nextEpoch) {
+    String source = history.getName();
+    long holderCount = countHolders(source, nextEpoch);
     if (holderCount == reading.reports().size()) {
       return reading.confirmed()
           ? Optional.empty()
           : Optional.of("only one standby is working, and a cut needs two");
     }
+    if (reading.reports().stream().allMatch(report -> report.storage().full())) {
+      return Optional.of(
+          "the standbys are full; add disk space, raise disk_limit_bytes, lower retention_s or"
+              + " release holds");
+    }
     if (holderCount > 0) {
       return Optional.of("a standby is still fetching epoch " + nextEpoch + " from its peer");
     }
-    return findDivergence(source)
-        .map(detail -> "source " + source + " has diverged: " + detail)
+    return findDivergence(history)
+        .map(
+            detail ->
+                "source "
+                    + source
+                    + " has diverged: "
+                    + detail
+                    + "; to accept the loss, run 'crosscut reseed --source "
+                    + source
+                    + "'")
         .or(
             () ->
                 Optional.of(
@@ -153,6 +205,9 @@ final class StatusBuilder {
   }
 
   private static String describeAgent(String source, AgentReport agent, long nextEpoch) {
+    if (agent.seeding() != null && agent.state() == AgentState.SHIPPING) {
+      return source + " is being seeded";
+    }
     return switch (agent.state()) {
       case SOURCE_NOT_READY ->
           "the service "
@@ -164,6 +219,14 @@ final class StatusBuilder {
           source + " shows an epoch that no coordinator has announced to its agent";
       case RESUMING ->
           "the agent of " + source + " waits for two standbys to tell it where to resume";
+      case NOT_IN_TOPOLOGY ->
+          "the agent of "
+              + source
+              + " has not received a topology with its source from a coordinator";
+      case STARTING_GENERATION ->
+          "the agent of "
+              + source
+              + " must seed it, and waits for two standbys and the coordinators";
       case DIVERGED, SPARE -> agent.detail();
       case SHIPPING ->
           agent.markerEpoch() < nextEpoch
@@ -180,7 +243,12 @@ final class StatusBuilder {
     };
   }
 
-  private Optional<String> findDivergence(String source) {
+  private Optional<String> findDivergence(SourceHistory history) {
+    String source = history.getName();
+    if (history.state() == SourceHistory.State.DIVERGED) {
+      return Optional.of(history.breaks().getLast().detail());
+    }
+
     if (listSourceReports(source).anyMatch(SourceReport::chainBroken)) {
       return Optional.of("its hash chain does not continue the stored one");
     }
@@ -201,12 +269,7 @@ final class StatusBuilder {
 
   private List<NodeStatus> listNodeStatuses() {
     List<NodeStatus> nodes = new ArrayList<>();
-    config
-        .standbys()
-        .forEach(
-            standby ->
-                nodes.add(
-                    new NodeStatus(standby.name(), Role.STANDBY, describeStandby(standby.name()))));
+    config.standbys().forEach(standby -> nodes.add(createStandbyStatus(standby.name())));
     config
         .coordinators()
         .forEach(
@@ -237,17 +300,33 @@ final class StatusBuilder {
     return nodes;
   }
 
-  private String describeStandby(String name) {
+  private NodeStatus createStandbyStatus(String name) {
     ReceivedReport received = latestReports.get(name);
     if (received == null || nowNanos - received.receivedAtNanos() > REPORT_EXPIRY_NANOS) {
-      return UNREACHABLE;
+      return new NodeStatus(name, Role.STANDBY, UNREACHABLE);
     }
-    NodeReport report = received.report();
+    StorageReport storage = received.report().storage();
+    return new NodeStatus(
+        name,
+        Role.STANDBY,
+        describeStandby(received.report()),
+        storage.usedBytes(),
+        storage.limitBytes(),
+        storage.compacting());
+  }
+
+  private String describeStandby(NodeReport report) {
     if (report.recovering()) {
       return "recovering";
     }
+    if (report.storage().full()) {
+      return "full";
+    }
     long lagNanos =
-        (report.watermark().epoch() - report.heldEpoch()) * config.getEpochInterval().toNanos();
+        Math.max(
+                0,
+                report.watermark().epoch() + 1 - report.storage().missingCuts().findFirstPresent(0))
+            * config.getEpochInterval().toNanos();
     return lagNanos > config.getEpochInterval().toNanos() + OVERDUE_MARGIN_NANOS ? "repairing" : UP;
   }
 }

@@ -8,11 +8,13 @@ import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadReport;
 import io.crosscut.core.protocol.ClockReading;
+import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.Watermark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -34,9 +36,18 @@ public final class WatermarkReader {
    */
   public record Reading(
       Watermark watermark, boolean confirmed, List<NodeReport> reports, long requestedAtNanos) {
+    /** Returns the newest retention that any of the reports has. */
+    public Retention getRetention() {
+      return reports.stream()
+          .map(report -> report.storage().retention())
+          .max(Comparator.comparingLong(Retention::version))
+          .orElseThrow();
+    }
+
     /** Returns an upper bound on the watermark's age at {@code nowNanos}, if a node proves one. */
     public OptionalLong computeProvenAgeNanos(long nowNanos) {
       return reports.stream()
+          .filter(report -> report.watermark().epoch() <= watermark.epoch())
           .flatMap(report -> Stream.ofNullable(report.provenAgeNanos()))
           .mapToLong(
               ageNanos -> ageNanos + ClockReading.addDriftMargin(nowNanos - requestedAtNanos))
@@ -74,8 +85,7 @@ public final class WatermarkReader {
   /** Reads the watermark, giving the nodes up to {@code maxWait} to reach {@code awaitedEpoch}. */
   public CompletableFuture<Reading> readWatermark(long awaitedEpoch, Duration maxWait) {
     long requestedAtNanos = platform.clock().getMonotonicNanos();
-    return collectReports(
-            new ReadReport(Watermark.NONE, awaitedEpoch, maxWait.toMillis()), QUORUM, 0)
+    return collectReports(new ReadReport(Watermark.NONE, awaitedEpoch, maxWait.toMillis()), QUORUM)
         .thenCompose(
             reports -> {
               Watermark newest =
@@ -83,15 +93,12 @@ public final class WatermarkReader {
                       .map(NodeReport::watermark)
                       .reduce(Watermark.NONE, Watermark::getMaximum);
               if (reports.size() < QUORUM
-                  || reports.stream()
-                      .allMatch(report -> report.watermark().epoch() == newest.epoch())) {
+                  || reports.stream().allMatch(report -> report.watermark().includes(newest))) {
                 return CompletableFuture.completedFuture(
                     new Reading(newest, reports.size() >= QUORUM, reports, requestedAtNanos));
               }
               return collectReports(
-                      new ReadReport(newest, newest.epoch(), PERSIST_WAIT.toMillis()),
-                      QUORUM,
-                      newest.epoch())
+                      new ReadReport(newest, newest.epoch(), PERSIST_WAIT.toMillis()), QUORUM)
                   .thenApply(
                       confirmations ->
                           new Reading(
@@ -101,15 +108,14 @@ public final class WatermarkReader {
 
   /** Asks every node, so that {@link #getLatestReports} knows all that answer. */
   CompletableFuture<List<NodeReport>> pollAllNodes() {
-    return collectReports(new ReadReport(Watermark.NONE, 0, 0), nodes.size(), 0);
+    return collectReports(new ReadReport(Watermark.NONE, 0, 0), nodes.size());
   }
 
   /**
-   * Returns the first {@code count} usable answers with a watermark of at least {@code minEpoch},
-   * or fewer when all nodes have answered or failed. Fails if there is none.
+   * Returns the first {@code count} usable answers that include the query's known watermark, or
+   * fewer when all nodes have answered or failed. Fails if there is none.
    */
-  private CompletableFuture<List<NodeReport>> collectReports(
-      ReadReport query, int count, long minEpoch) {
+  private CompletableFuture<List<NodeReport>> collectReports(ReadReport query, int count) {
     CompletableFuture<List<NodeReport>> result = new CompletableFuture<>();
     platform
         .loop()
@@ -132,7 +138,8 @@ public final class WatermarkReader {
                                     node.getName(),
                                     new ReceivedReport(
                                         report, platform.clock().getMonotonicNanos()));
-                                if (report.recovering() || report.watermark().epoch() < minEpoch) {
+                                if (report.recovering()
+                                    || !report.watermark().includes(query.knownWatermark())) {
                                   failures.add(
                                       node.getName() + ": still catching up with its peers");
                                 } else {

@@ -8,13 +8,17 @@ import io.crosscut.catalog.ClusterStatus.BlockingStream;
 import io.crosscut.catalog.ClusterStatus.State;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.SourceTopology;
-import io.crosscut.core.config.Topology;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.SourceReport;
+import io.crosscut.core.protocol.CatalogProtocol.StorageReport;
+import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
 import io.crosscut.core.protocol.Watermark;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.core.topology.TopologyChange.DefineSources;
+import io.crosscut.core.topology.TopologyChange.SourceDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -35,12 +39,18 @@ class StatusBuilderTest {
           List.of(),
           null);
   private static final Topology TOPOLOGY =
-      new Topology(
-          List.of(
-              new SourceTopology("db-0", "database", List.of("db/0", "db/1")),
-              new SourceTopology("queue-0", "queue", List.of("queue/t/0"))));
+      Topology.NONE.applyChange(
+          new DefineSources(
+              List.of(
+                  new SourceDefinition(
+                      new SourceTopology("db-0", "database", List.of("db/0", "db/1")), "agent-0"),
+                  new SourceDefinition(
+                      new SourceTopology("queue-0", "queue", List.of("queue/t/0")), "agent-1"))),
+          1,
+          1);
   private static final Watermark WATERMARK = new Watermark(1, IntervalSet.ofRange(1, 10), null);
-  private static final AgentReport SHIPPING = new AgentReport(AgentState.SHIPPING, "", 30, 31, 0);
+  private static final AgentReport SHIPPING =
+      new AgentReport(AgentState.SHIPPING, "", 30, 31, 0, null, List.of());
 
   @Test
   void addsTheReadersOwnDelayToTheBestProvenAge() {
@@ -73,7 +83,9 @@ class StatusBuilderTest {
   void reportsDivergenceAndASingleAnswer() {
     ClusterStatus status =
         buildStatus(
-            createReport(2000L, new AgentReport(AgentState.DIVERGED, "old disk", 10, 0, 0)));
+            createReport(
+                2000L,
+                new AgentReport(AgentState.DIVERGED, "old disk", 10, 0, 0, null, List.of())));
     assertThat(status.state()).isEqualTo(State.DIVERGED);
     assertThat(status.newerCutsMayExist()).isTrue();
     assertThat(status.blockingStreams().getFirst().reason()).contains("old disk");
@@ -84,11 +96,12 @@ class StatusBuilderTest {
         false,
         WATERMARK,
         10,
+        new StorageReport(1, 1, Retention.NONE, IntervalSet.EMPTY, 0, 1, false, false),
         provenAgeMs == null ? null : MILLISECONDS.toNanos(provenAgeMs),
         5L,
         List.of(
-            new SourceReport("db-0", 10, false, databaseAgent),
-            new SourceReport("queue-0", 30, false, SHIPPING)),
+            new SourceReport("db-0", IntervalSet.ofRange(1, 10), false, databaseAgent),
+            new SourceReport("queue-0", IntervalSet.ofRange(1, 30), false, SHIPPING)),
         Map.of());
   }
 

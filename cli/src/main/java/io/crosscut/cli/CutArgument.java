@@ -3,7 +3,7 @@ package io.crosscut.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.catalog.CatalogClient;
-import io.crosscut.catalog.WatermarkReader;
+import io.crosscut.catalog.RestorableCuts;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.TypeConversionException;
@@ -20,12 +20,12 @@ record CutArgument(@Nullable Long epoch) {
     return new CutArgument(Long.parseLong(text));
   }
 
-  /** Returns the epoch of the cut, or throws a {@link UsageException} if it is not saved. */
+  /** Returns the epoch of the cut, or throws a {@link UsageException} if it is not restorable. */
   long resolveEpoch(CatalogClient catalog, ReportOption reportOption) throws IOException {
-    WatermarkReader.Reading reading = catalog.readWatermark();
-    long resolvedEpoch = requireNonNullElse(epoch, reading.watermark().epoch());
-    CatalogClient.requireSaved(resolvedEpoch, reading);
-    if (epoch == null && !reading.confirmed()) {
+    RestorableCuts cuts = catalog.readRestorableCuts();
+    long resolvedEpoch = requireNonNullElse(epoch, cuts.savedEpochs().getLast());
+    cuts.requireRestorable(resolvedEpoch);
+    if (epoch == null && !cuts.confirmed()) {
       reportOption.printWarning(
           "only one standby answered, so cuts newer than " + resolvedEpoch + " may exist");
     }

@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       CutsCommand.class,
       RestoreCommand.class,
+      VerifyCommand.class,
       DumpCommand.class,
       ConfigCommand.class,
       CoordinatorCommand.class,

@@ -6,11 +6,12 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigFiles;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.config.SourceTopology;
-import io.crosscut.core.config.Topology;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.restore.RestoreTarget;
 import io.crosscut.core.system.PortReservation;
 import io.crosscut.core.system.SystemDisk;
+import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.core.topology.Topology;
 import io.crosscut.restore.Restorer;
 import io.crosscut.standins.StandinRestoreTarget;
 import io.crosscut.testkit.local.Directories;
@@ -77,7 +78,8 @@ final class RestoreDirectory {
       // Another restore may have finished here while this one waited for the standbys.
       requireEmpty(Set.of(FILE_SYSTEM_ENTRY, UNFINISHED_MARKER));
       List<StandinConfig> standins = new ArrayList<>();
-      for (SourceTopology source : topology.sources()) {
+      for (SourceTopology source :
+          topology.listCurrentSources().stream().map(SourceHistory::definition).toList()) {
         Double retentionS =
             original.standins().stream()
                 .filter(standin -> standin.name().equals(source.name()))

@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
     footerHeading = "%nExample:%n",
     footer = "  crosscut status --config crosscut.toml --max-age 1s")
 final class StatusCommand implements Callable<Integer> {
-  private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
+
   private static final int MAX_LISTED_STREAMS = 4;
 
   @Mixin ConfigOption configOption;
@@ -41,9 +41,15 @@ final class StatusCommand implements Callable<Integer> {
   @Option(
       names = "--watch",
       description =
-          "Repeats every second, until interrupted or --max-age is exceeded. With --json, prints"
+          "Repeats until interrupted or --max-age is exceeded. With --json, prints"
               + " JSON Lines.")
   boolean watch;
+
+  @Option(
+      names = "--interval",
+      paramLabel = "DURATION",
+      description = "The pause between two reports of --watch. Default: 1s.")
+  Duration interval = Duration.ofSeconds(1);
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -70,7 +76,7 @@ final class StatusCommand implements Callable<Integer> {
         if (!watch || System.out.checkError()) {
           return Main.EXIT_SUCCESS;
         }
-        Thread.sleep(WATCH_INTERVAL);
+        Thread.sleep(interval);
       }
     }
   }
@@ -105,6 +111,17 @@ final class StatusCommand implements Callable<Integer> {
             status.newerCutsMayExist()
                 ? " (only one standby answered, so newer cuts may exist)\n"
                 : "\n");
+    status
+        .seeding()
+        .forEach(
+            source ->
+                text.append(
+                    String.format(
+                        Locale.ROOT,
+                        "Seeding:    %s, %,.0f of about %,.0f MB%n",
+                        source.source(),
+                        source.sentBytes() / 1e6,
+                        source.totalBytes() / 1e6)));
     status.blockingStreams().stream()
         .collect(
             Collectors.groupingBy(

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.Futures;
+import io.crosscut.catalog.RestorePlan;
 import io.crosscut.core.config.SourceTopology;
 import io.crosscut.core.restore.RestoreTarget;
 import io.crosscut.core.restore.SourceWriter;
@@ -36,7 +37,8 @@ public final class Restorer {
       throws IOException {
     long startNanos = System.nanoTime();
     CatalogClient.requireSaved(epoch, catalog.readWatermark());
-    List<SourceTopology> sources = catalog.getTopology().sources();
+    List<SourceTopology> sources =
+        catalog.planRestore(epoch).sources().stream().map(RestorePlan.SourcePlan::source).toList();
     Map<String, byte[]> streamDigests = new ConcurrentHashMap<>();
     long byteCount = 0;
     try (ExecutorService threads = Executors.newCachedThreadPool();

@@ -11,6 +11,7 @@ import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.frame.Frames;
 import io.crosscut.core.frame.RecordBatch;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.frame.StreamChains;
 import io.crosscut.core.restore.SourceWriter;
 import io.crosscut.core.source.BlobReference;
@@ -77,7 +78,12 @@ class DeltaApplierTest {
 
   private void applyBlob(byte[] content) throws IOException {
     applier.applyFrame(
-        Frames.encode(SOURCE.name(), FrameSetId.forBlob(BLOB.id()), 0, content, content.length));
+        Frames.encode(
+            new SequenceId(SOURCE.name(), 1, 1, 0),
+            FrameSetId.forBlob(BLOB.id()),
+            0,
+            content,
+            content.length));
   }
 
   private void applyRecord() throws IOException {
@@ -88,12 +94,24 @@ class DeltaApplierTest {
     RecordBatch.appendRecord(batch, 0, record.getArray(), 0, record.getSize());
     applier.applyFrame(
         Frames.encode(
-            SOURCE.name(), FrameSetId.forRecords(1, 1), 0, batch.getArray(), batch.getSize()));
+            new SequenceId(SOURCE.name(), 1, 1, 0),
+            FrameSetId.forRecords(1, 1),
+            0,
+            batch.getArray(),
+            batch.getSize()));
   }
 
   private DeltaManifest createManifest() {
     Marker marker = new Marker(1, new long[] {10}, new long[1]);
     return new DeltaManifest(
-        new MarkerEntry(marker, null, 0), 1, 1, 1, List.of(), 0, chains.addMarker(marker));
+        new MarkerEntry(1, marker, null, 0),
+        1,
+        1,
+        1,
+        List.of(),
+        0,
+        chains.addMarker(marker),
+        DeltaManifest.Context.NONE,
+        null);
   }
 }

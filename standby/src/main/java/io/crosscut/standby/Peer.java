@@ -4,15 +4,18 @@ import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.net.Dialer;
 import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.Message;
+import io.crosscut.core.protocol.ReplicationProtocol.HeldRange;
 import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairReply;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import io.crosscut.core.protocol.TopologyProtocol.TopologyUpdate;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.standby.store.Holdings;
 import io.crosscut.standby.store.NodeState;
-import io.crosscut.standby.store.StoreSnapshot;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
@@ -25,6 +28,7 @@ final class Peer {
   private final Dialer stateDialer;
   private final FrameForwarder forwarder;
   private final Dialer repairDialer;
+  private Topology sentTopology = Topology.NONE;
 
   Peer(
       Platform platform,
@@ -33,8 +37,10 @@ final class Peer {
       BiConsumer<Peer, RepairReply> repairListener) {
     name = config.name();
     Endpoint endpoint = Endpoint.ofStandby(name, config.address());
-    stateDialer = new Dialer(platform, endpoint, hello, _ -> {});
+
     forwarder = new FrameForwarder(platform, endpoint, hello);
+    stateDialer = new Dialer(platform, endpoint, hello, new StateListener());
+
     repairDialer =
         new Dialer(
             platform,
@@ -51,22 +57,24 @@ final class Peer {
     return name;
   }
 
-  void sendState(StoreSnapshot snapshot) {
+  void sendState(Holdings holdings, List<HeldRange> claims) {
     if (stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES) {
-      Map<String, Long> newestMarkerEpochs = new LinkedHashMap<>();
-      snapshot
-          .sources()
-          .forEach(
-              (source, content) ->
-                  newestMarkerEpochs.put(source, content.inventory().newestMarkerEpoch()));
-      NodeState state = snapshot.state();
+      NodeState state = holdings.getState();
+      Topology topology = holdings.getTopology();
+      if (topology.isNewerThan(sentTopology.timeline(), sentTopology.epoch())) {
+        // It precedes the state, so that a node has the topology of every cut in its watermark.
+        stateDialer.send(new TopologyUpdate(topology));
+        sentTopology = topology;
+      }
       stateDialer.send(
           new PeerState(
+              state.timeline(),
               state.watermark(),
-              snapshot.heldEpoch(),
-              snapshot.cutHash(),
+              claims,
               state.peerWatermarks().getOrDefault(name, 0L),
-              newestMarkerEpochs));
+              holdings.listSequenceEnds(),
+              holdings.getRetention(),
+              forwarder.getDelayNanos()));
     }
   }
 
@@ -74,12 +82,17 @@ final class Peer {
     forwarder.forwardFrame(frame);
   }
 
-  /** Estimates how long a forwarded frame currently takes to reach this peer. */
-  long getForwardingDelayNanos() {
-    return forwarder.getDelayNanos();
-  }
-
   void requestRepair(RepairRequest request) {
     repairDialer.send(request);
+  }
+
+  private final class StateListener implements Dialer.Listener {
+    @Override
+    public void onConnected() {
+      sentTopology = Topology.NONE;
+    }
+
+    @Override
+    public void onMessage(Message message) {}
   }
 }

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.core.platform.EventLoop;
 import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,17 +31,26 @@ final class RecoveryGate {
   private final Set<String> comparedPeers = new HashSet<>();
   private boolean needsBothPeers;
   private boolean open;
+  private final List<Runnable> waitingTasks = new ArrayList<>();
 
   RecoveryGate(EventLoop loop, StoreWriter writer, int peerCount) {
     this.loop = loop;
     this.writer = writer;
     this.peerCount = peerCount;
-    recoveredWatermark = writer.getSnapshot().state().watermark().epoch();
-    needsBothPeers = writer.getSnapshot().state().needsBothPeers();
+    recoveredWatermark = writer.getHoldings().getState().watermark().epoch();
+    needsBothPeers = writer.getHoldings().getState().needsBothPeers();
   }
 
   boolean isOpen() {
     return open;
+  }
+
+  void runWhenOpen(Runnable task) {
+    if (open) {
+      task.run();
+    } else {
+      waitingTasks.add(task);
+    }
   }
 
   /** Compares with {@code peer} and passes its state on to the writer. */
@@ -56,10 +67,13 @@ final class RecoveryGate {
       needsBothPeers = true;
     }
     boolean heardAllPeers = comparedPeers.size() == peerCount;
-    // The flag and the adopted watermark change in one log entry, so a crash cannot separate them.
-    writer.setNeedsBothPeers(needsBothPeers && !heardAllPeers);
+    if (firstContact) {
+      writer.setNeedsBothPeers(needsBothPeers);
+    }
     writer.updatePeer(name, peer);
     if (firstContact && heardAllPeers) {
+      // No batch can clear the flag without the watermarks that were adopted before.
+      writer.setNeedsBothPeers(false);
       openWhenDurable();
     } else if (firstContact && !needsBothPeers) {
       loop.schedule(SECOND_PEER_TIMEOUT_NANOS, this::openWhenDurable);
@@ -67,6 +81,11 @@ final class RecoveryGate {
   }
 
   private void openWhenDurable() {
-    writer.runWhenDurable(() -> open = true);
+    writer.runWhenDurable(
+        () -> {
+          open = true;
+          waitingTasks.forEach(Runnable::run);
+          waitingTasks.clear();
+        });
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.core.frame.Frames;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
@@ -11,109 +12,145 @@ import io.crosscut.core.protocol.ReplicationProtocol.RepairReply;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.protocol.ShippingProtocol.Inventory;
+import io.crosscut.standby.compaction.DiskBudget;
+import io.crosscut.standby.compaction.ExpiryRules;
+import io.crosscut.standby.store.Holdings;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches from peers the frames that forwarding did not deliver. A delta is overdue when some node
- * had its manifest one interval ago and this node still lacks part of it. Each source has one
- * request outstanding, and the next follows when the reply is durable, so the local disk sets the
- * pace.
+ * had its manifest longer ago than forwarding takes, and this node still lacks part of it. Each
+ * sequence has one request outstanding, and the next follows when the reply is durable, so the
+ * local disk sets the pace.
  */
 final class Repairer {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+  private static final long MIN_OVERDUE_NANOS = MILLISECONDS.toNanos(50);
   private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long PEER_SILENCE_NANOS = MILLISECONDS.toNanos(200);
 
-  private record PeerProgress(
-      Peer peer, Map<String, Long> newestMarkerEpochs, long receivedAtNanos) {}
+  private record PeerProgress(Peer peer, PeerState state, long receivedAtNanos) {}
 
-  private static final class SourceRepair {
-    long newestMarkerEpoch;
+  private record Sighting(long newestEpoch, long atNanos) {}
+
+  private static final class SequenceRepair {
+    final Deque<Sighting> sightings = new ArrayDeque<>();
+    long expectedEpoch;
     long overdueThroughEpoch;
     int peerRotation;
-    @Nullable PeerProgress requestedFrom;
+    @Nullable Peer requestedFrom;
     long requestedAtNanos;
     boolean storing;
   }
 
   private final Clock clock;
   private final StoreWriter writer;
+  private final DiskBudget budget;
   private final Map<String, PeerProgress> peers = new TreeMap<>();
-  private final Map<String, SourceRepair> repairs = new LinkedHashMap<>();
+  private final Map<SequenceId, SequenceRepair> repairs = new LinkedHashMap<>();
+  private long repairedBytes;
 
-  Repairer(Platform platform, StoreWriter writer) {
+  Repairer(Platform platform, StoreWriter writer, DiskBudget budget) {
     this.clock = platform.clock();
     this.writer = writer;
-    writer
-        .getSnapshot()
-        .sources()
-        .keySet()
-        .forEach(source -> repairs.put(source, new SourceRepair()));
-    platform.loop().scheduleRepeatedly(INTERVAL_NANOS, () -> repairs.forEach(this::checkSource));
+    this.budget = budget;
+    platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::checkSequences);
+  }
+
+  /** Returns a count that grows while the repair of the oldest missing data makes progress. */
+  long getRepairedBytes() {
+    return repairedBytes;
   }
 
   void updatePeer(Peer peer, PeerState state) {
-    peers.put(
-        peer.getName(),
-        new PeerProgress(peer, state.newestMarkerEpochs(), clock.getMonotonicNanos()));
+    peers.put(peer.getName(), new PeerProgress(peer, state, clock.getMonotonicNanos()));
   }
 
   void acceptReply(Peer peer, RepairReply reply) {
-    SourceRepair repair = repairs.get(reply.source());
+    SequenceRepair repair = repairs.get(reply.sequence());
     if (repair == null || repair.storing) {
       return;
     }
     repair.requestedFrom = null;
-    List<Frame> frames = reply.frames().stream().filter(Frames::hasValidChecksum).toList();
+    List<Frame> frames =
+        reply.frames().stream()
+            .filter(
+                frame ->
+                    frame.sequence().equals(reply.sequence()) && Frames.hasValidChecksum(frame))
+            .toList();
     if (!frames.isEmpty()) {
       repair.storing = true;
+      if (frames.getFirst().set().getEpoch()
+          <= writer.getHoldings().getSequence(reply.sequence()).inventory().getCompleteThrough()
+              + 1) {
+        repairedBytes += frames.stream().mapToLong(frame -> frame.payload().length).sum();
+      }
+
       writer.storeFrames(
+          reply.sequence(),
           frames,
           () -> {
             repair.storing = false;
-            requestFrames(reply.source(), repair, peer);
+            requestFrames(reply.sequence(), repair, peer);
           });
     }
   }
 
-  private void checkSource(String source, SourceRepair repair) {
+  private void checkSequences() {
     long nowNanos = clock.getMonotonicNanos();
-    List<PeerProgress> livePeers =
-        peers.values().stream()
-            .filter(peer -> nowNanos - peer.receivedAtNanos() < PEER_SILENCE_NANOS)
-            .toList();
-    repair.overdueThroughEpoch = repair.newestMarkerEpoch;
-    repair.newestMarkerEpoch =
-        livePeers.stream()
-            .mapToLong(peer -> peer.newestMarkerEpochs().getOrDefault(source, 0L))
-            .reduce(getInventory(source).newestMarkerEpoch(), Math::max);
-    PeerProgress requestedFrom = repair.requestedFrom;
-    boolean awaitingReply =
-        requestedFrom != null
-            && nowNanos - repair.requestedAtNanos < REPLY_TIMEOUT_NANOS
-            && livePeers.stream().anyMatch(peer -> peer.peer().equals(requestedFrom.peer()));
-    if (!awaitingReply && !repair.storing && !livePeers.isEmpty()) {
-      requestFrames(
-          source,
-          repair,
-          livePeers.get(Math.floorMod(repair.peerRotation++, livePeers.size())).peer());
-    }
+    peers.values().removeIf(peer -> nowNanos - peer.receivedAtNanos() >= PEER_SILENCE_NANOS);
+    List<Peer> livePeers = peers.values().stream().map(PeerProgress::peer).toList();
+    Holdings holdings = writer.getHoldings();
+    ExpiryRules rules = new ExpiryRules(holdings);
+    Map<SequenceId, Long> newestEpochs = new LinkedHashMap<>();
+    Stream.concat(
+            peers.values().stream().flatMap(peer -> peer.state().sequences().stream()),
+            holdings.listSequenceEnds().stream())
+        .forEach(end -> newestEpochs.merge(end.sequence(), end.newestEpoch(), Math::max));
+    long overdueNanos =
+        MIN_OVERDUE_NANOS
+            + 2
+                * peers.values().stream()
+                    .mapToLong(peer -> peer.state().forwardingDelayNanos())
+                    .reduce(0, Math::max);
+    repairs.keySet().retainAll(newestEpochs.keySet());
+    newestEpochs.forEach(
+        (sequence, newestEpoch) -> {
+          SequenceRepair repair = repairs.computeIfAbsent(sequence, _ -> new SequenceRepair());
+          repair.sightings.addLast(new Sighting(newestEpoch, nowNanos));
+          while (nowNanos - repair.sightings.getFirst().atNanos() >= overdueNanos) {
+            repair.expectedEpoch = repair.sightings.removeFirst().newestEpoch();
+          }
+          repair.overdueThroughEpoch =
+              Math.min(repair.expectedEpoch, rules.findLastNeededEpoch(sequence));
+          boolean awaitingReply =
+              repair.requestedFrom != null
+                  && nowNanos - repair.requestedAtNanos < REPLY_TIMEOUT_NANOS
+                  && livePeers.contains(repair.requestedFrom);
+          if (!awaitingReply && !repair.storing && !livePeers.isEmpty()) {
+            requestFrames(
+                sequence,
+                repair,
+                livePeers.get(Math.floorMod(repair.peerRotation++, livePeers.size())));
+          }
+        });
   }
 
-  private void requestFrames(String source, SourceRepair repair, Peer peer) {
-    Inventory inventory = getInventory(source);
-    if (inventory.getCompleteThrough() < repair.overdueThroughEpoch) {
-      repair.requestedFrom = peers.get(peer.getName());
+  private void requestFrames(SequenceId sequence, SequenceRepair repair, Peer peer) {
+    Inventory inventory = writer.getHoldings().getSequence(sequence).inventory();
+    // A node that is full and behind the floor can free space only after it has a newer base.
+    boolean hasSpace = sequence.isBase() ? !budget.isExhausted() : !budget.isFull();
+    if (hasSpace && inventory.getCompleteThrough() < repair.overdueThroughEpoch) {
+      repair.requestedFrom = peer;
       repair.requestedAtNanos = clock.getMonotonicNanos();
-      peer.requestRepair(new RepairRequest(source, inventory, repair.overdueThroughEpoch));
+      peer.requestRepair(new RepairRequest(sequence, inventory, repair.overdueThroughEpoch));
     }
-  }
-
-  private Inventory getInventory(String source) {
-    return writer.getSnapshot().getSource(source).inventory();
   }
 }

@@ -2,17 +2,22 @@ package io.crosscut.standby;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.Answer;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadReport;
 import io.crosscut.core.protocol.CatalogProtocol.SourceReport;
+import io.crosscut.core.protocol.CatalogProtocol.StorageReport;
 import io.crosscut.core.protocol.ClockReading;
 import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.protocol.Watermark;
-import io.crosscut.standby.store.StoreSnapshot;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.standby.compaction.Compactor;
+import io.crosscut.standby.compaction.DiskBudget;
+import io.crosscut.standby.store.Holdings;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,32 +29,44 @@ import org.jspecify.annotations.Nullable;
 final class ReportService {
   private static final long MAX_WAIT_MS = 1000;
 
-  private record Waiter(long id, long awaitedEpoch, Consumer<Answer> callback) {}
+  private record Waiter(long id, ReadReport query, Consumer<Answer> callback) {}
 
   private final Platform platform;
   private final String nodeName;
   private final StoreWriter writer;
   private final RecoveryGate gate;
-  private final PrimaryRegion primaryRegion;
+  private final AgentService agents;
+  private final CoordinatorService coordinators;
+  private final DiskBudget budget;
+  private final Compactor compactor;
+  private final Topology configuredTopology;
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
   private long nextWaiterId;
 
   ReportService(
       Platform platform,
+      ClusterConfig config,
       String nodeName,
       StoreWriter writer,
       RecoveryGate gate,
-      PrimaryRegion primaryRegion) {
+      AgentService agents,
+      CoordinatorService coordinators,
+      DiskBudget budget,
+      Compactor compactor) {
     this.platform = platform;
     this.nodeName = nodeName;
     this.writer = writer;
     this.gate = gate;
-    this.primaryRegion = primaryRegion;
+    this.agents = agents;
+    this.coordinators = coordinators;
+    this.budget = budget;
+    this.compactor = compactor;
+    configuredTopology = Topology.fromConfig(config);
   }
 
   void answerQuery(ReadReport query, Consumer<Answer> callback) {
     writer.adoptWatermark(query.knownWatermark());
-    Waiter waiter = new Waiter(nextWaiterId++, query.awaitedEpoch(), callback);
+    Waiter waiter = new Waiter(nextWaiterId++, query, callback);
     waiters.put(waiter.id(), waiter);
     if (isSatisfied(waiter) || query.maxWaitMs() <= 0) {
       answerWaiter(waiter);
@@ -69,7 +86,8 @@ final class ReportService {
 
   private boolean isSatisfied(Waiter waiter) {
     return gate.isOpen()
-        && writer.getSnapshot().state().watermark().epoch() >= waiter.awaitedEpoch();
+        && writer.getHoldings().getWatermark().epoch() >= waiter.query().awaitedEpoch()
+        && writer.getHoldings().getWatermark().includes(waiter.query().knownWatermark());
   }
 
   private void answerWaiter(Waiter waiter) {
@@ -79,31 +97,45 @@ final class ReportService {
   }
 
   private NodeReport createReport() {
-    StoreSnapshot snapshot = writer.getSnapshot();
-    Map<String, AgentReport> agents = primaryRegion.getAgentReports();
+    Holdings holdings = writer.getHoldings();
+    Topology topology = holdings.getTopology();
+    Map<String, AgentReport> agentReports = agents.getReports();
     List<SourceReport> sources =
-        snapshot.sources().entrySet().stream()
-            .map(
-                source ->
-                    new SourceReport(
-                        source.getKey(),
-                        source.getValue().heldEpoch(),
-                        source.getValue().isChainBroken(),
-                        agents.get(source.getKey())))
-            .toList();
-    Watermark watermark = gate.isOpen() ? snapshot.state().watermark() : Watermark.NONE;
+        (topology.sources().isEmpty() ? configuredTopology : topology)
+            .listCurrentSources().stream()
+                .map(
+                    source ->
+                        new SourceReport(
+                            source.getName(),
+                            holdings.getHeldEpochs(source),
+                            !holdings
+                                .getSequence(source.getCurrentSequence())
+                                .brokenEpochs()
+                                .isEmpty(),
+                            agentReports.get(source.agent())))
+                .toList();
+    Watermark watermark = gate.isOpen() ? holdings.getWatermark() : Watermark.NONE;
     EpochRecord evidence = watermark.ageEvidence();
     return new NodeReport(
         !gate.isOpen(),
         watermark,
-        snapshot.heldEpoch(),
+        holdings.getHeldCuts().getLast(),
+        new StorageReport(
+            topology.timeline(),
+            topology.epoch(),
+            holdings.getRetention(),
+            holdings.getMissingCuts(),
+            budget.getUsedBytes(),
+            budget.getLimitBytes(),
+            budget.isFull(),
+            compactor.isCompacting()),
         evidence == null ? null : computeProvenAgeNanos(evidence),
         evidence == null
             ? null
             : TimeUnit.MICROSECONDS.toNanos(
                 platform.clock().getWallMicros() - evidence.openedAtMicros()),
         sources,
-        primaryRegion.getCoordinatorReports());
+        coordinators.getReports());
   }
 
   /** The epoch was opened after this node's clock showed the reading that its record echoes. */

@@ -5,39 +5,45 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.config.Role;
-import io.crosscut.core.config.Topology;
 import io.crosscut.core.frame.Frames;
 import io.crosscut.core.net.Acceptor;
 import io.crosscut.core.net.RefusalException;
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.Platform;
-import io.crosscut.core.platform.Worker;
 import io.crosscut.core.protocol.CatalogProtocol.Answer;
 import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
 import io.crosscut.core.protocol.CatalogProtocol.ReadFrames;
 import io.crosscut.core.protocol.CatalogProtocol.ReadReport;
+import io.crosscut.core.protocol.CatalogProtocol.ReadStart;
 import io.crosscut.core.protocol.CatalogProtocol.ReadTopology;
 import io.crosscut.core.protocol.CatalogProtocol.Reply;
 import io.crosscut.core.protocol.CatalogProtocol.Request;
 import io.crosscut.core.protocol.CatalogProtocol.StoredTopology;
-import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
+import io.crosscut.core.protocol.CatalogProtocol.Verify;
+import io.crosscut.core.protocol.ConsensusProtocol;
+import io.crosscut.core.protocol.DecisionProtocol;
 import io.crosscut.core.protocol.Message;
+import io.crosscut.core.protocol.ReplicationProtocol.HeldRange;
 import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
-import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
-import io.crosscut.core.protocol.ShippingProtocol.Inventory;
+import io.crosscut.core.protocol.TopologyProtocol.TopologyUpdate;
+import io.crosscut.core.protocol.Watermark;
 import io.crosscut.core.storage.DataDirectory;
-import io.crosscut.standby.store.FrameStore;
-import io.crosscut.standby.store.StoreReader;
-import io.crosscut.standby.store.StoreSnapshot;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.standby.catalog.CatalogService;
+import io.crosscut.standby.compaction.Compactor;
+import io.crosscut.standby.compaction.DiskBudget;
+import io.crosscut.standby.store.StoreLayout;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,38 +53,53 @@ public final class Standby {
   private static final long PEER_STATE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   private final ClusterConfig config;
-  private final Topology topology;
 
   /** Referenced, because collecting the lock would release it. */
   @SuppressWarnings("unused")
   private final Closeable directoryLock;
 
   private final StoreWriter writer;
-  private final StoreReader reader;
-  private final Worker readerThread;
+  private final DiskBudget budget;
+  private final Scrubber scrubber;
+  private final ReadService readService;
   private final Repairer repairer;
   private final RecoveryGate gate;
-  private final PrimaryRegion primaryRegion;
+  private final AgentService agents;
+  private final CoordinatorService coordinators;
   private final ReportService reportService;
+  private final CatalogService catalog;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
-  private StoreSnapshot sharedSnapshot;
+  private Watermark sharedWatermark = Watermark.NONE;
+  private List<HeldRange> sharedClaims = List.of();
 
   private Standby(Platform platform, ClusterConfig config, StandbyConfig self) throws IOException {
     this.config = config;
-    topology = config.getTopology();
+
     directoryLock =
         DataDirectory.lock(platform.disk(), self.dataDirectory(), config.getIdentity(self));
-    FrameStore store = new FrameStore(platform.disk(), self.dataDirectory(), topology);
-    reader = store.createReader();
-    readerThread = platform.loop().createWorker("store-reader");
+    StoreLayout layout = new StoreLayout(self.dataDirectory());
     writer =
-        new StoreWriter(store, platform.loop().createWorker("store-writer"), this::publishSnapshot);
-    sharedSnapshot = writer.getSnapshot();
-    repairer = new Repairer(platform, writer);
+        new StoreWriter(
+            platform,
+            layout,
+            DiskBudget.getSegmentBytes(self),
+            config.getTimeline(),
+            this::publishHoldings);
+    budget = new DiskBudget(platform, self, writer);
+    scrubber = new Scrubber(platform, layout, writer);
+    readService = new ReadService(platform, layout, writer, scrubber);
+    Compactor compactor = new Compactor(platform, layout, writer, readService, scrubber, budget);
+    repairer = new Repairer(platform, writer, budget);
     gate = new RecoveryGate(platform.loop(), writer, config.standbys().size() - 1);
-    primaryRegion = new PrimaryRegion(platform, self.name(), writer);
-    reportService = new ReportService(platform, self.name(), writer, gate, primaryRegion);
+    agents = new AgentService(platform, writer, budget, readService, this::acceptAgentFrame);
+    coordinators = new CoordinatorService(platform, self.name(), writer, gate);
+    reportService =
+        new ReportService(
+            platform, config, self.name(), writer, gate, agents, coordinators, budget, compactor);
     Hello hello = Hello.create(config, Role.STANDBY, self.name());
+    catalog =
+        new CatalogService(
+            platform, config, self, hello, new StandbyCatalogHost(writer, gate, compactor, agents));
     config.standbys().stream()
         .filter(standby -> !standby.equals(self))
         .forEach(
@@ -86,7 +107,7 @@ public final class Standby {
                 peers.put(
                     standby.name(), new Peer(platform, standby, hello, repairer::acceptReply)));
     Acceptor.listen(platform, self.address(), hello, this::openSession);
-    platform.loop().scheduleRepeatedly(PEER_STATE_INTERVAL_NANOS, this::shareSnapshot);
+    platform.loop().scheduleRepeatedly(PEER_STATE_INTERVAL_NANOS, this::shareState);
   }
 
   /** Recovers the node's store and starts serving. Call it on the event loop. */
@@ -95,31 +116,27 @@ public final class Standby {
     new Standby(platform, config, config.getStandby(name));
   }
 
-  private void publishSnapshot() {
-    StoreSnapshot snapshot = writer.getSnapshot();
-    if (snapshot.heldEpoch() != sharedSnapshot.heldEpoch()
-        || snapshot.state().watermark().epoch() != sharedSnapshot.state().watermark().epoch()) {
-      shareSnapshot();
+  private void publishHoldings() {
+    if (!writer.getClaims().equals(sharedClaims)
+        || !writer.getHoldings().getWatermark().equals(sharedWatermark)) {
+      shareState();
     }
     reportService.answerSatisfiedWaiters();
   }
 
-  private void shareSnapshot() {
-    sharedSnapshot = writer.getSnapshot();
-    peers.values().forEach(peer -> peer.sendState(sharedSnapshot));
+  private void shareState() {
+    sharedWatermark = writer.getHoldings().getWatermark();
+    sharedClaims = writer.getClaims();
+    peers.values().forEach(peer -> peer.sendState(writer.getHoldings(), sharedClaims));
   }
 
   private Optional<Acceptor.Session> openSession(Hello remote, Connection connection)
       throws RefusalException {
     if (remote.role() == Role.AGENT || remote.role() == Role.COORDINATOR) {
-      Acceptor.requireTimeline(remote, config.getTimeline());
+      Acceptor.requireTimeline(remote, writer.getTimeline());
     }
     return switch (remote.role()) {
-      case AGENT ->
-          config.agents().stream()
-              .filter(agent -> agent.name().equals(remote.name()))
-              .findFirst()
-              .map(agent -> new AgentSession(agent.source(), connection));
+      case AGENT -> Optional.of(agents.openSession(remote, connection));
       case STANDBY ->
           Optional.ofNullable(peers.get(remote.name()))
               .map(peer -> new PeerSession(peer, connection));
@@ -127,12 +144,14 @@ public final class Standby {
           config.coordinators().stream()
               .filter(coordinator -> coordinator.name().equals(remote.name()))
               .findFirst()
-              .map(_ -> new CoordinatorSession(remote.name(), connection));
+              .map(_ -> coordinators.openSession(remote, connection));
       case OPERATOR ->
           Optional.of(
               message -> {
                 if (message instanceof Request request) {
                   answerRequest(request, connection);
+                } else if (message instanceof DecisionProtocol decision) {
+                  catalog.handleOperatorMessage(decision, connection);
                 }
               });
       case STANDIN, LINK -> Optional.empty();
@@ -143,75 +162,38 @@ public final class Standby {
     Consumer<Answer> reply = answer -> connection.send(new Reply(request.id(), answer));
     switch (request.query()) {
       case ReadReport query -> reportService.answerQuery(query, reply);
-      case ReadTopology _ -> reply.accept(new StoredTopology(topology));
-      case ReadDeltas query -> {
-        Inventory inventory = getInventory(query.sequence().source());
-        readerThread.submit(() -> reader.readDeltas(query, inventory), reply);
-      }
-      case ReadFrames query -> {
-        Inventory inventory = getInventory(query.sequence().source());
-        readerThread.submit(() -> reader.readFrames(query, inventory), reply);
-      }
+      case ReadTopology _ -> reply.accept(new StoredTopology(writer.getHoldings().getTopology()));
+      case ReadStart query -> reply.accept(readService.findStart(query));
+      case ReadDeltas query -> readService.readDeltas(query, reply);
+      case ReadFrames query -> readService.readFrames(query, reply);
+      case Verify query -> reply.accept(scrubber.verifyStore(query, repairer.getRepairedBytes()));
     }
   }
 
-  private Inventory getInventory(String source) {
-    return isKnownSource(source)
-        ? writer.getSnapshot().getSource(source).inventory()
-        : Inventory.EMPTY;
+  private void acceptAgentFrame(Frame frame) {
+    if (acceptFrame(frame)) {
+      peers.values().forEach(peer -> peer.forwardFrame(frame));
+    }
   }
 
-  private boolean isKnownSource(String source) {
-    return writer.getSnapshot().sources().containsKey(source);
-  }
-
-  private boolean isValidFrame(Frame frame) {
-    boolean valid = isKnownSource(frame.source()) && Frames.hasValidChecksum(frame);
-    if (!valid) {
+  /** Stores {@code frame} if there is space, and returns whether it is intact. */
+  private boolean acceptFrame(Frame frame) {
+    if (!Frames.hasValidChecksum(frame)) {
       LOGGER.warn(
-          "dropping frame {} of {}: it is damaged, or source '{}' is unknown",
-          frame.index(),
-          frame.set(),
-          frame.source());
+          "dropping damaged frame {} of {} from {}", frame.index(), frame.set(), frame.sequence());
+      return false;
     }
-    return valid;
-  }
-
-  private final class AgentSession implements Acceptor.Session {
-    private final String source;
-    private final Connection connection;
-
-    AgentSession(String source, Connection connection) {
-      this.source = source;
-      this.connection = connection;
+    if (!budget.isFull()) {
+      writer.offerFrame(frame);
     }
-
-    @Override
-    public void onMessage(Message message) {
-      switch (message) {
-        case Frame frame when frame.source().equals(source) && isValidFrame(frame) -> {
-          writer.offerFrame(frame);
-          peers.values().forEach(peer -> peer.forwardFrame(frame));
-        }
-        case AgentReport report -> primaryRegion.acceptAgentReport(source, connection, report);
-        case Request request
-            when request.query() instanceof ReadDeltas query
-                && query.sequence().source().equals(source) ->
-            answerRequest(request, connection);
-        default -> connection.close();
-      }
-    }
-
-    @Override
-    public void onClose() {
-      primaryRegion.removeConnection(connection);
-    }
+    return true;
   }
 
   private final class PeerSession implements Acceptor.Session {
     private final Peer peer;
     private final Connection connection;
     private boolean carriesState;
+    private Acceptor.@Nullable Session catalogSession;
 
     PeerSession(Peer peer, Connection connection) {
       this.peer = peer;
@@ -221,48 +203,32 @@ public final class Standby {
     @Override
     public void onMessage(Message message) {
       switch (message) {
-        case Frame frame when isValidFrame(frame) -> writer.offerFrame(frame);
+        case Frame frame -> acceptFrame(frame);
+        case TopologyUpdate(Topology topology) -> writer.adoptTopology(topology);
+        case ConsensusProtocol _ -> {
+          if (catalogSession == null) {
+            catalogSession = catalog.openPeerSession(peer.getName(), connection);
+          }
+          catalogSession.onMessage(message);
+        }
         case PeerState state -> {
           carriesState = true;
           gate.acceptPeerState(peer.getName(), state);
           repairer.updatePeer(peer, state);
         }
-        case RepairRequest request when isKnownSource(request.source()) ->
-            writer.planRepair(
-                request,
-                plan -> readerThread.submit(() -> reader.readRepairFrames(plan), connection::send));
+        case RepairRequest request -> readService.readRepairFrames(request, connection::send);
         default -> connection.close();
       }
     }
 
     @Override
     public void onClose() {
+      if (catalogSession != null) {
+        catalogSession.onClose();
+      }
       if (carriesState) {
         writer.removePeer(peer.getName());
       }
-    }
-  }
-
-  private final class CoordinatorSession implements Acceptor.Session {
-    private final String name;
-    private final Connection connection;
-
-    CoordinatorSession(String name, Connection connection) {
-      this.name = name;
-      this.connection = connection;
-      primaryRegion.addCoordinator(connection);
-    }
-
-    @Override
-    public void onMessage(Message message) {
-      if (message instanceof CoordinatorReport report) {
-        primaryRegion.acceptCoordinatorReport(name, report);
-      }
-    }
-
-    @Override
-    public void onClose() {
-      primaryRegion.removeConnection(connection);
     }
   }
 }

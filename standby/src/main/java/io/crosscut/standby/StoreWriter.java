@@ -1,105 +1,182 @@
 package io.crosscut.standby;
 
 import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
+import io.crosscut.core.protocol.ReplicationProtocol.HeldRange;
 import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
+import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.protocol.Watermark;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.standby.store.BaseStores;
+import io.crosscut.standby.store.DeltaCheck;
 import io.crosscut.standby.store.FrameStore;
-import io.crosscut.standby.store.NodeState;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.RepairPlan;
+import io.crosscut.standby.store.StoreLayout;
+import io.crosscut.standby.store.StoreReader;
 import io.crosscut.standby.store.StoreSnapshot;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Batches writes to the store, and decides which cuts are saved: those that this node and one peer
- * hold with equal hashes. One batch is on the disk thread at a time; the next one collects
- * meanwhile.
+ * Persists frames and what the node learns from others, and publishes what is durable. Bases have
+ * their own thread, so that no cut waits for seeding or compaction.
  */
-final class StoreWriter {
-  /** Beyond this, live frames are dropped and repaired later, so a slow disk delays no sender. */
-  private static final long MAX_QUEUED_BYTES = 128 << 20;
+public final class StoreWriter {
+  private record BatchResult(
+      StoreSnapshot snapshot, IntervalSet candidates, List<HeldRange> claims) {}
 
-  /** The rest of the queue takes the frames that arrive before the agents have paused. */
-  private static final long CONGESTION_BYTES = 24 << 20;
+  private static final long MAX_QUEUED_DELTA_BYTES = 128 << 20;
+  private static final long MAX_QUEUED_BASE_BYTES = 64 << 20;
 
-  private static final int FRAME_OVERHEAD_BYTES = 256;
-
-  private record Batch(
-      List<Frame> frames,
-      Watermark knownWatermark,
-      Map<String, PeerState> peers,
-      boolean needsBothPeers) {}
-
-  private final FrameStore store;
-  private final Worker diskThread;
-  private final Runnable snapshotListener;
+  private final FrameStore deltaStore;
+  private final BaseStores baseStores;
+  private final CutConfirmer confirmer;
+  private final BatchQueue<BatchResult> deltaQueue;
+  private final BatchQueue<Map<SequenceId, StoreSnapshot>> baseQueue;
+  private final Runnable holdingsListener;
   private final Map<String, PeerState> peers = new TreeMap<>();
-  private List<Frame> queuedFrames = new ArrayList<>();
-  private List<Runnable> queuedCallbacks = new ArrayList<>();
-  private long queuedBytes;
+  private int timeline;
   private Watermark knownWatermark = Watermark.NONE;
   private boolean needsBothPeers;
-  private StoreSnapshot snapshot;
-  private boolean writing;
-  private boolean batchDue;
+  private Topology topology;
+  private Retention retention;
+  private BatchResult lastBatch;
+  private Holdings holdings;
 
-  /** Calls {@code snapshotListener} on the event loop after each batch. */
-  StoreWriter(FrameStore store, Worker diskThread, Runnable snapshotListener) throws IOException {
-    this.store = store;
-    this.diskThread = diskThread;
-    this.snapshotListener = snapshotListener;
-    snapshot = store.createSnapshot();
-    needsBothPeers = snapshot.state().needsBothPeers();
+  /**
+   * Recovers the stores, and calls {@code holdingsListener} on the event loop after each batch.
+   *
+   * @param initialTimeline the timeline of an empty disk
+   */
+  StoreWriter(
+      Platform platform,
+      StoreLayout layout,
+      long segmentBytes,
+      int initialTimeline,
+      Runnable holdingsListener)
+      throws IOException {
+    this.holdingsListener = holdingsListener;
+    deltaStore = new FrameStore(platform.disk(), layout.getDeltaDirectory(), segmentBytes);
+    baseStores = new BaseStores(platform.disk(), layout);
+    confirmer = new CutConfirmer(new StoreReader(platform.disk(), layout));
+    lastBatch = new BatchResult(deltaStore.createSnapshot(), IntervalSet.EMPTY, List.of());
+    holdings = new Holdings(lastBatch.snapshot(), baseStores.createSnapshots());
+    timeline =
+        holdings.getState().timeline() == 0 ? initialTimeline : holdings.getState().timeline();
+    needsBothPeers = holdings.getState().needsBothPeers();
+    topology = holdings.getTopology();
+    retention = holdings.getRetention();
+    deltaQueue =
+        new BatchQueue<>(
+            platform.loop().createWorker("delta-writer"),
+            MAX_QUEUED_DELTA_BYTES,
+            this::createDeltaTask,
+            this::finishDeltaBatch);
+    baseQueue =
+        new BatchQueue<>(
+            platform.loop().createWorker("base-writer"),
+            MAX_QUEUED_BASE_BYTES,
+            this::createBaseTask,
+            this::finishBaseBatch);
   }
 
   /** Returns what is durable. */
-  StoreSnapshot getSnapshot() {
-    return snapshot;
+  public Holdings getHoldings() {
+    return holdings;
   }
 
-  boolean isCongested() {
-    return queuedBytes >= CONGESTION_BYTES;
+  /** Returns the held cuts that are not known to be saved. */
+  List<HeldRange> getClaims() {
+    return lastBatch.claims();
   }
 
-  /** Stores {@code frame} unless the queue is full. */
+  /** Returns the timeline from which the node accepts data, which may not be durable yet. */
+  int getTimeline() {
+    return timeline;
+  }
+
+  /** Returns the newest known topology, which may not be durable yet. */
+  Topology getTopology() {
+    return topology;
+  }
+
+  boolean isCongested(SequenceId sequence) {
+    return getQueue(sequence).isCongested();
+  }
+
+  /** Returns the bytes that only the deltas up to {@code epoch} need. */
+  public long getDeltaBytesThrough(long epoch) {
+    return deltaStore.getBytesThrough(epoch);
+  }
+
+  /** Stores a frame of a running agent, unless its timeline is fenced or the queue is full. */
   void offerFrame(Frame frame) {
-    if (queuedBytes < MAX_QUEUED_BYTES) {
-      queueFrame(frame);
-      requestBatch();
+    if (frame.sequence().timeline() >= timeline) {
+      getQueue(frame.sequence()).offerFrame(frame);
     }
   }
 
-  /** Stores {@code frames}, and runs {@code callback} when the snapshot includes them. */
-  void storeFrames(List<Frame> frames, Runnable callback) {
-    frames.forEach(this::queueFrame);
-    runWhenDurable(callback);
+  /**
+   * Stores frames of {@code sequence}, and runs {@code callback} when the holdings include them.
+   */
+  public void storeFrames(SequenceId sequence, List<Frame> frames, Runnable callback) {
+    getQueue(sequence).storeFrames(frames, callback);
   }
 
-  /** Runs {@code callback} when the snapshot includes everything passed to this writer so far. */
+  /** Runs {@code callback} when the holdings include everything learned so far. */
   void runWhenDurable(Runnable callback) {
-    queuedCallbacks.add(callback);
-    requestBatch();
+    deltaQueue.storeFrames(List.of(), callback);
   }
 
-  /** Persists {@code watermark}, which another node has established, if it is newer. */
+  /** Refuses data and watermarks of timelines below {@code newTimeline} (rule 16). */
+  void fenceTimeline(int newTimeline) {
+    if (newTimeline > timeline) {
+      timeline = newTimeline;
+      deltaQueue.requestBatch();
+    }
+  }
+
+  /** Persists {@code watermark}, which another node has established, unless it is fenced. */
   void adoptWatermark(Watermark watermark) {
-    knownWatermark = knownWatermark.getMaximum(watermark);
-    if (watermark.epoch() > snapshot.state().watermark().epoch()) {
-      requestBatch();
+    // A node that has lost its disk may have announced the watermark before the fence.
+    if (watermark.timeline() >= timeline || needsBothPeers) {
+      knownWatermark = knownWatermark.getMaximum(watermark);
+      timeline = Math.max(timeline, watermark.timeline());
+      if (!holdings.getWatermark().includes(watermark)) {
+        deltaQueue.requestBatch();
+      }
+    }
+  }
+
+  void adoptTopology(Topology committed) {
+    if (committed.isNewerThan(topology.timeline(), topology.epoch())) {
+      topology = committed;
+      deltaQueue.requestBatch();
+    }
+  }
+
+  void adoptRetention(Retention committed) {
+    if (committed.version() > retention.version()) {
+      retention = committed;
+      deltaQueue.requestBatch();
     }
   }
 
   void updatePeer(String name, PeerState peer) {
     peers.put(name, peer);
+    fenceTimeline(peer.timeline());
     adoptWatermark(peer.watermark());
-    if (isConfirmable(peer, snapshot.heldEpoch(), snapshot.state().watermark())) {
-      requestBatch();
+    adoptRetention(peer.retention());
+    if (canConfirmClaim()) {
+      deltaQueue.requestBatch();
     }
   }
 
@@ -113,81 +190,110 @@ final class StoreWriter {
     needsBothPeers = value;
   }
 
-  void planRepair(RepairRequest request, Consumer<FrameStore.RepairPlan> callback) {
-    diskThread.submit(() -> store.planRepair(request), callback);
+  void planRepair(RepairRequest request, Consumer<RepairPlan> callback) {
+    getQueue(request.sequence())
+        .readStore(
+            () ->
+                request.sequence().isBase()
+                    ? baseStores.planRepair(request)
+                    : deltaStore.planRepair(request),
+            callback);
   }
 
-  private void queueFrame(Frame frame) {
-    queuedFrames.add(frame);
-    queuedBytes += frame.payload().length + FRAME_OVERHEAD_BYTES;
+  /** See {@link FrameStore#reopenDeltas}. */
+  void reopenDeltas(
+      SequenceId sequence, List<DeltaCheck> checks, Consumer<List<DeltaCheck>> callback) {
+    getQueue(sequence)
+        .modifyStore(
+            () ->
+                sequence.isBase()
+                    ? baseStores.reopenParts(sequence, checks)
+                    : deltaStore.reopenDeltas(checks),
+            callback);
   }
 
-  private void requestBatch() {
-    batchDue = writing;
-    if (writing) {
-      return;
-    }
-    writing = true;
-    Batch batch = new Batch(queuedFrames, knownWatermark, new TreeMap<>(peers), needsBothPeers);
-    List<Runnable> callbacks = queuedCallbacks;
-    queuedFrames = new ArrayList<>();
-    queuedCallbacks = new ArrayList<>();
-    queuedBytes = 0;
-    diskThread.submit(() -> writeBatch(batch), written -> finishBatch(written, callbacks));
+  /** Deletes {@code bases}, and the deltas that {@link FrameStore#expireDeltas} describes. */
+  public void deleteData(
+      List<SequenceId> bases, Map<SequenceId, Long> lastEpochs, Runnable callback) {
+    deltaQueue.modifyStore(
+        () -> deltaStore.expireDeltas(lastEpochs),
+        position ->
+            baseQueue.modifyStore(
+                () -> {
+                  deltaStore.deleteSegmentsBefore(position);
+                  for (SequenceId base : bases) {
+                    baseStores.deleteBase(base);
+                  }
+                  return true;
+                },
+                _ -> runWhenDurable(callback)));
   }
 
-  private void finishBatch(StoreSnapshot written, List<Runnable> callbacks) {
-    long previousHeldEpoch = snapshot.heldEpoch();
-    snapshot = written;
-    callbacks.forEach(Runnable::run);
-    snapshotListener.run();
-    writing = false;
-    if (batchDue || (written.heldEpoch() > previousHeldEpoch && !peers.isEmpty())) {
-      requestBatch();
-    }
+  private BatchQueue<?> getQueue(SequenceId sequence) {
+    return sequence.isBase() ? baseQueue : deltaQueue;
   }
 
-  /** Runs on the disk thread. */
-  private StoreSnapshot writeBatch(Batch batch) throws IOException {
-    if (store.isCheckpointDue()) {
-      store.writeCheckpoint();
-    }
-    NodeState previous = store.getState();
-    Watermark watermark = previous.watermark().getMaximum(batch.knownWatermark());
-    Map<String, Long> peerWatermarks = new TreeMap<>(previous.peerWatermarks());
-    for (Map.Entry<String, PeerState> peer : batch.peers().entrySet()) {
-      watermark = confirmPeerCut(peer.getValue(), watermark);
-      peerWatermarks.merge(peer.getKey(), peer.getValue().watermark().epoch(), Math::max);
-    }
-    NodeState next = new NodeState(watermark, batch.needsBothPeers(), peerWatermarks);
-    if (!next.equals(previous)) {
-      store.appendState(next);
-    }
-    for (Frame frame : batch.frames()) {
-      store.appendFrame(frame);
-    }
-    store.commit();
-    return store.createSnapshot();
+  private boolean canConfirmClaim() {
+    return peers.values().stream()
+        .flatMap(peer -> peer.claims().stream())
+        .anyMatch(claim -> lastBatch.candidates().contains(claim.last()));
   }
 
-  /**
-   * Of two nodes, the one that holds more compares their hashes, and the other adopts its result.
-   */
-  private Watermark confirmPeerCut(PeerState peer, Watermark current) throws IOException {
-    if (!isConfirmable(peer, store.getHeldEpoch(), current)) {
-      return current;
-    }
-    FrameStore.HeldCut cut = store.readHeldCut(peer.heldEpoch());
-    if (cut.hash() != peer.cutHash()) {
-      return current;
-    }
-    return new Watermark(
-        1,
-        IntervalSet.ofRange(1, peer.heldEpoch()),
-        cut.nextEpoch() == null ? current.ageEvidence() : cut.nextEpoch());
+  private Worker.Task<BatchResult> createDeltaTask(List<Frame> frames) {
+    KnownState known =
+        new KnownState(
+            timeline, knownWatermark, needsBothPeers, topology, retention, new TreeMap<>(peers));
+    Holdings previous = holdings;
+    IntervalSet candidates =
+        timeline == previous.getState().timeline() ? lastBatch.candidates() : IntervalSet.EMPTY;
+    return () -> {
+      deltaStore.writeCheckpointIfDue();
+      Watermark saved =
+          confirmer.confirmClaims(
+              previous.getTopology(),
+              candidates,
+              known.listPeerClaims(),
+              previous.getWatermark().getMaximum(known.watermark()));
+      deltaStore.appendMetadata(
+          known.createNodeState(previous.getState(), saved), known.topology(), known.retention());
+      for (Frame frame : frames) {
+        deltaStore.appendFrame(frame);
+      }
+      confirmer.addDeltas(deltaStore.commit());
+      StoreSnapshot snapshot = deltaStore.createSnapshot();
+      IntervalSet newCandidates =
+          CutConfirmer.findCandidates(new Holdings(snapshot, previous.bases()));
+      return new BatchResult(
+          snapshot, newCandidates, confirmer.createClaims(snapshot.topology(), newCandidates));
+    };
   }
 
-  private static boolean isConfirmable(PeerState peer, long heldEpoch, Watermark watermark) {
-    return peer.heldEpoch() > watermark.epoch() && peer.heldEpoch() <= heldEpoch;
+  private void finishDeltaBatch(BatchResult result) {
+    boolean hasNewCandidates = !result.candidates().equals(lastBatch.candidates());
+    lastBatch = result;
+    holdings = new Holdings(result.snapshot(), holdings.bases());
+    if (hasNewCandidates && canConfirmClaim()) {
+      deltaQueue.requestBatch();
+    }
+    holdingsListener.run();
+  }
+
+  private Worker.Task<Map<SequenceId, StoreSnapshot>> createBaseTask(List<Frame> frames) {
+    return () -> {
+      baseStores.writeFrames(frames);
+      return baseStores.createSnapshots();
+    };
+  }
+
+  private void finishBaseBatch(Map<SequenceId, StoreSnapshot> bases) {
+    Holdings previous = holdings;
+    holdings = new Holdings(holdings.deltas(), bases);
+    if (bases.keySet().stream()
+        .anyMatch(
+            base ->
+                holdings.getSequence(base).isCompleteBase()
+                    != previous.getSequence(base).isCompleteBase())) {
+      deltaQueue.requestBatch();
+    }
   }
 }

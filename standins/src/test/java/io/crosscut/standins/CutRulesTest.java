@@ -144,7 +144,7 @@ final class CutRulesTest {
             host.getDisk().openDirectly(), config.agents().getFirst().dataDirectory())) {
       for (int epoch = 1; epoch <= 3; epoch++) {
         placeMarker();
-        journal.append(List.of(new MarkerEntry(lastMarker, null, 0)));
+        journal.append(List.of(new MarkerEntry(1, lastMarker, null, 0)));
       }
     }
     long unpublishedPosition = appendRecord(HybridTimestamp.ZERO);
@@ -164,7 +164,7 @@ final class CutRulesTest {
         new MarkerJournal(
             host.getDisk().openDirectly(), config.agents().getFirst().dataDirectory())) {
       placeMarker();
-      journal.append(List.of(new MarkerEntry(lastMarker, null, 0)));
+      journal.append(List.of(new MarkerEntry(1, lastMarker, null, 0)));
     }
     host.losePower();
     startService();

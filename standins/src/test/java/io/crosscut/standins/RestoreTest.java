@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.core.UsageException;
+import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.config.SourceTopology;
 import io.crosscut.core.restore.SourceWriter;
 import io.crosscut.core.source.Marker;
@@ -146,7 +147,8 @@ final class RestoreTest {
   /** Places marker 1 in every source and copies that cut, as the agents and a restore would. */
   private void restoreFirstCut(boolean completesRestore) throws IOException {
     try (StandinRestoreTarget target = new StandinRestoreTarget(restored.config, restored.disk)) {
-      for (SourceTopology topology : primary.config.getTopology().sources()) {
+      for (SourceTopology topology :
+          primary.config.standins().stream().map(StandinConfig::toSourceTopology).toList()) {
         Source source = primary.openSource(topology.name());
         SourceWriter writer = target.createSource(topology);
         for (String name :

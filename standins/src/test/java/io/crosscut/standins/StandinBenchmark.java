@@ -263,7 +263,8 @@ final class StandinBenchmark {
         ExecutorService threads = Executors.newCachedThreadPool()) {
       for (Future<Long> copy :
           threads.invokeAll(
-              config.getTopology().sources().stream()
+              config.standins().stream()
+                  .map(StandinConfig::toSourceTopology)
                   .<Callable<Long>>map(topology -> () -> copySource(topology, target))
                   .toList())) {
         logBytes += copy.get();

@@ -3,7 +3,7 @@ package io.crosscut.core.codec;
 import java.io.IOException;
 
 /** Stored or received bytes fail their checksum or do not follow their format. */
-public final class CorruptDataException extends IOException {
+public class CorruptDataException extends IOException {
   public CorruptDataException(String message) {
     super(message);
   }

@@ -11,7 +11,6 @@ import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.storage.DataDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -58,15 +57,6 @@ public record ClusterConfig(
   /** Returns the directory for control blocks, which should be on tmpfs. */
   public Path getControlDirectory() {
     return requireNonNullElse(controlDirectory, Path.of("/dev/shm", "crosscut-" + clusterId));
-  }
-
-  /** Returns the sources in name order, so that reordering the file's tables changes nothing. */
-  public Topology getTopology() {
-    return new Topology(
-        standins.stream()
-            .map(StandinConfig::toSourceTopology)
-            .sorted(Comparator.comparing(SourceTopology::name))
-            .toList());
   }
 
   public List<NodeConfig> listNodes() {

@@ -2,15 +2,17 @@ package io.crosscut.core.frame;
 
 import io.crosscut.core.codec.Cbor;
 import io.crosscut.core.codec.CorruptDataException;
+import io.crosscut.core.protocol.CatalogProtocol.Delta;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.source.MarkerEntry;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Describes a delta: everything that one source committed between two consecutive markers. A cut
- * consists of every source's deltas up to its epoch.
+ * Describes a delta: everything that one source committed between two consecutive markers. A part
+ * of a base has the same form, with its number as the epoch.
  *
  * @param previousChain {@link #getChain} of the preceding delta
  * @param chains each stream's hash chain after the marker
@@ -22,14 +24,34 @@ public record DeltaManifest(
     long recordCount,
     List<BlobExtent> blobs,
     long previousChain,
-    long[] chains) {
+    long[] chains,
+    Context context,
+    @Nullable BaseEnd baseEnd) {
+  /**
+   * What the agent knew when it created the manifest.
+   *
+   * @param topologyEpoch the version of a topology that has every change up to the delta's epoch
+   * @param savedEpoch a cut that was saved while the source's history was still intact
+   * @param sealed no write after the marker is acknowledged, because of a planned switchover
+   */
+  public record Context(long topologyEpoch, long savedEpoch, boolean sealed) {
+    public static final Context NONE = new Context(0, 0, false);
+  }
+
+  /**
+   * Marks the last part of a base.
+   *
+   * @param delta the last delta that compaction folded into the base; null for a seeded base
+   */
+  public record BaseEnd(@Nullable Delta delta) {}
+
   public static DeltaManifest decode(Frame frame) throws CorruptDataException {
     return Cbor.decode(Frames.decode(frame), DeltaManifest.class);
   }
 
-  public Frame toFrame(String source) {
+  public Frame toFrame(SequenceId sequence) {
     byte[] content = Cbor.encode(this);
-    return Frames.encode(source, getManifestSet(), 0, content, content.length);
+    return Frames.encode(sequence, getManifestSet(), 0, content, content.length);
   }
 
   public long getEpoch() {

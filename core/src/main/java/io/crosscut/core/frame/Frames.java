@@ -24,13 +24,14 @@ public final class Frames {
   private Frames() {}
 
   /** Creates a frame from the first {@code length} bytes of {@code content}. */
-  public static Frame encode(String source, FrameSetId set, int index, byte[] content, int length) {
+  public static Frame encode(
+      SequenceId sequence, FrameSetId set, int index, byte[] content, int length) {
     byte[] compressed = COMPRESSOR.compress(content, 0, length);
     boolean shrinks = compressed.length < length;
     Compression compression = shrinks ? Compression.LZ4 : Compression.NONE;
     byte[] payload = shrinks ? compressed : Arrays.copyOf(content, length);
     return new Frame(
-        source,
+        sequence,
         set,
         index,
         compression,
@@ -70,6 +71,11 @@ public final class Frames {
   }
 
   private static String describeFrame(Frame frame) {
-    return "frame " + frame.index() + " of " + frame.set() + " from source " + frame.source();
+    return "frame "
+        + frame.index()
+        + " of "
+        + frame.set()
+        + " from source "
+        + frame.sequence().source();
   }
 }

@@ -51,6 +51,13 @@ public record SequenceId(String source, int timeline, long generation, long base
     return isBase() ? 1 : generation;
   }
 
+  /** Names delta or part {@code number} in a message. */
+  public String describeDelta(long number) {
+    return (isBase() ? "part " + number + " of the base at epoch " + baseEpoch : "epoch " + number)
+        + " of source "
+        + source;
+  }
+
   /** Returns a form that is a valid file name. */
   @JsonValue
   @Override

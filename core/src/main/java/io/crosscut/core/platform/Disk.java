@@ -2,6 +2,7 @@ package io.crosscut.core.platform;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,18 @@ public interface Disk {
 
   /** Deletes {@code file} if it exists. */
   void delete(Path file) throws IOException;
+
+  /** Deletes {@code path} and everything in it, if it exists. */
+  default void deleteRecursively(Path path) throws IOException {
+    try {
+      delete(path);
+    } catch (DirectoryNotEmptyException notEmpty) {
+      for (String name : listNames(path)) {
+        deleteRecursively(path.resolve(name));
+      }
+      delete(path);
+    }
+  }
 
   void syncDirectory(Path directory) throws IOException;
 

@@ -1,13 +1,14 @@
 package io.crosscut.core.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.crosscut.core.config.Topology;
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.FrameSetId;
+import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import io.crosscut.core.topology.Topology;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,14 @@ public sealed interface CatalogProtocol extends Message {
   /** Answered by {@link StoredTopology}. */
   record ReadTopology() implements Query {}
 
+  /** Answered by {@link StoredStart}, for cut {@code epoch} of a generation. */
+  record ReadStart(SequenceId sequence, long epoch) implements Query {}
+
+  /**
+   * Answered by {@link Verification}. The first query with a new id starts a scrub at full speed.
+   */
+  record Verify(long id) implements Query {}
+
   /** Answered by {@link Deltas}: consecutive complete deltas, possibly fewer or none. */
   record ReadDeltas(SequenceId sequence, long firstEpoch, int count) implements Query {}
 
@@ -62,6 +71,7 @@ public sealed interface CatalogProtocol extends Message {
       boolean recovering,
       Watermark watermark,
       long heldEpoch,
+      StorageReport storage,
       @Nullable Long provenAgeNanos,
       @Nullable Long wallClockAgeNanos,
       List<SourceReport> sources,
@@ -69,13 +79,51 @@ public sealed interface CatalogProtocol extends Message {
       implements Answer {}
 
   /**
+   * A node's disk, and the committed decisions that it has.
+   *
+   * @param missingCuts the restorable cuts that the node does not hold
+   * @param full the node stores no new data
+   */
+  record StorageReport(
+      int topologyTimeline,
+      long topologyEpoch,
+      Retention retention,
+      IntervalSet missingCuts,
+      long usedBytes,
+      long limitBytes,
+      boolean full,
+      boolean compacting) {}
+
+  /**
    * One source as a standby sees it.
    *
-   * @param chainBroken the delta after {@code heldEpoch} does not continue the stored history
+   * @param heldEpochs the epochs at which the node can reproduce the source
+   * @param chainBroken a delta of the newest generation does not continue the stored history
    * @param agent the agent's latest report; null if it has sent none recently
    */
   record SourceReport(
-      String source, long heldEpoch, boolean chainBroken, @Nullable AgentReport agent) {}
+      String source, IntervalSet heldEpochs, boolean chainBroken, @Nullable AgentReport agent) {
+    public long heldEpoch() {
+      return heldEpochs.getLast();
+    }
+  }
+
+  /** The newest state before a cut that the node has: a base, or the empty state with no parts. */
+  record StoredStart(boolean found, long epoch, long partCount) implements Answer {}
+
+  /**
+   * The progress of a scrub.
+   *
+   * @param damagedCount the damaged deltas and parts that it has found
+   * @param repairedBytes what the node has fetched from peers for its oldest missing data so far
+   */
+  record Verification(
+      boolean finished,
+      long checkedBytes,
+      long damagedCount,
+      long repairedBytes,
+      IntervalSet missingCuts)
+      implements Answer {}
 
   /** The sources that the node's cuts cover. */
   record StoredTopology(Topology topology) implements Answer {}

@@ -1,34 +1,42 @@
 package io.crosscut.core.protocol;
 
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.protocol.ShippingProtocol.Inventory;
 import java.util.List;
-import java.util.Map;
 
 /** Messages between the standbys of a replica group. */
 public sealed interface ReplicationProtocol extends Message {
   /**
    * A node's durable state, sent to its peers when it changes, and periodically.
    *
-   * @param heldEpoch the node has every source's deltas up to this epoch, with unbroken chains
-   * @param cutHash a hash of all chains at {@code heldEpoch}
+   * @param timeline the timeline from which the node accepts data
+   * @param claims the cuts above the watermark that the node holds
    * @param recipientWatermark the highest watermark that the recipient is known to have persisted
-   * @param newestMarkerEpochs for each source, the newest marker that the node has seen
+   * @param forwardingDelayNanos an estimate of how long a forwarded frame takes to the recipient
    */
   record PeerState(
+      int timeline,
       Watermark watermark,
-      long heldEpoch,
-      long cutHash,
+      List<HeldRange> claims,
       long recipientWatermark,
-      Map<String, Long> newestMarkerEpochs)
+      List<SequenceEnd> sequences,
+      Retention retention,
+      long forwardingDelayNanos)
       implements ReplicationProtocol {}
+
+  /** Consecutive held cuts of the same generations, with a hash of all chains at the last one. */
+  record HeldRange(long first, long last, long hash) {}
+
+  /** The newest delta or part of which a node has seen a manifest. */
+  record SequenceEnd(SequenceId sequence, long newestEpoch) {}
 
   /**
    * Asks for the oldest frames of deltas up to {@code throughEpoch} that {@code inventory} lacks.
    */
-  record RepairRequest(String source, Inventory inventory, long throughEpoch)
+  record RepairRequest(SequenceId sequence, Inventory inventory, long throughEpoch)
       implements ReplicationProtocol {}
 
   /** A bounded number of the requested frames. */
-  record RepairReply(String source, List<Frame> frames) implements ReplicationProtocol {}
+  record RepairReply(SequenceId sequence, List<Frame> frames) implements ReplicationProtocol {}
 }

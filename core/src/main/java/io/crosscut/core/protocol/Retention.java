@@ -1,5 +1,6 @@
 package io.crosscut.core.protocol;
 
+import io.crosscut.core.frame.IntervalSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -20,5 +21,14 @@ public record Retention(
     epochs.addAll(leasedEpochs);
     epochs.add(floorEpoch);
     return epochs.subSet(0L, false, floorEpoch, true);
+  }
+
+  /** Returns those of {@code savedEpochs} that have not expired. */
+  public IntervalSet selectRestorable(IntervalSet savedEpochs) {
+    IntervalSet kept = IntervalSet.ofRange(floorEpoch, savedEpochs.getLast());
+    for (long epoch : listBaseEpochs()) {
+      kept = kept.add(epoch);
+    }
+    return kept.intersect(savedEpochs);
   }
 }

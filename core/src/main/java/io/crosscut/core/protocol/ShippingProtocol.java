@@ -2,9 +2,11 @@ package io.crosscut.core.protocol;
 
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.SequenceId;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Messages between agents and standbys. Standbys also forward frames to each other. */
 public sealed interface ShippingProtocol extends Message {
@@ -18,32 +20,30 @@ public sealed interface ShippingProtocol extends Message {
    * The unit of shipping and storage. {@link io.crosscut.core.frame.Frames} creates and reads it.
    */
   record Frame(
-      String source,
+      SequenceId sequence,
       FrameSetId set,
       int index,
       Compression compression,
       int contentBytes,
       int checksum,
       byte[] payload)
-      implements ShippingProtocol {}
+      implements ShippingProtocol {
+    public Frame moveToSequence(SequenceId target) {
+      return new Frame(target, set, index, compression, contentBytes, checksum, payload);
+    }
+  }
 
   /** The frames that a node has of a set whose delta it does not have completely. */
   record PartialSet(FrameSetId set, IntervalSet indexes) {}
 
   /**
-   * What one standby has durably of one source. It is state, not an event, so a lost inventory
+   * What one standby has durably of one sequence. It is state, not an event, so a lost inventory
    * costs nothing and a wiped node's inventory revokes its earlier ones.
    *
-   * @param completeEpochs the deltas of which the node has every frame
-   * @param newestMarkerEpoch the newest marker that the node has seen, in a complete delta or not
-   * @param newestMarkerHash that marker's {@link io.crosscut.core.source.MarkerEntry#computeHash}
+   * @param completeEpochs the deltas of which the node has every frame, or needs none
    */
-  record Inventory(
-      IntervalSet completeEpochs,
-      List<PartialSet> partialSets,
-      long newestMarkerEpoch,
-      long newestMarkerHash) {
-    public static final Inventory EMPTY = new Inventory(IntervalSet.EMPTY, List.of(), 0, 0);
+  record Inventory(IntervalSet completeEpochs, List<PartialSet> partialSets) {
+    public static final Inventory EMPTY = new Inventory(IntervalSet.EMPTY, List.of());
 
     /** Returns the epoch up to which the node has every delta. */
     public long getCompleteThrough() {
@@ -56,13 +56,50 @@ public sealed interface ShippingProtocol extends Message {
   }
 
   /**
-   * From a standby to an agent that sends reports, periodically.
+   * The newest marker of a source that a node has seen, in a complete delta or not.
    *
-   * @param oldestSendingEpoch the oldest epoch that any other working agent still has to send
-   * @param diskCongested the node receives frames faster than it can store them
+   * @param hash its {@link io.crosscut.core.source.MarkerEntry#computeHash}
+   * @param topologyEpoch the greatest such value in the source's manifests
+   * @param savedEpoch the greatest such value in the source's manifests
    */
-  record Acknowledgement(Inventory inventory, long oldestSendingEpoch, boolean diskCongested)
+  record NewestMarker(long epoch, long hash, long topologyEpoch, long savedEpoch) {
+    public static final NewestMarker NONE = new NewestMarker(0, 0, 0, 0);
+
+    public NewestMarker getMaximum(NewestMarker other) {
+      NewestMarker newest = other.epoch > epoch ? other : this;
+      return new NewestMarker(
+          newest.epoch,
+          newest.hash,
+          Math.max(topologyEpoch, other.topologyEpoch),
+          Math.max(savedEpoch, other.savedEpoch));
+    }
+  }
+
+  /**
+   * From a standby to an agent that sends reports or has subscribed to a base, periodically.
+   *
+   * @param sequence that base, or else the deltas of the source's newest generation
+   * @param hasBase the node has a complete base of that generation
+   * @param oldestSendingEpoch the oldest epoch that any other working agent still has to send
+   * @param diskCongested the node is full, or receives frames faster than it can store them
+   * @param sealRequestId identifies the node's request to seal the source; 0 if there is none
+   */
+  record Acknowledgement(
+      SequenceId sequence,
+      Inventory inventory,
+      NewestMarker newestMarker,
+      boolean hasBase,
+      long savedEpoch,
+      long oldestSendingEpoch,
+      boolean diskCongested,
+      long sealRequestId)
       implements ShippingProtocol {}
+
+  /** Asks for acknowledgements of {@code base} on this connection. */
+  record SubscribeBase(SequenceId base) implements ShippingProtocol {}
+
+  /** How much of a snapshot an agent has sent, before compression. The total is an estimate. */
+  record SeedProgress(long sentBytes, long totalBytes) {}
 
   /** What an agent is doing. */
   enum AgentState {
@@ -71,6 +108,10 @@ public sealed interface ShippingProtocol extends Message {
     SPARE,
     /** The service has not recovered its log since the host booted. */
     SOURCE_NOT_READY,
+    /** No committed topology that the agent knows contains its source. */
+    NOT_IN_TOPOLOGY,
+    /** The agent needs a new generation, and waits for two standbys or for the coordinators. */
+    STARTING_GENERATION,
     /** A read of the source or an fsync of the marker journal is taking long. */
     DISK_STALLED,
     /** The source shows an epoch that no coordinator has announced. */
@@ -89,6 +130,12 @@ public sealed interface ShippingProtocol extends Message {
    * @param sendingEpoch the oldest delta that is not completely sent
    */
   record AgentReport(
-      AgentState state, String detail, long markerEpoch, long sendingEpoch, long roundTripNanos)
+      AgentState state,
+      String detail,
+      long markerEpoch,
+      long sendingEpoch,
+      long roundTripNanos,
+      @Nullable SeedProgress seeding,
+      List<Long> sealRequestIds)
       implements ShippingProtocol {}
 }

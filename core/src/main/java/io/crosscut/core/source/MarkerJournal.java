@@ -15,7 +15,10 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** The durable markers of one source host, in epoch order without gaps. One thread uses it. */
+/**
+ * The durable markers of a source's newest generation, in epoch order without gaps. One thread uses
+ * it.
+ */
 public final class MarkerJournal implements Closeable {
   private static final String DIRECTORY_NAME = "markers";
   private static final long SEGMENT_BYTES = 1 << 20;
@@ -27,6 +30,7 @@ public final class MarkerJournal implements Closeable {
   private final LogReader reader;
   private final TreeMap<Long, Long> positionsByEpoch = new TreeMap<>();
   private @Nullable MarkerEntry lastEntry;
+  private long generation;
   private long lastReadEpoch = -1;
   private long lastReadEndPosition;
 
@@ -61,20 +65,32 @@ public final class MarkerJournal implements Closeable {
     return lastEntry;
   }
 
-  /** Returns the epoch of the last marker, or 0. */
+  /** Returns the first epoch of the markers' generation, or 0. */
+  public long getGeneration() {
+    return generation;
+  }
+
+  /** Makes an empty journal expect marker {@code firstEpoch}. */
+  public void startEmptyGeneration(long firstEpoch) {
+    generation = firstEpoch;
+  }
+
+  /** Returns the epoch before that of the next marker. */
   public long getLastEpoch() {
-    return lastEntry == null ? 0 : lastEntry.getEpoch();
+    return lastEntry == null ? Math.max(0, generation - 1) : lastEntry.getEpoch();
   }
 
-  /** Returns the epoch of the oldest retained marker, or 1 if there is none yet. */
+  /** Returns the epoch of the oldest retained marker, or of the next one if there is none yet. */
   public long getFirstEpoch() {
-    return positionsByEpoch.isEmpty() ? 1 : positionsByEpoch.firstKey();
+    return positionsByEpoch.isEmpty() ? getLastEpoch() + 1 : positionsByEpoch.firstKey();
   }
 
-  /** Appends consecutive markers and makes them durable with one fsync. */
+  /** Appends markers and makes them durable with one fsync. Only a new generation skips epochs. */
   public void append(List<MarkerEntry> entries) throws IOException {
     for (MarkerEntry entry : entries) {
-      if (entry.getEpoch() != getLastEpoch() + 1) {
+      if (entry.generation() == generation
+          ? entry.getEpoch() != getLastEpoch() + 1
+          : entry.getEpoch() <= getLastEpoch() || entry.getEpoch() > entry.generation()) {
         throw new IllegalArgumentException(
             "marker " + entry.getEpoch() + " does not follow marker " + getLastEpoch());
       }
@@ -118,7 +134,12 @@ public final class MarkerJournal implements Closeable {
   }
 
   private void indexEntry(MarkerEntry entry, long position) {
-    if (lastEntry == null || entry.getEpoch() % INDEX_INTERVAL == 0) {
+    if (entry.generation() != generation) {
+      generation = entry.generation();
+      positionsByEpoch.clear();
+      lastReadEpoch = -1;
+    }
+    if (positionsByEpoch.isEmpty() || entry.getEpoch() % INDEX_INTERVAL == 0) {
       positionsByEpoch.put(entry.getEpoch(), position);
     }
     lastEntry = entry;

@@ -3,7 +3,6 @@ package io.crosscut.core.storage;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.core.codec.ByteWriter;
-import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.codec.Hashes;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.DiskFile;
@@ -53,7 +52,7 @@ public final class RecordLog implements Closeable {
    *
    * @param segmentBytes the size after which a new segment file starts
    * @param replayPosition a position that was synced earlier, or 0 for the oldest retained entry
-   * @throws CorruptDataException if entries that must have been durable are damaged or absent
+   * @throws DamagedLogException if entries that must have been durable are damaged or absent
    */
   public RecordLog(
       Disk disk, Path directory, long segmentBytes, long replayPosition, EntryVisitor visitor)
@@ -77,8 +76,7 @@ public final class RecordLog implements Closeable {
       endPosition =
           reader.scanEntries(replayPosition == 0 ? basePositions.first() : replayPosition, visitor);
       if (endPosition < lastBasePosition || getFileOffset(endPosition) > segment.getSize()) {
-        throw new CorruptDataException(
-            "log " + directory + " is damaged or incomplete at position " + endPosition);
+        throw new DamagedLogException(directory, endPosition);
       }
       fingerprint =
           endPosition == lastBasePosition
@@ -97,6 +95,18 @@ public final class RecordLog implements Closeable {
   public static long findStartPosition(Disk disk, Path directory) throws IOException {
     NavigableSet<Long> basePositions = LogFormat.listBasePositions(disk, directory);
     return basePositions.isEmpty() ? 0 : basePositions.first();
+  }
+
+  /** Returns where a damaged log can continue: at the next segment, which is created if need be. */
+  public static long skipDamage(Disk disk, Path directory, long damagedPosition)
+      throws IOException {
+    NavigableSet<Long> basePositions = LogFormat.listBasePositions(disk, directory);
+    Long position = basePositions.higher(damagedPosition);
+    if (position == null) {
+      position = damagedPosition + 1;
+      LogFormat.createSegment(disk, directory, position, 0);
+    }
+    return position;
   }
 
   /** Appends one entry and returns its position. It is readable and durable after {@link #sync}. */
@@ -170,7 +180,8 @@ public final class RecordLog implements Closeable {
     }
   }
 
-  private void startSegment() throws IOException {
+  /** Syncs the log, and appends to a new file from now on. */
+  public void startSegment() throws IOException {
     sync();
     segment.close();
     LogFormat.createSegment(disk, directory, endPosition, fingerprint);

@@ -76,7 +76,16 @@ public record SourceHistory(
     return getSequence(generations.getLast());
   }
 
-  boolean hasIdentity(int sourceTimeline, String name) {
+  /** Returns the sequence of the deltas that lead to cut {@code cutEpoch}. */
+  public SequenceId getSequenceAt(long cutEpoch) {
+    return getSequence(getGenerationAt(cutEpoch));
+  }
+
+  public boolean isCurrentGenerationBroken() {
+    return !breaks.isEmpty() && breaks.getLast().generation() == generations.getLast().firstEpoch();
+  }
+
+  public boolean hasIdentity(int sourceTimeline, String name) {
     return timeline == sourceTimeline && getName().equals(name);
   }
 
@@ -117,7 +126,7 @@ public record SourceHistory(
                   List.of(),
                   State.ACTIVE);
       case ReportBreak report ->
-          breaks.stream().anyMatch(known -> known.generation() == report.generation())
+          isCurrentGenerationBroken()
               ? this
               : addEvents(
                   List.of(),

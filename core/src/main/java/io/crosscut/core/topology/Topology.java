@@ -1,6 +1,9 @@
 package io.crosscut.core.topology;
 
 import io.crosscut.core.UsageException;
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.topology.TopologyChange.DefineSources;
 import io.crosscut.core.topology.TopologyChange.SourceChange;
 import io.crosscut.core.topology.TopologyChange.SourceDefinition;
@@ -9,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Which sources, streams and generations every cut covers. Changes only add to it, so a newer
@@ -18,7 +22,15 @@ import java.util.TreeMap;
  * @param sources the sources of all timelines, oldest first
  */
 public record Topology(int timeline, long epoch, List<SourceHistory> sources) {
+  /** The end of a range of epochs that is still open. */
+  public static final long MAX_EPOCH = Long.MAX_VALUE - 1;
+
   public static final Topology NONE = new Topology(0, 0, List.of());
+
+  /** Returns the topology with which a new backup of {@code config} starts. */
+  public static Topology fromConfig(ClusterConfig config) {
+    return NONE.applyChange(DefineSources.fromConfig(config), config.getTimeline(), 0);
+  }
 
   /**
    * Returns the topology after {@code change}, which is committed with the record of {@code
@@ -75,6 +87,44 @@ public record Topology(int timeline, long epoch, List<SourceHistory> sources) {
         .toList();
   }
 
+  public Optional<Generation> findGeneration(SequenceId sequence) {
+    return streamGenerations(sequence)
+        .filter(generation -> generation.firstEpoch() == sequence.generation())
+        .findFirst();
+  }
+
+  /** Returns the epochs of the cuts that contain {@code source}. */
+  public IntervalSet getEpochsOf(SourceHistory source) {
+    return IntervalSet.ofRange(source.getFirstEpoch(), findLastEpochOf(source.timeline()));
+  }
+
+  /**
+   * Returns the epochs of the cuts that need the generation of {@code sequence}, if it is known.
+   */
+  public IntervalSet getEpochsOf(SequenceId sequence) {
+    return findGeneration(sequence).isEmpty()
+        ? IntervalSet.EMPTY
+        : IntervalSet.ofRange(
+            sequence.generation(),
+            streamGenerations(sequence)
+                .mapToLong(generation -> generation.firstEpoch() - 1)
+                .filter(last -> last >= sequence.generation())
+                .reduce(findLastEpochOf(sequence.timeline()), Math::min));
+  }
+
+  /**
+   * Returns the first epoch after {@code cutEpoch} that starts a generation, or {@code
+   * Long.MAX_VALUE}.
+   */
+  public long findNextGenerationEpoch(long cutEpoch) {
+    return sources.stream()
+        .flatMap(source -> source.generations().stream())
+        .mapToLong(Generation::firstEpoch)
+        .filter(first -> first > cutEpoch)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Returns the breaks that flag cut {@code cutEpoch} as possibly not closed. */
   public List<HistoryBreak> listBreaksBefore(long cutEpoch) {
     return sources.stream()
@@ -109,5 +159,23 @@ public record Topology(int timeline, long epoch, List<SourceHistory> sources) {
             definition ->
                 changed.add(SourceHistory.create(definition, changeTimeline, firstEpoch)));
     return changed;
+  }
+
+  private Stream<Generation> streamGenerations(SequenceId sequence) {
+    return findSource(sequence.timeline(), sequence.source())
+        .map(SourceHistory::generations)
+        .orElse(List.of())
+        .stream();
+  }
+
+  private long findLastEpochOf(int sourceTimeline) {
+    return sourceTimeline >= timeline
+        ? MAX_EPOCH
+        : sources.stream()
+                .filter(source -> source.timeline() > sourceTimeline)
+                .findFirst()
+                .orElseThrow()
+                .getFirstEpoch()
+            - 1;
   }
 }

@@ -12,6 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class FramesTest {
+  private static final SequenceId SEQUENCE = new SequenceId("s", 1, 1, 0);
   private static final FrameSetId SET = FrameSetId.forRecords(3, 99);
 
   @Test
@@ -19,8 +20,8 @@ class FramesTest {
     byte[] zeros = new byte[10_000];
     byte[] noise = new byte[10_000];
     new Random(1).nextBytes(noise);
-    Frame compressed = Frames.encode("s", SET, 0, zeros, 9_000);
-    Frame plain = Frames.encode("s", SET, 0, noise, 9_000);
+    Frame compressed = Frames.encode(SEQUENCE, SET, 0, zeros, 9_000);
+    Frame plain = Frames.encode(SEQUENCE, SET, 0, noise, 9_000);
     assertThat(compressed.payload().length).isLessThan(100);
     assertThat(plain.compression()).isEqualTo(Compression.NONE);
     assertThat(Frames.decode(compressed)).isEqualTo(new byte[9_000]);
@@ -29,10 +30,10 @@ class FramesTest {
 
   @Test
   void rejectsFlippedBitAndWrongIndex() {
-    Frame frame = Frames.encode("s", SET, 0, new byte[100], 100);
+    Frame frame = Frames.encode(SEQUENCE, SET, 0, new byte[100], 100);
     Frame misplaced =
         new Frame(
-            "s",
+            SEQUENCE,
             SET,
             1,
             frame.compression(),

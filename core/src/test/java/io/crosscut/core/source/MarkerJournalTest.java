@@ -47,6 +47,6 @@ class MarkerJournalTest {
 
   private static MarkerEntry createEntry(long epoch) {
     long[] values = new Random(epoch).longs(64).toArray();
-    return new MarkerEntry(new Marker(epoch, values, values), null, epoch);
+    return new MarkerEntry(1, new Marker(epoch, values, values), null, epoch);
   }
 }

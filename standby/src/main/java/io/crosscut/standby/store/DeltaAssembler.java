@@ -6,10 +6,12 @@ import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.protocol.ShippingProtocol.Inventory;
+import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 import io.crosscut.core.protocol.ShippingProtocol.PartialSet;
 import io.crosscut.standby.store.StoreEntry.DeltaEntry;
 import io.crosscut.standby.store.StoreEntry.SetPositions;
@@ -22,25 +24,23 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Collects the frames of one source, which arrive in any order and possibly twice, until they form
- * complete deltas. It does no I/O, and its memory follows the incomplete deltas only.
+ * Collects the frames of one sequence, which arrive in any order and possibly twice, until they
+ * form complete deltas. It does no I/O, and its memory follows the incomplete deltas only.
  */
 final class DeltaAssembler {
-  /** A frame in the log. */
-  record FrameLocation(int index, long position, int payloadBytes) {}
-
   /** A checkpointed set. */
   record SavedSet(FrameSetId id, List<FrameLocation> frames, long touchedAtEpoch) {}
 
   /** The checkpointed state of an assembler. */
   record SavedState(
+      SequenceId sequence,
       IntervalSet completeEpochs,
+      long expiredThrough,
       List<SavedSet> sets,
       List<DeltaManifest> manifests,
-      long newestMarkerEpoch,
-      long newestMarkerHash) {
-    static final SavedState EMPTY = new SavedState(IntervalSet.EMPTY, List.of(), List.of(), 0, 0);
-  }
+      NewestMarker newestMarker,
+      ChainLinks.SavedState links,
+      long partCount) {}
 
   /** Chunks that no delta has claimed after this many further deltas are an abandoned upload. */
   private static final long BLOB_EXPIRY_EPOCHS = 6000;
@@ -57,44 +57,63 @@ final class DeltaAssembler {
     }
   }
 
-  private final String source;
+  private final SequenceId sequence;
   private final Map<FrameSetId, OpenSet> openSets = new LinkedHashMap<>();
   private final Map<FrameSetId, DeltaManifest> manifests = new LinkedHashMap<>();
+  private final ChainLinks links;
   private IntervalSet completeEpochs;
-  private long newestMarkerEpoch;
-  private long newestMarkerHash;
+  private long expiredThrough;
+  private NewestMarker newestMarker;
+  private long partCount;
 
-  DeltaAssembler(String source, SavedState state) {
-    this.source = source;
+  DeltaAssembler(SequenceId sequence) {
+    this(
+        new SavedState(
+            sequence,
+            IntervalSet.EMPTY,
+            0,
+            List.of(),
+            List.of(),
+            NewestMarker.NONE,
+            ChainLinks.SavedState.EMPTY,
+            0));
+    expireThrough(sequence.getFirstNumber() - 1);
+  }
+
+  DeltaAssembler(SavedState state) {
+    sequence = state.sequence();
     completeEpochs = state.completeEpochs();
-    newestMarkerEpoch = state.newestMarkerEpoch();
-    newestMarkerHash = state.newestMarkerHash();
+    expiredThrough = state.expiredThrough();
+    newestMarker = state.newestMarker();
+    links = new ChainLinks(state.links());
+    partCount = state.partCount();
     state.manifests().forEach(manifest -> manifests.put(manifest.getManifestSet(), manifest));
-    for (SavedSet set : state.sets()) {
-      set.frames().forEach(frame -> getOrCreateSet(set.id()).addFrame(frame, set.touchedAtEpoch()));
-    }
+    addSets(state.sets(), 0);
   }
 
   SavedState saveState() {
-    List<SavedSet> sets =
-        openSets.entrySet().stream()
-            .map(
-                set ->
-                    new SavedSet(
-                        set.getKey(),
-                        List.copyOf(set.getValue().frames.values()),
-                        set.getValue().touchedAtEpoch))
-            .toList();
     return new SavedState(
-        completeEpochs, sets, List.copyOf(manifests.values()), newestMarkerEpoch, newestMarkerHash);
+        sequence,
+        completeEpochs,
+        expiredThrough,
+        saveSets(),
+        List.copyOf(manifests.values()),
+        newestMarker,
+        links.saveState(),
+        partCount);
   }
 
-  Inventory createInventory() {
+  SequenceSnapshot createSnapshot() {
     List<PartialSet> sets =
         openSets.entrySet().stream()
             .map(set -> new PartialSet(set.getKey(), set.getValue().indexes))
             .toList();
-    return new Inventory(completeEpochs, sets, newestMarkerEpoch, newestMarkerHash);
+    return new SequenceSnapshot(
+        new Inventory(completeEpochs, sets),
+        newestMarker,
+        expiredThrough,
+        links.getBrokenEpochs(),
+        partCount);
   }
 
   boolean needsFrame(Frame frame) {
@@ -108,14 +127,20 @@ final class DeltaAssembler {
     if (frame.set().kind() == FrameSetId.Kind.MANIFEST) {
       DeltaManifest manifest = DeltaManifest.decode(frame);
       manifests.put(frame.set(), manifest);
-      if (manifest.getEpoch() > newestMarkerEpoch) {
-        newestMarkerEpoch = manifest.getEpoch();
-        newestMarkerHash = manifest.markerEntry().computeHash();
+      if (manifest.getEpoch() > newestMarker.epoch()) {
+        newestMarker =
+            newestMarker.getMaximum(
+                new NewestMarker(
+                    manifest.getEpoch(),
+                    manifest.markerEntry().computeHash(),
+                    manifest.context().topologyEpoch(),
+                    manifest.context().savedEpoch()));
       }
     }
     getOrCreateSet(frame.set())
         .addFrame(
-            new FrameLocation(frame.index(), position, frame.payload().length), newestMarkerEpoch);
+            new FrameLocation(frame.index(), position, frame.payload().length),
+            newestMarker.epoch());
   }
 
   /** Returns an entry for each epoch whose frames are now all present. */
@@ -132,8 +157,11 @@ final class DeltaAssembler {
 
   /** Forgets the frames that {@code entry} now locates, and other sessions' frames of its epoch. */
   void markComplete(DeltaEntry entry) {
-    long epoch = entry.delta().manifest().getEpoch();
+    DeltaManifest manifest = entry.delta().manifest();
+    long epoch = manifest.getEpoch();
+    links.addDelta(manifest, completeEpochs);
     completeEpochs = completeEpochs.add(epoch);
+    partCount = manifest.baseEnd() == null ? partCount : epoch;
     entry.sets().forEach(set -> openSets.remove(set.set()));
     manifests.keySet().removeIf(set -> set.getEpoch() == epoch);
     long expiryEpoch = completeEpochs.findFirstAbsent(1) - BLOB_EXPIRY_EPOCHS;
@@ -143,11 +171,44 @@ final class DeltaAssembler {
             set ->
                 set.getKey().getEpoch() == epoch
                     || (set.getKey().kind() == FrameSetId.Kind.BLOB
-                        && set.getValue().touchedAtEpoch < expiryEpoch));
+                        && Math.max(set.getValue().touchedAtEpoch, sequence.getFirstNumber())
+                            < expiryEpoch));
   }
 
-  /** Returns the frames of incomplete deltas that {@code request} asks for, oldest epoch first. */
-  NavigableMap<Long, List<Long>> findRepairPositions(RepairRequest request) {
+  /** Makes a damaged delta incomplete, so that repair fetches the frames that are not intact. */
+  void reopenDelta(DeltaCheck check) {
+    if (check.epoch() > expiredThrough) {
+      completeEpochs = completeEpochs.subtract(IntervalSet.ofRange(check.epoch(), check.epoch()));
+      check
+          .intactFrames()
+          .forEach(
+              (set, frames) ->
+                  addSets(List.of(new SavedSet(set, frames, newestMarker.epoch())), 0));
+      if (check.manifest() != null) {
+        manifests.put(check.manifest().getManifestSet(), check.manifest());
+      }
+    }
+  }
+
+  /** Forgets the deltas up to {@code epoch}, complete or not. */
+  void expireThrough(long epoch) {
+    expiredThrough = Math.max(expiredThrough, epoch);
+    completeEpochs = completeEpochs.unite(IntervalSet.ofRange(1, epoch));
+    links.expireThrough(epoch);
+    openSets.keySet().removeIf(set -> completeEpochs.contains(set.getEpoch()));
+    manifests.keySet().retainAll(openSets.keySet());
+  }
+
+  /** Forgets the frames of incomplete deltas and uploads before {@code position}. */
+  void discardFramesBefore(long position) {
+    List<SavedSet> sets = saveSets();
+    openSets.clear();
+    addSets(sets, position);
+    manifests.keySet().retainAll(openSets.keySet());
+  }
+
+  /** Locates the frames that {@code request} asks for. */
+  RepairPlan planRepair(RepairRequest request) {
     Map<FrameSetId, Long> epochsBySet = new LinkedHashMap<>();
     openSets.keySet().forEach(set -> epochsBySet.put(set, set.getEpoch()));
     for (DeltaManifest manifest : manifests.values()) {
@@ -172,7 +233,26 @@ final class DeltaAssembler {
                             .add(frame.position()));
           }
         });
-    return positionsByEpoch;
+    return new RepairPlan(request, createSnapshot().getStoredEpochs(), positionsByEpoch);
+  }
+
+  private List<SavedSet> saveSets() {
+    return openSets.entrySet().stream()
+        .map(
+            set ->
+                new SavedSet(
+                    set.getKey(),
+                    List.copyOf(set.getValue().frames.values()),
+                    set.getValue().touchedAtEpoch))
+        .toList();
+  }
+
+  private void addSets(List<SavedSet> sets, long minPosition) {
+    for (SavedSet set : sets) {
+      set.frames().stream()
+          .filter(frame -> frame.position() >= minPosition)
+          .forEach(frame -> getOrCreateSet(set.id()).addFrame(frame, set.touchedAtEpoch()));
+    }
   }
 
   private boolean hasFrames(FrameSetId id, int count) {
@@ -193,7 +273,7 @@ final class DeltaAssembler {
         compressedBytes += frames.stream().mapToLong(FrameLocation::payloadBytes).sum();
       }
     }
-    return new DeltaEntry(source, new Delta(manifest, compressedBytes), sets);
+    return new DeltaEntry(sequence, new Delta(manifest, compressedBytes), sets);
   }
 
   private OpenSet getOrCreateSet(FrameSetId id) {

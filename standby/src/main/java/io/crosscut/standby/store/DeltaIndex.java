@@ -1,51 +1,98 @@
 package io.crosscut.standby.store;
 
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.DiskFile;
-import io.crosscut.core.storage.AtomicFiles;
 import io.crosscut.core.storage.FileFormat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
 
 /**
- * One source's file of log positions of delta entries, 8 bytes for each epoch. It is synced only
- * for a checkpoint: replaying the log rewrites the later slots.
+ * The log positions of a store's delta entries, 8 bytes for each. It is synced only for a
+ * checkpoint: replaying the log rewrites the later slots. A reader verifies the entry that a slot
+ * leads to, so the files need no checksum.
  */
 final class DeltaIndex implements Closeable {
   private static final FileFormat FORMAT = new FileFormat("XIDX", 1);
+  private static final long SLOTS_PER_FILE = 1 << 16;
 
-  private final DiskFile file;
+  private final Disk disk;
+  private final Path directory;
+  private final Map<Path, DiskFile> unsyncedFiles = new LinkedHashMap<>();
 
-  DeltaIndex(Disk disk, Path path) throws IOException {
-    if (!disk.exists(path)) {
-      AtomicFiles.replace(disk, path, FORMAT.encodeHeader());
-    }
-    FORMAT.openForReading(disk, path).close();
-    file = disk.openForWriting(path);
+  DeltaIndex(Disk disk, Path storeDirectory) {
+    this.disk = disk;
+    directory = storeDirectory.resolve("index");
   }
 
-  void writePosition(long epoch, long position) throws IOException {
+  void writePosition(SequenceId sequence, long epoch, long position) throws IOException {
+    Path path = getPath(sequence, epoch);
+    DiskFile file = unsyncedFiles.get(path);
+    if (file == null) {
+      disk.createDirectories(directory);
+      file = disk.openForWriting(path);
+      unsyncedFiles.put(path, file);
+      file.write(FORMAT.encodeHeader(), 0);
+    }
     file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, position), getSlotOffset(epoch));
   }
 
-  long readPosition(long epoch) throws IOException {
-    ByteBuffer slot = ByteBuffer.allocate(Long.BYTES);
-    file.read(slot, getSlotOffset(epoch));
-    return slot.getLong(0);
+  long readPosition(SequenceId sequence, long epoch) throws IOException {
+    try (DiskFile file = disk.openForReading(getPath(sequence, epoch))) {
+      ByteBuffer slot = ByteBuffer.allocate(Long.BYTES);
+      file.read(slot, getSlotOffset(epoch));
+      return slot.getLong(0);
+    }
   }
 
   void sync() throws IOException {
-    file.sync();
+    for (DiskFile file : unsyncedFiles.values()) {
+      file.sync();
+    }
+    if (!unsyncedFiles.isEmpty()) {
+      disk.syncDirectory(directory);
+    }
+    close();
+  }
+
+  /** Deletes the files of other sequences, and those with expired slots only. */
+  void retainFiles(Map<SequenceId, SequenceSnapshot> sequences) throws IOException {
+    Set<Path> retained = new HashSet<>();
+    sequences.forEach(
+        (sequence, content) -> {
+          for (long epoch = content.expiredThrough() + 1;
+              epoch < content.newestMarker().epoch() + SLOTS_PER_FILE;
+              epoch += SLOTS_PER_FILE) {
+            retained.add(getPath(sequence, epoch));
+          }
+        });
+    for (String name : disk.listNames(directory)) {
+      if (!retained.contains(directory.resolve(name))) {
+        disk.delete(directory.resolve(name));
+      }
+    }
+  }
+
+  private Path getPath(SequenceId sequence, long epoch) {
+    return directory.resolve(sequence + "." + epoch / SLOTS_PER_FILE);
   }
 
   private static long getSlotOffset(long epoch) {
-    return FileFormat.HEADER_BYTES + (epoch - 1) * Long.BYTES;
+    return FileFormat.HEADER_BYTES + epoch % SLOTS_PER_FILE * Long.BYTES;
   }
 
+  /** A later write opens its file again. */
   @Override
   public void close() throws IOException {
-    file.close();
+    for (DiskFile file : unsyncedFiles.values()) {
+      file.close();
+    }
+    unsyncedFiles.clear();
   }
 }

@@ -1,218 +1,256 @@
 package io.crosscut.standby.store;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
-import io.crosscut.core.UsageException;
 import io.crosscut.core.codec.Cbor;
-import io.crosscut.core.codec.Hashes;
-import io.crosscut.core.config.SourceTopology;
-import io.crosscut.core.config.Topology;
-import io.crosscut.core.frame.DeltaManifest;
-import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.codec.CorruptDataException;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Disk;
-import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
+import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
-import io.crosscut.core.protocol.ShippingProtocol.Inventory;
 import io.crosscut.core.storage.AtomicFiles;
+import io.crosscut.core.storage.DamagedLogException;
 import io.crosscut.core.storage.FileFormat;
-import io.crosscut.core.storage.LogReader;
 import io.crosscut.core.storage.RecordLog;
+import io.crosscut.core.topology.Topology;
 import io.crosscut.standby.store.StoreEntry.DeltaEntry;
 import io.crosscut.standby.store.StoreEntry.FrameEntry;
+import io.crosscut.standby.store.StoreEntry.RetentionEntry;
 import io.crosscut.standby.store.StoreEntry.StateEntry;
-import io.crosscut.standby.store.StoreSnapshot.SourceSnapshot;
+import io.crosscut.standby.store.StoreEntry.TopologyEntry;
+import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A standby's disk: one log for all sources, so that one fsync covers everything received, with an
- * index for each source and a checkpoint that bounds the replay at start. One thread uses it.
+ * One log for any number of sequences, so that one fsync covers everything received, with an index
+ * and a checkpoint that bounds the replay at start. One thread uses it.
  */
-public final class FrameStore {
-  /** Where the frames for a repair request are. */
-  public record RepairPlan(
-      RepairRequest request,
-      IntervalSet completeEpochs,
-      NavigableMap<Long, List<Long>> partialPositions) {
-    /** Returns the first epoch after {@code epoch} of which this node has any frame. */
-    long findNextEpoch(long epoch) {
-      return Math.min(
-          completeEpochs.findFirstPresent(epoch + 1),
-          requireNonNullElse(partialPositions.higherKey(epoch), Long.MAX_VALUE));
-    }
-  }
-
-  /** A cut that this node holds. */
-  public record HeldCut(long hash, @Nullable EpochRecord nextEpoch) {}
-
+public final class FrameStore implements Closeable {
   private record Checkpoint(
-      Topology topology,
       long logPosition,
       NodeState state,
-      Map<String, DeltaAssembler.SavedState> assemblers,
-      Map<String, Long> heldEpochs) {}
+      Topology topology,
+      Retention retention,
+      List<DeltaAssembler.SavedState> assemblers,
+      Map<Long, Long> regions) {
+    static final Checkpoint EMPTY =
+        new Checkpoint(0, NodeState.EMPTY_DISK, Topology.NONE, Retention.NONE, List.of(), Map.of());
+  }
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(FrameStore.class);
   private static final FileFormat CHECKPOINT_FORMAT = new FileFormat("XCKP", 1);
-  private static final long SEGMENT_BYTES = 512 << 20;
   private static final long CHECKPOINT_INTERVAL_BYTES = 256 << 20;
   private static final long CHECKPOINT_INTERVAL_ENTRIES = 50_000;
 
   private final Disk disk;
   private final Path directory;
-  private final Topology topology;
-  private final Map<String, DeltaAssembler> assemblers = new LinkedHashMap<>();
-  private final Map<String, DeltaIndex> indexes = new LinkedHashMap<>();
-  private final Map<String, SourceSnapshot> sources = new LinkedHashMap<>();
-  private final Set<String> changedSources = new LinkedHashSet<>();
+  private final Map<SequenceId, DeltaAssembler> assemblers = new LinkedHashMap<>();
+  private final Map<SequenceId, SequenceSnapshot> sequences = new LinkedHashMap<>();
+  private final Set<SequenceId> changedSequences = new LinkedHashSet<>();
+  private final DeltaIndex index;
+  private final LogRegions regions;
   private final RecordLog log;
-  private final StoreReader reader;
   private NodeState state;
+  private Topology topology;
+  private Retention retention;
   private long checkpointPosition;
   private long entriesSinceCheckpoint;
 
-  /** Opens or creates the store in a locked data directory. */
-  public FrameStore(Disk disk, Path directory, Topology topology) throws IOException {
+  /** Opens or creates a store inside a locked data directory. */
+  public FrameStore(Disk disk, Path directory, long segmentBytes) throws IOException {
     this.disk = disk;
     this.directory = directory;
-    this.topology = topology;
-    Checkpoint checkpoint =
-        AtomicFiles.readValue(disk, getCheckpointPath(), CHECKPOINT_FORMAT, Checkpoint.class)
-            .orElse(new Checkpoint(topology, 0, NodeState.EMPTY_DISK, Map.of(), Map.of()));
-    if (!checkpoint.topology().equals(topology)) {
-      throw new UsageException(
-          "data_directory "
-              + directory
-              + " holds a backup of other sources or streams than the [[standin]] tables list; undo"
-              + " the change to those tables");
-    }
+    Checkpoint checkpoint = readCheckpoint();
     state = checkpoint.state();
-    disk.createDirectories(directory.resolve("index"));
-    for (SourceTopology source : topology.sources()) {
-      String name = source.name();
-      assemblers.put(
-          name,
-          new DeltaAssembler(
-              name, checkpoint.assemblers().getOrDefault(name, DeltaAssembler.SavedState.EMPTY)));
-      indexes.put(name, new DeltaIndex(disk, directory.resolve("index").resolve(name)));
-      sources.put(
-          name,
-          new SourceSnapshot(Inventory.EMPTY, checkpoint.heldEpochs().getOrDefault(name, 0L)));
-      changedSources.add(name);
-    }
-    reader = createReader();
-    log =
-        new RecordLog(
-            disk,
-            getLogDirectory(),
-            SEGMENT_BYTES,
-            checkpoint.logPosition(),
-            entry -> applyEntry(Cbor.decode(entry.body(), StoreEntry.class), entry.position()));
+    topology = checkpoint.topology();
+    retention = checkpoint.retention();
+    checkpoint
+        .assemblers()
+        .forEach(saved -> assemblers.put(saved.sequence(), new DeltaAssembler(saved)));
+    changedSequences.addAll(assemblers.keySet());
+    index = new DeltaIndex(disk, directory);
+    regions = new LogRegions(checkpoint.regions());
+    log = recoverLog(segmentBytes, checkpoint.logPosition());
     commit();
     writeCheckpoint();
   }
 
-  /** Returns a reader for another thread. */
-  public StoreReader createReader() {
-    return new StoreReader(new LogReader(disk, getLogDirectory()), indexes);
-  }
-
   /** Appends {@code frame} unless it is a duplicate. It counts after {@link #commit}. */
   public void appendFrame(Frame frame) throws IOException {
-    if (getAssembler(frame.source()).needsFrame(frame)) {
+    if (getAssembler(frame.sequence()).needsFrame(frame)) {
       appendEntry(new FrameEntry(frame));
     }
   }
 
-  /** Replaces the node's state. It counts after {@link #commit}. */
-  public void appendState(NodeState newState) throws IOException {
-    appendEntry(new StateEntry(newState));
+  /** Appends those of the values that have changed. They count after {@link #commit}. */
+  public void appendMetadata(NodeState newState, Topology newTopology, Retention newRetention)
+      throws IOException {
+    if (!newTopology.equals(topology)) {
+      appendEntry(new TopologyEntry(newTopology));
+    }
+    if (!newRetention.equals(retention)) {
+      appendEntry(new RetentionEntry(newRetention));
+    }
+    if (!newState.equals(state)) {
+      appendEntry(new StateEntry(newState));
+    }
   }
 
-  /** Makes everything appended durable with one fsync. */
-  public void commit() throws IOException {
-    for (String source : changedSources) {
-      for (DeltaEntry entry : getAssembler(source).findCompleteDeltas()) {
-        appendEntry(entry);
-      }
+  /** Makes everything appended durable with one fsync, and returns the deltas that it completes. */
+  public List<DeltaEntry> commit() throws IOException {
+    List<DeltaEntry> completed = new ArrayList<>();
+    changedSequences.forEach(
+        sequence -> completed.addAll(getAssembler(sequence).findCompleteDeltas()));
+    for (DeltaEntry entry : completed) {
+      appendEntry(entry);
     }
     log.sync();
-    for (String source : changedSources) {
-      Inventory inventory = getAssembler(source).createInventory();
-      sources.put(
-          source,
-          new SourceSnapshot(inventory, findHeldEpoch(source, inventory.getCompleteThrough())));
-    }
-    changedSources.clear();
+    changedSequences.forEach(
+        sequence -> sequences.put(sequence, getAssembler(sequence).createSnapshot()));
+    changedSequences.clear();
+    return completed;
   }
 
-  /** Returns what the last {@link #commit} made durable. */
-  public StoreSnapshot createSnapshot() throws IOException {
-    long heldEpoch = getHeldEpoch();
+  /** Returns the durable content. This and the methods below may be called only between commits. */
+  public StoreSnapshot createSnapshot() {
     return new StoreSnapshot(
         state,
-        heldEpoch,
-        heldEpoch == 0 ? 0 : readHeldCut(heldEpoch).hash(),
-        new LinkedHashMap<>(sources));
+        topology,
+        retention,
+        new LinkedHashMap<>(sequences),
+        log.getEndPosition() - log.getStartPosition());
   }
 
-  public NodeState getState() {
-    return state;
-  }
-
-  public long getHeldEpoch() {
-    return sources.values().stream().mapToLong(SourceSnapshot::heldEpoch).min().orElse(0);
-  }
-
-  /** Reads cut {@code epoch}, which must be between 1 and {@link #getHeldEpoch}. */
-  public HeldCut readHeldCut(long epoch) throws IOException {
-    long hash = 0;
-    EpochRecord nextEpoch = null;
-    for (String source : sources.keySet()) {
-      DeltaManifest manifest = readManifest(source, epoch);
-      hash = Hashes.extendChain(hash, manifest.getChain());
-      nextEpoch = nextEpoch == null ? manifest.markerEntry().nextEpoch() : nextEpoch;
-    }
-    return new HeldCut(hash, nextEpoch);
-  }
-
-  /** Locates the frames that {@code request} asks for. Call it only between commits. */
   public RepairPlan planRepair(RepairRequest request) {
-    return new RepairPlan(
-        request,
-        requireNonNull(sources.get(request.source())).inventory().completeEpochs(),
-        getAssembler(request.source()).findRepairPositions(request));
+    return assemblers
+        .getOrDefault(request.sequence(), new DeltaAssembler(request.sequence()))
+        .planRepair(request);
   }
 
-  public boolean isCheckpointDue() {
-    return log.getEndPosition() - checkpointPosition >= CHECKPOINT_INTERVAL_BYTES
-        || entriesSinceCheckpoint >= CHECKPOINT_INTERVAL_ENTRIES;
+  /** Returns the bytes that only the deltas up to {@code epoch} need. Any thread may call it. */
+  public long getBytesThrough(long epoch) {
+    return regions.getBytesThrough(epoch);
   }
 
-  /** Lets the next start skip the log written so far. Call it only between commits. */
-  public void writeCheckpoint() throws IOException {
-    Map<String, DeltaAssembler.SavedState> savedStates = new LinkedHashMap<>();
-    Map<String, Long> heldEpochs = new LinkedHashMap<>();
-    for (DeltaIndex index : indexes.values()) {
-      index.sync();
+  /**
+   * Makes damaged deltas incomplete, and stops writing to a file that may be gone or truncated.
+   * Returns those of {@code checks} whose delta has not expired meanwhile.
+   */
+  public List<DeltaCheck> reopenDeltas(List<DeltaCheck> checks) throws IOException {
+    StoreSnapshot snapshot = createSnapshot();
+    List<DeltaCheck> damaged =
+        checks.stream()
+            .filter(check -> snapshot.getSequence(check.sequence()).isStored(check.epoch()))
+            .toList();
+    if (!damaged.isEmpty()) {
+      for (DeltaCheck check : damaged) {
+        getAssembler(check.sequence()).reopenDelta(check);
+        changedSequences.add(check.sequence());
+      }
+      log.startSegment();
+      commit();
+      writeCheckpoint();
     }
-    assemblers.forEach((source, assembler) -> savedStates.put(source, assembler.saveState()));
-    sources.forEach((source, snapshot) -> heldEpochs.put(source, snapshot.heldEpoch()));
+    return damaged;
+  }
+
+  /**
+   * Durably forgets each sequence's deltas up to the given epoch, and the whole sequence for {@code
+   * Long.MAX_VALUE}. Returns the position for {@link #deleteSegmentsBefore}.
+   */
+  public long expireDeltas(Map<SequenceId, Long> lastEpochs) throws IOException {
+    lastEpochs.forEach(
+        (sequence, epoch) -> {
+          if (epoch == Long.MAX_VALUE) {
+            assemblers.remove(sequence);
+            sequences.remove(sequence);
+          } else {
+            getAssembler(sequence).expireThrough(epoch);
+          }
+        });
+    long position =
+        regions.findTrimPosition(
+            assemblers.values().stream()
+                .mapToLong(assembler -> assembler.createSnapshot().expiredThrough())
+                .min()
+                .orElse(0));
+    regions.trimBefore(position);
+    assemblers.values().forEach(assembler -> assembler.discardFramesBefore(position));
+    changedSequences.addAll(assemblers.keySet());
+    commit();
+    writeCheckpoint();
+    index.retainFiles(sequences);
+    return position;
+  }
+
+  /** Frees expired data. It is slow, so another thread may call it at any time. */
+  public void deleteSegmentsBefore(long position) throws IOException {
+    log.trimBefore(position);
+  }
+
+  public void writeCheckpointIfDue() throws IOException {
+    if (log.getEndPosition() - checkpointPosition >= CHECKPOINT_INTERVAL_BYTES
+        || entriesSinceCheckpoint >= CHECKPOINT_INTERVAL_ENTRIES) {
+      writeCheckpoint();
+    }
+  }
+
+  /** Lets the next start skip the log written so far. */
+  public void writeCheckpoint() throws IOException {
+    index.sync();
     checkpointPosition = log.getEndPosition();
     entriesSinceCheckpoint = 0;
     AtomicFiles.writeValue(
         disk,
         getCheckpointPath(),
         CHECKPOINT_FORMAT,
-        new Checkpoint(topology, checkpointPosition, state, savedStates, heldEpochs));
+        new Checkpoint(
+            checkpointPosition,
+            state,
+            topology,
+            retention,
+            assemblers.values().stream().map(DeltaAssembler::saveState).toList(),
+            regions.saveState()));
+  }
+
+  private Checkpoint readCheckpoint() throws IOException {
+    try {
+      return AtomicFiles.readValue(disk, getCheckpointPath(), CHECKPOINT_FORMAT, Checkpoint.class)
+          .orElse(Checkpoint.EMPTY);
+    } catch (CorruptDataException | EOFException e) {
+      LOGGER.error(
+          "replaying the whole log, because the checkpoint is damaged: {}", e.getMessage());
+      return Checkpoint.EMPTY;
+    }
+  }
+
+  /** Skips damage. The lost entries may include a watermark, so the disk then counts as old. */
+  private RecordLog recoverLog(long segmentBytes, long replayPosition) throws IOException {
+    Path logDirectory = StoreLayout.getLogDirectory(directory);
+    try {
+      return new RecordLog(
+          disk,
+          logDirectory,
+          segmentBytes,
+          replayPosition,
+          entry -> applyEntry(Cbor.decode(entry.body(), StoreEntry.class), entry.position()));
+    } catch (DamagedLogException e) {
+      LOGGER.error("{}; the lost part will be fetched from the peers", e.getMessage());
+      RecordLog recovered =
+          recoverLog(segmentBytes, RecordLog.skipDamage(disk, logDirectory, e.getPosition()));
+      state = new NodeState(state.timeline(), state.watermark(), true, state.peerWatermarks());
+      return recovered;
+    }
   }
 
   private void appendEntry(StoreEntry entry) throws IOException {
@@ -223,43 +261,38 @@ public final class FrameStore {
     entriesSinceCheckpoint++;
     switch (entry) {
       case FrameEntry(Frame frame) -> {
-        getAssembler(frame.source()).addFrame(frame, position);
-        changedSources.add(frame.source());
+        getAssembler(frame.sequence()).addFrame(frame, position);
+        changedSequences.add(frame.sequence());
       }
       case DeltaEntry delta -> {
-        getAssembler(delta.source()).markComplete(delta);
-        requireNonNull(indexes.get(delta.source()))
-            .writePosition(delta.delta().manifest().getEpoch(), position);
+        long epoch = delta.delta().manifest().getEpoch();
+        getAssembler(delta.sequence()).markComplete(delta);
+        changedSequences.add(delta.sequence());
+        index.writePosition(delta.sequence(), epoch, position);
+        regions.addDelta(
+            epoch,
+            delta.sets().stream()
+                .flatMapToLong(set -> Arrays.stream(set.positions()))
+                .min()
+                .orElseThrow());
       }
       case StateEntry(NodeState newState) -> state = newState;
+      case TopologyEntry(Topology newTopology) -> topology = newTopology;
+      case RetentionEntry(Retention newRetention) -> retention = newRetention;
     }
   }
 
-  /** Advances over complete deltas while each continues its predecessor's hash chains. */
-  private long findHeldEpoch(String source, long completeThrough) throws IOException {
-    long epoch = requireNonNull(sources.get(source)).heldEpoch();
-    while (epoch < completeThrough
-        && (epoch == 0
-            || readManifest(source, epoch).getChain()
-                == readManifest(source, epoch + 1).previousChain())) {
-      epoch++;
-    }
-    return epoch;
-  }
-
-  private DeltaManifest readManifest(String source, long epoch) throws IOException {
-    return reader.readDeltaEntry(source, epoch).delta().manifest();
-  }
-
-  private DeltaAssembler getAssembler(String source) {
-    return requireNonNull(assemblers.get(source), source);
+  private DeltaAssembler getAssembler(SequenceId sequence) {
+    return assemblers.computeIfAbsent(sequence, DeltaAssembler::new);
   }
 
   private Path getCheckpointPath() {
     return directory.resolve("checkpoint");
   }
 
-  private Path getLogDirectory() {
-    return directory.resolve("log");
+  @Override
+  public void close() throws IOException {
+    index.close();
+    log.close();
   }
 }

@@ -2,21 +2,31 @@ package io.crosscut.standby.store;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.crosscut.core.frame.FrameSetId;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
+import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import io.crosscut.core.topology.Topology;
 import java.util.List;
 
-/** The entries of a standby's log. */
+/** The entries of a standby's logs. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
-sealed interface StoreEntry {
+public sealed interface StoreEntry {
   /** A frame as it was received. */
   record FrameEntry(Frame frame) implements StoreEntry {}
 
   /** Follows the last frame of a delta, and locates all of them. */
-  record DeltaEntry(String source, Delta delta, List<SetPositions> sets) implements StoreEntry {}
+  record DeltaEntry(SequenceId sequence, Delta delta, List<SetPositions> sets)
+      implements StoreEntry {}
 
   /** Replaces the previous state. */
   record StateEntry(NodeState state) implements StoreEntry {}
+
+  /** Replaces the previous topology. */
+  record TopologyEntry(Topology topology) implements StoreEntry {}
+
+  /** Replaces the previous retention. */
+  record RetentionEntry(Retention retention) implements StoreEntry {}
 
   /** The log position of each frame of {@code set}, by frame index. */
   record SetPositions(FrameSetId set, long[] positions) {}

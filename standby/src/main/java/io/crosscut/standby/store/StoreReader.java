@@ -1,166 +1,178 @@
 package io.crosscut.standby.store;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.core.codec.Cbor;
 import io.crosscut.core.codec.CorruptDataException;
+import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.platform.Disk;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
-import io.crosscut.core.protocol.CatalogProtocol.Deltas;
-import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
 import io.crosscut.core.protocol.CatalogProtocol.ReadFrames;
-import io.crosscut.core.protocol.CatalogProtocol.StoredFrames;
-import io.crosscut.core.protocol.ReplicationProtocol.RepairReply;
-import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
-import io.crosscut.core.protocol.ShippingProtocol.Inventory;
 import io.crosscut.core.storage.LogReader;
 import io.crosscut.standby.store.StoreEntry.DeltaEntry;
 import io.crosscut.standby.store.StoreEntry.FrameEntry;
 import io.crosscut.standby.store.StoreEntry.SetPositions;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Reads a store on one thread, concurrently with its writer. Damaged data is reported as absent, so
- * that the requester turns to another node.
+ * Reads a standby's stores on one thread, concurrently with their writers. Callers ask only for
+ * deltas that a snapshot lists as stored. A read fails if the data is damaged or has since expired.
  */
-public final class StoreReader {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StoreReader.class);
-  private static final int MAX_REPLY_BYTES = 1 << 20;
-  private static final int MAX_REPLY_ITEMS = 512;
+public final class StoreReader implements Closeable {
+  /** Receives frames in order. */
+  @FunctionalInterface
+  public interface FrameVisitor {
+    /** Returns whether to continue. */
+    boolean visitFrame(Frame frame) throws IOException;
+  }
 
-  private final LogReader log;
-  private final Map<String, DeltaIndex> indexes;
+  private final Disk disk;
+  private final StoreLayout layout;
+  private final Map<Path, LogReader> logs = new LinkedHashMap<>();
 
   /** A large delta is read in many requests. */
-  private final Map<String, DeltaEntry> lastEntries = new HashMap<>();
+  private final Map<SequenceId, DeltaEntry> lastEntries = new HashMap<>();
 
-  StoreReader(LogReader log, Map<String, DeltaIndex> indexes) {
-    this.log = log;
-    this.indexes = indexes;
+  public StoreReader(Disk disk, StoreLayout layout) {
+    this.disk = disk;
+    this.layout = layout;
   }
 
-  /** Answers {@code query} from the deltas that {@code inventory} lists as complete. */
-  public Deltas readDeltas(ReadDeltas query, Inventory inventory) throws IOException {
-    List<Delta> deltas = new ArrayList<>();
-    long endEpoch =
-        Math.min(
-            inventory.completeEpochs().findFirstAbsent(query.firstEpoch()),
-            query.firstEpoch() + Math.min(query.count(), MAX_REPLY_ITEMS));
-    try {
-      long byteCount = 0;
-      for (long epoch = query.firstEpoch();
-          epoch < endEpoch && byteCount < MAX_REPLY_BYTES;
-          epoch++) {
-        Delta delta = readDeltaEntry(query.sequence().source(), epoch).delta();
-        deltas.add(delta);
-        byteCount += 64L * (delta.manifest().blobs().size() + delta.manifest().chains().length);
-      }
-    } catch (CorruptDataException e) {
-      reportDamage(e);
-    }
-    return new Deltas(deltas);
+  public Delta readDelta(SequenceId sequence, long epoch) throws IOException {
+    return readDeltaEntry(sequence, epoch).delta();
   }
 
-  /** Answers {@code query} from the deltas that {@code inventory} lists as complete. */
-  public StoredFrames readFrames(ReadFrames query, Inventory inventory) throws IOException {
-    FrameCollector collector = new FrameCollector();
-    try {
-      if (inventory.completeEpochs().contains(query.epoch()) && query.firstIndex() >= 0) {
-        for (SetPositions set : readDeltaEntry(query.sequence().source(), query.epoch()).sets()) {
-          long endIndex =
-              set.set().equals(query.set())
-                  ? Math.min(set.positions().length, (long) query.firstIndex() + query.count())
-                  : 0;
-          for (int index = query.firstIndex(); index < endIndex && !collector.isFull(); index++) {
-            collector.readFrame(set.positions()[index]);
+  /** Passes the frames that {@code query} names to {@code visitor}. */
+  public void readFrames(ReadFrames query, FrameVisitor visitor) throws IOException {
+    for (SetPositions set : readDeltaEntry(query.sequence(), query.epoch()).sets()) {
+      if (set.set().equals(query.set()) && query.firstIndex() >= 0) {
+        long endIndex = Math.min(set.positions().length, (long) query.firstIndex() + query.count());
+        for (int index = query.firstIndex(); index < endIndex; index++) {
+          if (!visitor.visitFrame(readFrame(query.sequence(), set.positions()[index]))) {
+            return;
           }
         }
       }
-    } catch (CorruptDataException e) {
-      reportDamage(e);
     }
-    return new StoredFrames(collector.frames);
   }
 
-  /** Reads the oldest frames that the requester of {@code plan} lacks. */
-  public RepairReply readRepairFrames(FrameStore.RepairPlan plan) throws IOException {
-    RepairRequest request = plan.request();
-    IntervalSet requesterEpochs = request.inventory().completeEpochs();
-    Map<FrameSetId, IntervalSet> requesterSets = request.inventory().indexPartialSets();
-    FrameCollector collector = new FrameCollector();
-    try {
-      for (long epoch = requesterEpochs.findFirstAbsent(1);
-          epoch <= request.throughEpoch() && !collector.isFull();
-          epoch = requesterEpochs.findFirstAbsent(plan.findNextEpoch(epoch))) {
-        for (long position : plan.partialPositions().getOrDefault(epoch, List.of())) {
-          if (!collector.isFull()) {
-            collector.readFrame(position);
-          }
-        }
-        if (plan.completeEpochs().contains(epoch)) {
-          for (SetPositions set : readDeltaEntry(request.source(), epoch).sets()) {
-            IntervalSet present = requesterSets.getOrDefault(set.set(), IntervalSet.EMPTY);
-            for (long index = present.findFirstAbsent(0);
-                index < set.positions().length && !collector.isFull();
-                index = present.findFirstAbsent(index + 1)) {
-              collector.readFrame(set.positions()[(int) index]);
-            }
+  /** Passes the frames of delta {@code epoch} that the requester lacks to {@code visitor}. */
+  public void readRepairFrames(RepairPlan plan, long epoch, FrameVisitor visitor)
+      throws IOException {
+    SequenceId sequence = plan.request().sequence();
+    for (long position : plan.partialPositions().getOrDefault(epoch, List.of())) {
+      if (!visitor.visitFrame(readFrame(sequence, position))) {
+        return;
+      }
+    }
+    if (plan.storedEpochs().contains(epoch)) {
+      Map<FrameSetId, IntervalSet> requesterSets = plan.request().inventory().indexPartialSets();
+      for (SetPositions set : readDeltaEntry(sequence, epoch).sets()) {
+        IntervalSet present = requesterSets.getOrDefault(set.set(), IntervalSet.EMPTY);
+        for (long index = present.findFirstAbsent(0);
+            index < set.positions().length;
+            index = present.findFirstAbsent(index + 1)) {
+          if (!visitor.visitFrame(readFrame(sequence, set.positions()[(int) index]))) {
+            return;
           }
         }
       }
-    } catch (CorruptDataException e) {
-      reportDamage(e);
     }
-    return new RepairReply(request.source(), collector.frames);
   }
 
-  /** Reads the entry of a delta that is known to be complete and durable. */
-  DeltaEntry readDeltaEntry(String source, long epoch) throws IOException {
-    DeltaEntry last = lastEntries.get(source);
+  /** Reads all of a delta through newly opened files, so that a deleted file is noticed too. */
+  public DeltaCheck checkDelta(SequenceId sequence, long epoch) throws IOException {
+    close();
+    DeltaEntry entry;
+    try {
+      entry = readDeltaEntry(sequence, epoch);
+    } catch (IOException e) {
+      return new DeltaCheck(sequence, epoch, describeDamage(e), null, Map.of());
+    }
+    String damage = null;
+    Map<FrameSetId, List<FrameLocation>> intactFrames = new LinkedHashMap<>();
+    for (SetPositions set : entry.sets()) {
+      for (long position : set.positions()) {
+        try {
+          Frame frame = readFrame(sequence, position);
+          intactFrames
+              .computeIfAbsent(set.set(), _ -> new ArrayList<>())
+              .add(new FrameLocation(frame.index(), position, frame.payload().length));
+        } catch (IOException e) {
+          damage = requireNonNullElse(damage, describeDamage(e));
+        }
+      }
+    }
+    DeltaManifest manifest = entry.delta().manifest();
+    return new DeltaCheck(
+        sequence,
+        epoch,
+        damage,
+        intactFrames.containsKey(manifest.getManifestSet()) ? manifest : null,
+        intactFrames);
+  }
+
+  /** Rethrows a failure that says nothing about the data, such as a lack of file descriptors. */
+  private static String describeDamage(IOException failure) throws IOException {
+    if (failure instanceof FileSystemException && !(failure instanceof NoSuchFileException)) {
+      throw failure;
+    }
+    return failure.toString();
+  }
+
+  private DeltaEntry readDeltaEntry(SequenceId sequence, long epoch) throws IOException {
+    DeltaEntry last = lastEntries.get(sequence);
     if (last != null && last.delta().manifest().getEpoch() == epoch) {
       return last;
     }
-    long position = requireNonNull(indexes.get(source)).readPosition(epoch);
-    if (readEntry(position) instanceof DeltaEntry entry
-        && entry.source().equals(source)
+    long position =
+        new DeltaIndex(disk, layout.getStoreDirectory(sequence)).readPosition(sequence, epoch);
+    if (readEntry(sequence, position) instanceof DeltaEntry entry
+        && entry.sequence().equals(sequence)
         && entry.delta().manifest().getEpoch() == epoch) {
-      lastEntries.put(source, entry);
+      lastEntries.put(sequence, entry);
       return entry;
     }
     throw new CorruptDataException(
-        "the index of source " + source + " has a wrong position for epoch " + epoch);
+        "the index of " + sequence + " has a wrong position for epoch " + epoch);
   }
 
-  private StoreEntry readEntry(long position) throws IOException {
+  private Frame readFrame(SequenceId sequence, long position) throws IOException {
+    if (readEntry(sequence, position) instanceof FrameEntry(Frame frame)) {
+      return frame;
+    }
+    throw new CorruptDataException(
+        "the log of " + sequence + " has no frame at position " + position);
+  }
+
+  private StoreEntry readEntry(SequenceId sequence, long position) throws IOException {
+    LogReader log =
+        logs.computeIfAbsent(
+            layout.getStoreDirectory(sequence),
+            directory -> new LogReader(disk, StoreLayout.getLogDirectory(directory)));
     return Cbor.decode(log.readEntry(position).body(), StoreEntry.class);
   }
 
-  private static void reportDamage(CorruptDataException damage) {
-    LOGGER.error("stored data is damaged: {}", damage.getMessage());
-  }
-
-  private final class FrameCollector {
-    final List<Frame> frames = new ArrayList<>();
-    long payloadBytes;
-
-    boolean isFull() {
-      return payloadBytes >= MAX_REPLY_BYTES || frames.size() >= MAX_REPLY_ITEMS;
+  /** Releases files, which may have been deleted, and cached positions. Reading can continue. */
+  @Override
+  public void close() throws IOException {
+    for (LogReader log : logs.values()) {
+      log.close();
     }
-
-    void readFrame(long position) throws IOException {
-      if (!(readEntry(position) instanceof FrameEntry(Frame frame))) {
-        throw new CorruptDataException("the log has no frame at position " + position);
-      }
-      frames.add(frame);
-      payloadBytes += frame.payload().length;
-    }
+    logs.clear();
+    lastEntries.clear();
   }
 }

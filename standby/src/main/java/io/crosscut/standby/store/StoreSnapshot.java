@@ -1,30 +1,20 @@
 package io.crosscut.standby.store;
 
-import static java.util.Objects.requireNonNull;
-
-import io.crosscut.core.protocol.ShippingProtocol.Inventory;
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.protocol.Retention;
+import io.crosscut.core.topology.Topology;
 import java.util.Map;
+import java.util.Objects;
 
-/**
- * The durable content of a store at one instant.
- *
- * @param heldEpoch the least {@link SourceSnapshot#heldEpoch} of all sources
- * @param cutHash a hash of all sources' chains at {@code heldEpoch}
- */
+/** The durable content of a {@link FrameStore} at one instant. */
 public record StoreSnapshot(
-    NodeState state, long heldEpoch, long cutHash, Map<String, SourceSnapshot> sources) {
-  /**
-   * The durable content for one source.
-   *
-   * @param heldEpoch the epoch up to which the deltas are complete and their chains are unbroken
-   */
-  public record SourceSnapshot(Inventory inventory, long heldEpoch) {
-    public boolean isChainBroken() {
-      return inventory.getCompleteThrough() > heldEpoch;
-    }
-  }
-
-  public SourceSnapshot getSource(String source) {
-    return requireNonNull(sources.get(source), source);
+    NodeState state,
+    Topology topology,
+    Retention retention,
+    Map<SequenceId, SequenceSnapshot> sequences,
+    long byteCount) {
+  public SequenceSnapshot getSequence(SequenceId sequence) {
+    return Objects.requireNonNullElseGet(
+        sequences.get(sequence), () -> SequenceSnapshot.createEmpty(sequence));
   }
 }

@@ -38,6 +38,10 @@ final class DurableImage {
 
   record DeltaEntry() implements LogEntry {}
 
+  record TopologyEntry() implements LogEntry {}
+
+  record RetentionEntry() implements LogEntry {}
+
   private record FrameKey(String source, FrameSetId set, int index) {}
 
   private record DeltaKey(String source, long epoch) {}
@@ -48,7 +52,7 @@ final class DurableImage {
   private final Map<FrameKey, Frame> frames = new HashMap<>();
   private final Map<DeltaKey, List<DeltaManifest>> manifests = new HashMap<>();
   private final Consumer<EpochRecord> epochListener;
-  private NodeState state = new NodeState(Watermark.NONE, true, Map.of());
+  private NodeState state = new NodeState(0, Watermark.NONE, true, Map.of());
   private long scannedPosition;
   private long scannedSyncCount = -1;
 
@@ -102,12 +106,13 @@ final class DurableImage {
     if (entry instanceof StateEntry(NodeState stored)) {
       state = stored;
     } else if (entry instanceof FrameEntry(Frame frame)) {
-      frames.put(new FrameKey(frame.source(), frame.set(), frame.index()), frame);
+      frames.put(new FrameKey(frame.sequence().source(), frame.set(), frame.index()), frame);
       if (frame.set().kind() == FrameSetId.Kind.MANIFEST) {
         DeltaManifest manifest = DeltaManifest.decode(frame);
         manifests
             .computeIfAbsent(
-                new DeltaKey(frame.source(), manifest.getEpoch()), _ -> new ArrayList<>())
+                new DeltaKey(frame.sequence().source(), manifest.getEpoch()),
+                _ -> new ArrayList<>())
             .add(manifest);
         Optional.ofNullable(manifest.markerEntry().nextEpoch()).ifPresent(epochListener);
       }

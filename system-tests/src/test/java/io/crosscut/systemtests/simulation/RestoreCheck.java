@@ -6,14 +6,14 @@ import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.frame.SequenceId;
-import io.crosscut.core.protocol.CatalogProtocol.Delta;
-import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
+import io.crosscut.core.platform.Disk;
 import io.crosscut.core.protocol.CatalogProtocol.ReadFrames;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
-import io.crosscut.core.protocol.ShippingProtocol.Inventory;
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.standby.store.FrameStore;
+import io.crosscut.standby.store.StoreLayout;
 import io.crosscut.standby.store.StoreReader;
+import io.crosscut.standby.store.StoreSnapshot;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,37 +34,33 @@ final class RestoreCheck {
     for (NodeConfig.StandbyConfig standby : system.config.standbys()) {
       SimulatedHost copy = system.simulation.getHost("restore");
       copy.rollBackDisk(system.simulation.getHost(standby.name()).getDisk().takeSnapshot());
-      FrameStore store =
-          new FrameStore(
-              copy.getDisk().openDirectly(), standby.dataDirectory(), system.config.getTopology());
+      Disk disk = copy.getDisk().openDirectly();
+      StoreSnapshot store =
+          new FrameStore(disk, standby.dataDirectory(), Long.MAX_VALUE).createSnapshot();
+      StoreReader reader = new StoreReader(disk, new StoreLayout(standby.dataDirectory()));
       for (SourceHistory history : system.histories) {
-        checkSource(store, history, lastEpoch);
+        checkSource(store, reader, history, lastEpoch);
       }
     }
   }
 
-  private static void checkSource(FrameStore store, SourceHistory history, long lastEpoch)
+  private static void checkSource(
+      StoreSnapshot store, StoreReader reader, SourceHistory history, long lastEpoch)
       throws IOException {
     String source = history.topology.name();
-    StoreReader reader = store.createReader();
-    Inventory inventory = store.createSnapshot().getSource(source).inventory();
+    SequenceId sequence = new SequenceId(source, 1, 1, 0);
     DeltaVerifier verifier = new DeltaVerifier(history);
     for (long epoch = 1; epoch <= lastEpoch; epoch++) {
-      List<Delta> deltas =
-          reader
-              .readDeltas(new ReadDeltas(new SequenceId(source, 1, 1, 0), epoch, 1), inventory)
-              .deltas();
-      requireTrue(deltas.size() == 1, "P3: a recovered store lacks delta %d of %s", epoch, source);
-      DeltaManifest manifest = deltas.getFirst().manifest();
+      requireTrue(
+          store.getSequence(sequence).isStored(epoch),
+          "P3: a recovered store lacks delta %d of %s",
+          epoch,
+          source);
+      DeltaManifest manifest = reader.readDelta(sequence, epoch).manifest();
       List<Frame> frames = new ArrayList<>();
       for (Map.Entry<FrameSetId, Integer> set : manifest.listFrameCounts().entrySet()) {
-        frames.addAll(
-            reader
-                .readFrames(
-                    new ReadFrames(
-                        new SequenceId(source, 1, 1, 0), epoch, set.getKey(), 0, set.getValue()),
-                    inventory)
-                .frames());
+        reader.readFrames(
+            new ReadFrames(sequence, epoch, set.getKey(), 0, set.getValue()), frames::add);
       }
       verifier.verifyDelta(manifest, frames);
     }

@@ -7,6 +7,7 @@ import io.crosscut.agent.Agent;
 import io.crosscut.catalog.WatermarkReader;
 import io.crosscut.coordinator.Coordinator;
 import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.simulation.Simulation;
@@ -61,7 +62,11 @@ final class SimulatedSystem {
     config =
         SimulatedClusters.createConfig(
             parameters.sourceCount(), STREAMS_PER_SOURCE, parameters.epochIntervalMs());
-    histories = config.getTopology().sources().stream().map(SourceHistory::new).toList();
+    histories =
+        config.standins().stream()
+            .map(StandinConfig::toSourceTopology)
+            .map(SourceHistory::new)
+            .toList();
     checker = new PromiseChecker(simulation, config, histories);
     primaryHosts = SimulatedClusters.listPrimaryHosts(config);
     simulation.getNetwork().setLatency(primaryHosts, STANDBYS, LINK_LATENCY, JITTER);

@@ -1,14 +1,13 @@
-package io.crosscut.agent;
+package io.crosscut.core.frame;
 
-import io.crosscut.core.frame.BlobExtent;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 
-/** One step of shipping, in the order in which a delta must be sent. */
-sealed interface Transfer {
-  /** Returns the epoch of the delta that needs this transfer. */
+/** One step of sending or storing a sequence, in the order in which its deltas need them. */
+public sealed interface Transfer {
+  /** Returns the epoch of the delta, or the number of the part, that needs this transfer. */
   long epoch();
 
-  /** A frame that is ready to send. */
+  /** A frame that is ready. */
   record FrameTransfer(long epoch, Frame frame) implements Transfer {}
 
   /** The chunks of a committed blob from {@code firstIndex} on, which are still on disk. */

@@ -1,0 +1,7 @@
+package io.crosscut.agent;
+
+/** What the event loop has learned, for the manifests that the source thread creates. */
+final class ClusterProgress {
+  volatile long topologyEpoch;
+  volatile long savedEpoch;
+}

@@ -1,0 +1,72 @@
+package io.crosscut.agent;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.core.platform.Clock;
+import org.jspecify.annotations.Nullable;
+
+/** Drives one session at a time through a send window to the standbys. */
+final class FrameSender {
+  static final long INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+  private final ReplicaGroup group;
+  private final SendWindow window;
+  private final BackgroundLimit backgroundLimit = new BackgroundLimit();
+  private @Nullable ShippingSession session;
+
+  FrameSender(Clock clock, ReplicaGroup group) {
+    this.group = group;
+    window = new SendWindow(clock, group);
+  }
+
+  SendWindow getWindow() {
+    return window;
+  }
+
+  /** Returns the window's size for traffic that no cut is waiting for. */
+  long getBackgroundLimitBytes() {
+    return backgroundLimit.getLimitBytes();
+  }
+
+  /** Returns the oldest delta that is not completely sent, or 0 while there is no session. */
+  long getSendingEpoch() {
+    return session == null ? 0 : session.getSendingEpoch();
+  }
+
+  void startSession(ShippingSession started) {
+    session = started;
+    pollSource();
+  }
+
+  void closeSession() {
+    if (session != null) {
+      session.close();
+      session = null;
+    }
+    window.clear();
+  }
+
+  void pollSource() {
+    if (session != null) {
+      session.pollSource();
+    }
+  }
+
+  void handleAcknowledgement() {
+    window.releaseReplicatedFrames();
+    window.sendFrames();
+    if (session != null) {
+      session.fillWindow();
+    }
+  }
+
+  /** Call this every {@link #INTERVAL_NANOS}. */
+  void runTimers() {
+    group.countSilence(INTERVAL_NANOS);
+    backgroundLimit.update(INTERVAL_NANOS, group.findRoundTripNanos(), window.getByteCount());
+    group.getLinks().forEach(StandbyLink::refreshRoundTrip);
+    window.requeueLostFrames(INTERVAL_NANOS);
+    window.sendFrames();
+    pollSource();
+  }
+}

@@ -1,0 +1,355 @@
+package io.crosscut.agent;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.core.config.NodeConfig.AgentConfig;
+import io.crosscut.core.epoch.EpochFeed;
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.protocol.EpochRecord;
+import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
+import io.crosscut.core.protocol.ShippingProtocol.AgentState;
+import io.crosscut.core.protocol.ShippingProtocol.SeedProgress;
+import io.crosscut.core.source.MarkerEntry;
+import io.crosscut.core.source.MarkerJournal;
+import io.crosscut.core.topology.Generation;
+import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.core.topology.TopologyChange.ReportBreak;
+import io.crosscut.core.topology.TopologyChange.StartGeneration;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the agent follow its source's entry in the topology. It is in one of these states:
+ *
+ * <ul>
+ *   <li>running the newest generation: placing markers, shipping, and perhaps seeding;
+ *   <li>needing a generation ({@code seedCause}), which waits until two standbys have confirmed
+ *       that the source has lost nothing;
+ *   <li>requesting a generation for an open snapshot ({@code openSnapshot});
+ *   <li>diverged: reporting the break, then waiting for an operator's request to reseed.
+ * </ul>
+ */
+final class GenerationController implements EpochFeed.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GenerationController.class);
+  private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Long enough for standbys to complete a base from each other's frames. */
+  private static final long MISSING_BASE_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  private final SourceContext context;
+  private final SourceAccess access;
+  private final ReplicaGroup group;
+  private final MarkerPlacer placer;
+  private final EpochFeed feed;
+  private @Nullable SourceHistory history;
+  private long adoptedGeneration;
+  private @Nullable Shipper shipper;
+  private @Nullable Seeder seeder;
+  private Generation.@Nullable Cause seedCause;
+  private @Nullable OpenSnapshot openSnapshot;
+  private long missingBaseNanos;
+  private boolean busy;
+
+  /** The source must be ready. */
+  GenerationController(SourceContext context, AgentConfig self, ReplicaGroup group) {
+    this.context = context;
+    this.group = group;
+    access = context.access();
+
+    feed =
+        new EpochFeed(
+            context.platform(), context.config(), self, context.journal().getLastEpoch(), this);
+    placer =
+        new MarkerPlacer(context, feed::checkSourceEpoch, this::pollSource, this::handleFailure);
+    context.platform().loop().scheduleRepeatedly(FrameSender.INTERVAL_NANOS, this::runTimers);
+    context.platform().loop().scheduleRepeatedly(RETRY_INTERVAL_NANOS, this::advanceState);
+  }
+
+  AgentState getState() {
+    if (findDivergence().isPresent()) {
+      return AgentState.DIVERGED;
+    }
+    if (history == null) {
+      return AgentState.NOT_IN_TOPOLOGY;
+    }
+    if (access.isStalled()) {
+      return AgentState.DISK_STALLED;
+    }
+    if (seedCause != null || openSnapshot != null) {
+      return AgentState.STARTING_GENERATION;
+    }
+    if (placer.isAwaitingAnnouncement()) {
+      return AgentState.EPOCH_NOT_ANNOUNCED;
+    }
+    return getSendingEpoch() > 0 ? AgentState.SHIPPING : AgentState.RESUMING;
+  }
+
+  Optional<String> findDivergence() {
+    return history != null && history.state() == SourceHistory.State.DIVERGED
+        ? Optional.of(history.breaks().getLast().detail())
+        : access.getDivergence();
+  }
+
+  long getMarkerEpoch() {
+    return placer.getMarkerEpoch();
+  }
+
+  long getSendingEpoch() {
+    return shipper == null ? 0 : shipper.getSendingEpoch();
+  }
+
+  @Nullable SeedProgress getSeedProgress() {
+    return seeder == null ? null : seeder.getProgress();
+  }
+
+  @Override
+  public void readSourceEpoch(LongConsumer callback) {
+    access.submit(context.source()::getHighestEpoch, callback::accept, () -> callback.accept(0));
+  }
+
+  @Override
+  public void onTopology(Topology topology) {
+    topology
+        .findSourceOfAgent(context.hello().timeline(), context.hello().name())
+        .ifPresent(
+            source -> {
+              history = source;
+              context.progress().topologyEpoch = topology.epoch();
+              access.submitDespiteDivergence(
+                  () -> {
+                    context
+                        .source()
+                        .admitStreams(
+                            source.streamFirstEpochs().size(),
+                            source.streamFirstEpochs().getLast());
+                    return true;
+                  },
+                  _ -> {},
+                  () -> {});
+              group.getLinks().forEach(link -> link.setSequence(source.getCurrentSequence()));
+              advanceState();
+            });
+  }
+
+  @Override
+  public void onRecords(List<EpochRecord> records) {
+    placer.acceptRecords(records);
+  }
+
+  private void advanceState() {
+    SourceHistory source = history;
+    if (source == null || busy) {
+      return;
+    }
+    Generation generation = source.generations().getLast();
+    Optional<String> divergence = access.getDivergence();
+    boolean unreportedBreak = divergence.isPresent() && !source.isCurrentGenerationBroken();
+    if (unreportedBreak || source.state() == SourceHistory.State.DIVERGED) {
+      stopGeneration();
+      discardSnapshot();
+      if (unreportedBreak) {
+        reportBreak(source, divergence.orElseThrow());
+      }
+    } else if (openSnapshot != null && openSnapshot.id() == generation.snapshotId()) {
+      adoptGeneration(source, openSnapshot);
+    } else if (openSnapshot != null) {
+      feed.sendChange(
+          new StartGeneration(
+              source.getName(),
+              generation.firstEpoch(),
+              openSnapshot.cause(),
+              openSnapshot.id(),
+              openSnapshot.highestEpoch()));
+    } else if (source.state() == SourceHistory.State.RESEED_REQUESTED) {
+      openSnapshot(source, Generation.Cause.OPERATOR_REQUEST);
+    } else if (adoptedGeneration != generation.firstEpoch()) {
+      adoptGeneration(source, null);
+    } else if (seedCause != null) {
+      openSnapshot(source, seedCause);
+    }
+  }
+
+  /** Runs the newest generation if the journal belongs to it or can start it. */
+  private void adoptGeneration(SourceHistory source, @Nullable OpenSnapshot seed) {
+    Generation generation = source.generations().getLast();
+    stopGeneration();
+    adoptedGeneration = generation.firstEpoch();
+    seedCause = null;
+    busy = true;
+    access.submit(
+        () -> prepareJournal(generation, seed),
+        prepared -> {
+          busy = false;
+          if (prepared.isEmpty()) {
+            seedCause =
+                generation.startsEmpty()
+                    ? Generation.Cause.EXISTING_DATA
+                    : Generation.Cause.SEEDING_INTERRUPTED;
+          } else if (requireNonNull(history).generations().getLast().equals(generation)) {
+            shipper =
+                new Shipper(
+                    context,
+                    source.getCurrentSequence(),
+                    prepared.get().first(),
+                    group,
+                    this::handleFailure);
+            shipper.start();
+            placer.start(prepared.get().last());
+            seeder =
+                seed == null
+                    ? null
+                    : new Seeder(
+                        context,
+                        source.getCurrentSequence().getSeedBase(),
+                        seed,
+                        this::handleFailure);
+            openSnapshot = null;
+          }
+          discardSnapshot();
+          advanceState();
+        },
+        () -> busy = false);
+  }
+
+  /**
+   * Runs on the source thread. Returns the oldest epoch to resume at and the last marker's epoch.
+   */
+  private Optional<IntervalSet.Range> prepareJournal(
+      Generation generation, @Nullable OpenSnapshot seed) throws IOException {
+    MarkerJournal journal = context.journal();
+    long firstEpoch = generation.firstEpoch();
+    if (seed != null) {
+      journal.append(
+          List.of(new MarkerEntry(firstEpoch, seed.snapshot().getMarker(firstEpoch - 1), null, 0)));
+    } else if (journal.getGeneration() != firstEpoch) {
+      if (!generation.startsEmpty()
+          || journal.getLastEntry() != null
+          || context.source().needsSnapshot()) {
+        return Optional.empty();
+      }
+      journal.startEmptyGeneration(firstEpoch);
+    }
+    return Optional.of(
+        new IntervalSet.Range(
+            context.createGuard().getOldestResumeEpoch(), journal.getLastEpoch()));
+  }
+
+  /** A new generation would hide a break, so the source is first compared with two standbys. */
+  private void openSnapshot(SourceHistory source, Generation.Cause cause) {
+    stopGeneration();
+    seedCause = cause;
+    if (!group.hasUncongestedQuorum()) {
+      return;
+    }
+    List<Acknowledgement> acknowledgements = group.listAcknowledgements();
+    long id = context.platform().random().nextLong(1, Long.MAX_VALUE);
+    busy = true;
+    access.submitDespiteDivergence(
+        () -> {
+          if (!source.isCurrentGenerationBroken()) {
+            access.requireNoDivergence();
+            HistoryGuard guard = context.createGuard();
+            for (Acknowledgement acknowledgement : acknowledgements) {
+              guard.verifyMarker(
+                  acknowledgement.newestMarker().epoch(), acknowledgement.newestMarker().hash());
+            }
+            guard.verifyLastMarker();
+          }
+          return OpenSnapshot.open(context, id, cause);
+        },
+        opened -> {
+          LOGGER.warn(
+              "seeding about {} bytes of {} (cause: {}); no cut is saved until two standbys have"
+                  + " them",
+              opened.estimatedBytes(),
+              source.getName(),
+              cause);
+          busy = false;
+          seedCause = null;
+          openSnapshot = opened;
+          advanceState();
+        },
+        () -> busy = false);
+  }
+
+  private void reportBreak(SourceHistory source, String detail) {
+    List<Acknowledgement> acknowledgements = group.listAcknowledgements();
+    if (acknowledgements.size() >= ReplicaGroup.QUORUM) {
+      long lastClosedEpoch =
+          acknowledgements.stream()
+              .mapToLong(acknowledgement -> acknowledgement.newestMarker().savedEpoch())
+              .reduce(source.getFirstEpoch() - 1, Math::max);
+      feed.sendChange(
+          new ReportBreak(
+              source.getName(),
+              source.generations().getLast().firstEpoch(),
+              lastClosedEpoch,
+              detail));
+    }
+  }
+
+  private void runTimers() {
+    if (shipper != null) {
+      shipper.runTimers();
+    }
+    if (seeder != null && seeder.isFinished()) {
+      seeder.close();
+      seeder = null;
+    } else if (seeder != null) {
+      seeder.runTimers();
+    }
+    missingBaseNanos = isBaseMissing() ? missingBaseNanos + FrameSender.INTERVAL_NANOS : 0;
+    if (missingBaseNanos >= MISSING_BASE_TIMEOUT_NANOS) {
+      seedCause = Generation.Cause.SEEDING_INTERRUPTED;
+    }
+  }
+
+  private boolean isBaseMissing() {
+    if (shipper == null
+        || seeder != null
+        || requireNonNull(history).generations().getLast().startsEmpty()) {
+      return false;
+    }
+    List<Acknowledgement> acknowledgements = group.listAcknowledgements();
+    return acknowledgements.size() >= ReplicaGroup.QUORUM
+        && acknowledgements.stream().noneMatch(Acknowledgement::hasBase);
+  }
+
+  private void pollSource() {
+    if (shipper != null) {
+      shipper.pollSource();
+    }
+  }
+
+  private void handleFailure() {
+    seedCause = Generation.Cause.BACKLOG_DROPPED;
+    advanceState();
+  }
+
+  private void stopGeneration() {
+    placer.stop();
+    if (shipper != null) {
+      shipper.close();
+      shipper = null;
+    }
+    if (seeder != null) {
+      seeder.close();
+      seeder = null;
+    }
+  }
+
+  private void discardSnapshot() {
+    if (openSnapshot != null) {
+      OpenSnapshot.closeSnapshot(access, openSnapshot.snapshot());
+      openSnapshot = null;
+    }
+  }
+}

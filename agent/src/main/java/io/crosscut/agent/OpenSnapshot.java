@@ -1,0 +1,52 @@
+package io.crosscut.agent;
+
+import io.crosscut.core.source.Marker;
+import io.crosscut.core.source.SourceSnapshot;
+import io.crosscut.core.topology.Generation;
+import java.io.IOException;
+
+/**
+ * A snapshot that waits for its generation.
+ *
+ * @param highestEpoch at least the epoch of every record in the snapshot and of every marker so far
+ */
+record OpenSnapshot(
+    SourceSnapshot snapshot,
+    long id,
+    Generation.Cause cause,
+    long highestEpoch,
+    int streamCount,
+    long estimatedBytes) {
+  /** Runs on the source thread. */
+  static OpenSnapshot open(SourceContext context, long id, Generation.Cause cause)
+      throws IOException {
+    SourceSnapshot snapshot = context.source().openSnapshot();
+    try {
+      Marker marker = snapshot.getMarker(0);
+      context.source().retainFrom(marker);
+      long highestEpoch =
+          Math.max(context.source().getHighestEpoch(), context.journal().getLastEpoch() + 1);
+      context.access().clearDivergence();
+      return new OpenSnapshot(
+          snapshot,
+          id,
+          cause,
+          highestEpoch,
+          marker.positions().length,
+          snapshot.getEstimatedBytes());
+    } catch (IOException e) {
+      snapshot.close();
+      throw e;
+    }
+  }
+
+  static void closeSnapshot(SourceAccess access, SourceSnapshot snapshot) {
+    access.submitDespiteDivergence(
+        () -> {
+          snapshot.close();
+          return true;
+        },
+        _ -> {},
+        () -> {});
+  }
+}

@@ -1,0 +1,91 @@
+package io.crosscut.catalog;
+
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.protocol.CatalogProtocol.Verification;
+import io.crosscut.core.protocol.CatalogProtocol.Verify;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Has every standby read all of its stored data, and waits for the repair of what is damaged. */
+public final class Verifier {
+  /**
+   * The result for one standby.
+   *
+   * @param error why the node could not be checked; null if it was
+   * @param damagedCount the deltas and base parts that were damaged or absent
+   * @param missingCuts the cuts that the node still lacks, because no peer supplied a good copy
+   */
+  public record NodeResult(
+      String name,
+      @Nullable String error,
+      long checkedBytes,
+      long damagedCount,
+      List<IntervalSet.Range> missingCuts) {
+    boolean isIntact() {
+      return error == null && missingCuts.isEmpty();
+    }
+  }
+
+  /** The result of {@code verify}; {@code intact} if every node now holds every restorable cut. */
+  public record Result(boolean intact, List<NodeResult> nodes) {}
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A repair that has fetched nothing for this long has no source. */
+  private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(5);
+
+  private Verifier() {}
+
+  public static Result verifyStandbys(CatalogClient catalog) throws IOException {
+    IntervalSet savedEpochs = catalog.readRestorableCuts().savedEpochs();
+    Verify query = new Verify(new SecureRandom().nextLong());
+    List<NodeResult> results = new ArrayList<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<NodeResult> result :
+          catalog.getNodes().stream()
+              .map(node -> threads.submit(() -> verifyNode(node, query, savedEpochs)))
+              .toList()) {
+        results.add(Futures.awaitResult(result));
+      }
+    }
+    return new Result(results.stream().allMatch(NodeResult::isIntact), results);
+  }
+
+  private static NodeResult verifyNode(StandbyClient node, Verify query, IntervalSet savedEpochs)
+      throws InterruptedException {
+    long repairedBytes = 0;
+    long progressAtNanos = System.nanoTime();
+    while (true) {
+      Verification answer;
+      try {
+        answer = Futures.awaitResult(node.sendQuery(query, Verification.class, ANSWER_TIMEOUT));
+      } catch (IOException e) {
+        return new NodeResult(node.getName(), String.valueOf(e.getMessage()), 0, 0, List.of());
+      }
+      if (!answer.finished() || answer.repairedBytes() != repairedBytes) {
+        repairedBytes = answer.repairedBytes();
+        progressAtNanos = System.nanoTime();
+      }
+      IntervalSet missing = answer.missingCuts().intersect(savedEpochs);
+      if (answer.finished()
+          && (missing.isEmpty()
+              || System.nanoTime() - progressAtNanos > REPAIR_TIMEOUT.toNanos())) {
+        return new NodeResult(
+            node.getName(),
+            null,
+            answer.checkedBytes(),
+            answer.damagedCount(),
+            missing.listRanges());
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.crosscut.core.frame;
+
+import io.crosscut.core.codec.ByteWriter;
+import io.crosscut.core.frame.Transfer.BlobTransfer;
+import io.crosscut.core.frame.Transfer.FrameTransfer;
+import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import io.crosscut.core.source.BlobReference;
+import io.crosscut.core.source.MarkerEntry;
+import io.crosscut.core.source.RecordSink;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns records into the frames and manifests of consecutive deltas. */
+public final class DeltaEncoder implements RecordSink {
+  private final SequenceId sequence;
+  private final long session;
+  private final StreamChains chains;
+  private final ByteWriter frameContent = new ByteWriter();
+  private final List<Transfer> transfers = new ArrayList<>();
+  private final List<BlobExtent> blobs = new ArrayList<>();
+  private final Consumer<BlobReference> blobConsumer = this::addBlob;
+  private long epoch;
+  private long previousChain;
+  private int recordFrameCount;
+  private long recordCount;
+  private long recordBytes;
+  private long blobBytes;
+
+  /** Starts with the delta after {@code previous}, or with the sequence's first if it is null. */
+  public DeltaEncoder(SequenceId sequence, long session, @Nullable DeltaManifest previous) {
+    this.sequence = sequence;
+    this.session = session;
+    long[] previousChains = previous == null ? new long[0] : previous.chains();
+    chains = new StreamChains(previousChains);
+    previousChain = StreamChains.combine(previousChains);
+    epoch = previous == null ? sequence.getFirstNumber() : previous.getEpoch() + 1;
+  }
+
+  /** Returns the epoch of the delta that records are added to. */
+  public long getEpoch() {
+    return epoch;
+  }
+
+  /** Returns the framed size of all records so far. */
+  public long getRecordBytes() {
+    return recordBytes;
+  }
+
+  /** Returns the size of all blobs so far. */
+  public long getBlobBytes() {
+    return blobBytes;
+  }
+
+  public int getTransferCount() {
+    return transfers.size();
+  }
+
+  @Override
+  public void acceptRecord(int streamIndex, byte[] bytes, int offset, int length)
+      throws IOException {
+    chains.addRecord(streamIndex, bytes, offset, length);
+    BlobExtent.findReferences(bytes, offset, length, blobConsumer);
+    int previousSize = frameContent.getSize();
+    RecordBatch.appendRecord(frameContent, streamIndex, bytes, offset, length);
+    recordBytes += frameContent.getSize() - previousSize;
+    recordCount++;
+    if (frameContent.getSize() >= Frames.TARGET_BYTES) {
+      finishFrame();
+    }
+  }
+
+  /** Ends the current frame early, unless it is empty. */
+  public void finishFrame() {
+    if (frameContent.getSize() > 0) {
+      Frame frame =
+          Frames.encode(
+              sequence,
+              FrameSetId.forRecords(epoch, session),
+              recordFrameCount++,
+              frameContent.getArray(),
+              frameContent.getSize());
+      transfers.add(new FrameTransfer(epoch, frame));
+      frameContent.clear();
+    }
+  }
+
+  /** Ends the current delta with its manifest. */
+  public void finishDelta(
+      MarkerEntry entry, DeltaManifest.Context context, DeltaManifest.@Nullable BaseEnd baseEnd) {
+    finishFrame();
+    DeltaManifest manifest =
+        new DeltaManifest(
+            entry,
+            session,
+            recordFrameCount,
+            recordCount,
+            List.copyOf(blobs),
+            previousChain,
+            chains.addMarker(entry.marker()),
+            context,
+            baseEnd);
+    transfers.add(new FrameTransfer(epoch, manifest.toFrame(sequence)));
+    previousChain = manifest.getChain();
+    epoch++;
+    recordFrameCount = 0;
+    recordCount = 0;
+    blobs.clear();
+  }
+
+  /** Removes and returns the output so far. */
+  public List<Transfer> takeTransfers() {
+    List<Transfer> taken = List.copyOf(transfers);
+    transfers.clear();
+    return taken;
+  }
+
+  private void addBlob(BlobReference reference) {
+    BlobExtent blob = new BlobExtent(reference.id(), reference.size());
+    blobs.add(blob);
+    blobBytes += blob.size();
+    transfers.add(new BlobTransfer(epoch, blob, 0));
+  }
+}

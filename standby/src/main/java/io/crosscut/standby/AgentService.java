@@ -1,0 +1,192 @@
+package io.crosscut.standby;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.net.Acceptor;
+import io.crosscut.core.platform.Connection;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
+import io.crosscut.core.protocol.CatalogProtocol.Reply;
+import io.crosscut.core.protocol.CatalogProtocol.Request;
+import io.crosscut.core.protocol.Message;
+import io.crosscut.core.protocol.SessionProtocol.Hello;
+import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
+import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
+import io.crosscut.core.protocol.ShippingProtocol.AgentState;
+import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import io.crosscut.core.protocol.ShippingProtocol.SubscribeBase;
+import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.standby.compaction.DiskBudget;
+import io.crosscut.standby.store.Holdings;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Receives the agents' frames and reports, and tells them what this node has. */
+final class AgentService {
+  private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+  private static final int ROUNDS_PER_SPARE_ACKNOWLEDGEMENT = 20;
+  private static final long MAX_QUEUED_BYTES = 64 << 10;
+
+  private final RandomGenerator random;
+  private final StoreWriter writer;
+  private final DiskBudget budget;
+  private final ReadService readService;
+  private final Consumer<Frame> frameListener;
+  private final Set<AgentSession> sessions = new LinkedHashSet<>();
+  private final RecentReports<AgentReport> reports;
+  private long acknowledgementRound;
+  private long sealRequestId;
+
+  AgentService(
+      Platform platform,
+      StoreWriter writer,
+      DiskBudget budget,
+      ReadService readService,
+      Consumer<Frame> frameListener) {
+    random = platform.random();
+    this.writer = writer;
+    this.budget = budget;
+    this.readService = readService;
+    this.frameListener = frameListener;
+    reports = new RecentReports<>(platform.clock());
+    platform.loop().scheduleRepeatedly(ACKNOWLEDGEMENT_INTERVAL_NANOS, this::sendAcknowledgements);
+  }
+
+  /** Admits any agent of the timeline. It can ship once the topology gives it a source. */
+  Acceptor.Session openSession(Hello agent, Connection connection) {
+    AgentSession session = new AgentSession(agent, connection);
+    sessions.add(session);
+    return session;
+  }
+
+  /** Returns the recent reports, by agent name. */
+  Map<String, AgentReport> getReports() {
+    return reports.listRecent();
+  }
+
+  void setSealRequested(boolean requested) {
+    if (requested != (sealRequestId != 0)) {
+      sealRequestId = requested ? random.nextLong(1, Long.MAX_VALUE) : 0;
+    }
+  }
+
+  /** Returns whether every agent has seen the present request to seal. */
+  boolean isSealAcknowledged() {
+    Map<String, AgentReport> recent = getReports();
+    return sealRequestId != 0
+        && writer.getTopology().listCurrentSources().stream()
+            .allMatch(
+                source -> {
+                  AgentReport report = recent.get(source.agent());
+                  return report != null && report.sealRequestIds().contains(sealRequestId);
+                });
+  }
+
+  /**
+   * No cut waits for an acknowledgement, so one for each interval suffices, not one for each fsync.
+   */
+  private void sendAcknowledgements() {
+    boolean includeSpares = acknowledgementRound++ % ROUNDS_PER_SPARE_ACKNOWLEDGEMENT == 0;
+    List<Map.Entry<String, AgentReport>> twoOldestSenders =
+        getReports().entrySet().stream()
+            .filter(agent -> agent.getValue().state() == AgentState.SHIPPING)
+            .sorted(Comparator.comparingLong(agent -> agent.getValue().sendingEpoch()))
+            .limit(2)
+            .toList();
+    for (AgentSession session : sessions) {
+      if (session.isFenced()) {
+        session.connection.close();
+      } else if (session.subscribed
+          && (includeSpares || !session.spare)
+          && session.connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+        long oldestSendingEpoch =
+            twoOldestSenders.stream()
+                .filter(agent -> !agent.getKey().equals(session.agent.name()))
+                .mapToLong(agent -> agent.getValue().sendingEpoch())
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        session
+            .findSource()
+            .ifPresent(source -> session.sendAcknowledgement(source, oldestSendingEpoch));
+      }
+    }
+  }
+
+  private final class AgentSession implements Acceptor.Session {
+    final Hello agent;
+    final Connection connection;
+    boolean subscribed;
+    boolean spare;
+    private @Nullable SequenceId subscribedBase;
+
+    AgentSession(Hello agent, Connection connection) {
+      this.agent = agent;
+      this.connection = connection;
+    }
+
+    boolean isFenced() {
+      return agent.timeline() < writer.getTimeline();
+    }
+
+    Optional<SourceHistory> findSource() {
+      return writer.getTopology().findSourceOfAgent(agent.timeline(), agent.name());
+    }
+
+    void sendAcknowledgement(SourceHistory source, long oldestSendingEpoch) {
+      Holdings holdings = writer.getHoldings();
+      SequenceId sequence = requireNonNullElse(subscribedBase, source.getCurrentSequence());
+      connection.send(
+          new Acknowledgement(
+              sequence,
+              holdings.getSequence(sequence).inventory(),
+              holdings.getNewestMarker(source),
+              !holdings.listBaseEpochs(sequence.getDeltas()).isEmpty(),
+              holdings.getWatermark().epoch(),
+              oldestSendingEpoch,
+              writer.isCongested(sequence) || budget.isFull(),
+              sealRequestId));
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      switch (message) {
+        case Frame frame when ownsSequence(frame.sequence()) -> frameListener.accept(frame);
+        case AgentReport report -> {
+          subscribed = true;
+          spare = report.state() == AgentState.SPARE;
+          if (!spare) {
+            reports.addReport(agent.name(), report);
+          }
+        }
+        case SubscribeBase(SequenceId base) when ownsSequence(base) -> {
+          subscribed = true;
+          subscribedBase = base;
+        }
+        case Request(long id, ReadDeltas query) when ownsSequence(query.sequence()) ->
+            readService.readDeltas(query, answer -> connection.send(new Reply(id, answer)));
+        default -> connection.close();
+      }
+    }
+
+    @Override
+    public void onClose() {
+      sessions.remove(this);
+    }
+
+    private boolean ownsSequence(SequenceId sequence) {
+      return !isFenced()
+          && findSource()
+              .filter(source -> source.hasIdentity(sequence.timeline(), sequence.source()))
+              .isPresent();
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.crosscut.standby;
+
+import io.crosscut.core.codec.Hashes;
+import io.crosscut.core.frame.DeltaManifest;
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.protocol.EpochRecord;
+import io.crosscut.core.protocol.ReplicationProtocol.HeldRange;
+import io.crosscut.core.protocol.Watermark;
+import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.StoreEntry.DeltaEntry;
+import io.crosscut.standby.store.StoreReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which cuts are saved: those that this node and one peer hold with equal hashes (rule 10).
+ * For the disk thread.
+ */
+final class CutConfirmer {
+  private record HeldCut(long hash, @Nullable EpochRecord ageEvidence) {}
+
+  private static final int MAX_CACHED_EPOCHS = 64;
+
+  private final StoreReader reader;
+  private final NavigableMap<Long, Map<SequenceId, DeltaManifest>> recentManifests =
+      new TreeMap<>();
+
+  CutConfirmer(StoreReader reader) {
+    this.reader = reader;
+  }
+
+  /** Returns the held cuts that can still become saved: newer ones of the node's own timeline. */
+  static IntervalSet findCandidates(Holdings holdings) {
+    Watermark watermark = holdings.getWatermark();
+    Topology topology = holdings.getTopology();
+    int timeline = holdings.getState().timeline();
+    // Between the fence and the final watermark, the end of the old timeline is undecided.
+    if (topology.sources().isEmpty()
+        || topology.timeline() != timeline
+        || (watermark.epoch() > 0 && watermark.timeline() != timeline)) {
+      return IntervalSet.EMPTY;
+    }
+    long firstEpoch =
+        Math.max(watermark.epoch() + 1, topology.listCurrentSources().getFirst().getFirstEpoch());
+    return holdings.getHeldCuts().intersect(IntervalSet.ofRange(firstEpoch, Topology.MAX_EPOCH));
+  }
+
+  /** Keeps the manifests of new deltas, so that saving a cut normally reads nothing. */
+  void addDeltas(List<DeltaEntry> entries) {
+    for (DeltaEntry entry : entries) {
+      DeltaManifest manifest = entry.delta().manifest();
+      recentManifests
+          .computeIfAbsent(manifest.getEpoch(), _ -> new HashMap<>())
+          .put(entry.sequence(), manifest);
+      if (recentManifests.size() > MAX_CACHED_EPOCHS) {
+        recentManifests.pollFirstEntry();
+      }
+    }
+  }
+
+  /** Describes {@code candidates} to the peers. A hash covers one generation of each source. */
+  List<HeldRange> createClaims(Topology topology, IntervalSet candidates) {
+    List<HeldRange> claims = new ArrayList<>();
+    for (IntervalSet.Range range : candidates.listRanges()) {
+      for (long first = range.first(); first <= range.last(); ) {
+        long last = Math.min(range.last(), topology.findNextGenerationEpoch(first) - 1);
+        Optional<HeldCut> cut = readCut(topology, last);
+        if (cut.isPresent()) {
+          claims.add(new HeldRange(first, last, cut.get().hash()));
+        }
+        first = last + 1;
+      }
+    }
+    return claims;
+  }
+
+  /**
+   * Of two nodes, the one that holds more compares their hashes, and the other adopts its result.
+   */
+  Watermark confirmClaims(
+      Topology topology, IntervalSet candidates, List<HeldRange> claims, Watermark current) {
+    Watermark watermark = current;
+    for (HeldRange claim : claims) {
+      if (claim.last() > watermark.epoch() && candidates.contains(claim.last())) {
+        Optional<HeldCut> cut =
+            readCut(topology, claim.last()).filter(held -> held.hash() == claim.hash());
+        if (cut.isPresent()) {
+          IntervalSet saved =
+              candidates.intersect(
+                  IntervalSet.ofRange(
+                      Math.max(claim.first(), watermark.epoch() + 1), claim.last()));
+          EpochRecord evidence = cut.get().ageEvidence();
+          watermark =
+              new Watermark(
+                  topology.timeline(),
+                  watermark.savedEpochs().unite(saved),
+                  evidence == null ? watermark.ageEvidence() : evidence);
+        }
+      }
+    }
+    return watermark;
+  }
+
+  /** Empty if a manifest is damaged, which the scrub finds and repairs. */
+  private Optional<HeldCut> readCut(Topology topology, long epoch) {
+    long hash = 0;
+    EpochRecord ageEvidence = null;
+    for (SourceHistory source : topology.listSourcesAt(epoch)) {
+      SequenceId sequence = source.getSequenceAt(epoch);
+      DeltaManifest manifest = recentManifests.getOrDefault(epoch, Map.of()).get(sequence);
+      if (manifest == null) {
+        try (reader) {
+          manifest = reader.readDelta(sequence, epoch).manifest();
+        } catch (IOException damaged) {
+          return Optional.empty();
+        }
+      }
+      hash = Hashes.extendChain(hash, manifest.getChain());
+      ageEvidence = ageEvidence == null ? manifest.markerEntry().nextEpoch() : ageEvidence;
+    }
+    return Optional.of(new HeldCut(hash, ageEvidence));
+  }
+}

@@ -1,0 +1,224 @@
+package io.crosscut.standby;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.core.frame.DeltaManifest;
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.platform.Clock;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.platform.Worker;
+import io.crosscut.core.protocol.CatalogProtocol.Answer;
+import io.crosscut.core.protocol.CatalogProtocol.Delta;
+import io.crosscut.core.protocol.CatalogProtocol.Deltas;
+import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
+import io.crosscut.core.protocol.CatalogProtocol.ReadFrames;
+import io.crosscut.core.protocol.CatalogProtocol.ReadStart;
+import io.crosscut.core.protocol.CatalogProtocol.StoredFrames;
+import io.crosscut.core.protocol.CatalogProtocol.StoredStart;
+import io.crosscut.core.protocol.ReplicationProtocol.RepairReply;
+import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
+import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.SequenceSnapshot;
+import io.crosscut.standby.store.StoreLayout;
+import io.crosscut.standby.store.StoreReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Reads stored data for restores, agents and peers. Damaged data is reported as absent, so that the
+ * requester turns to another node.
+ */
+public final class ReadService {
+  private static final int THREAD_COUNT = 4;
+  private static final int MAX_REPLY_BYTES = 1 << 20;
+  private static final int MAX_REPLY_ITEMS = 512;
+
+  /** A restore that began before a compaction ended keeps its input by reading it this often. */
+  private static final long READ_GRACE_NANOS = SECONDS.toNanos(5);
+
+  /** Adds the items of one delta to a reply. */
+  @FunctionalInterface
+  private interface DeltaRead<T> {
+    void readDelta(StoreReader reader, long epoch, ReplyBuilder<T> reply) throws IOException;
+  }
+
+  private static final class ReplyBuilder<T> {
+    final List<T> items = new ArrayList<>();
+    long byteCount;
+    long failedEpoch;
+
+    boolean addItem(T item, long itemBytes) {
+      items.add(item);
+      byteCount += itemBytes;
+      return hasCapacity();
+    }
+
+    boolean hasCapacity() {
+      return byteCount < MAX_REPLY_BYTES && items.size() < MAX_REPLY_ITEMS && failedEpoch == 0;
+    }
+  }
+
+  private static final class ReaderThread {
+    final Worker worker;
+    final StoreReader reader;
+    int taskCount;
+
+    ReaderThread(Worker worker, StoreReader reader) {
+      this.worker = worker;
+      this.reader = reader;
+    }
+  }
+
+  private final Clock clock;
+  private final StoreWriter writer;
+  private final Scrubber scrubber;
+  private final List<ReaderThread> threads;
+  private long graceEndNanos;
+
+  ReadService(Platform platform, StoreLayout layout, StoreWriter writer, Scrubber scrubber) {
+    clock = platform.clock();
+    this.writer = writer;
+    this.scrubber = scrubber;
+    graceEndNanos = clock.getMonotonicNanos();
+    threads =
+        IntStream.range(0, THREAD_COUNT)
+            .mapToObj(
+                index ->
+                    new ReaderThread(
+                        platform.loop().createWorker("store-reader-" + index),
+                        new StoreReader(platform.disk(), layout)))
+            .toList();
+  }
+
+  /** Returns whether a restore is reading data that a base at the floor replaces. */
+  public boolean isReadingExpiredData() {
+    return clock.getMonotonicNanos() - graceEndNanos < 0;
+  }
+
+  /** Closes the readers' files, so that the space of deleted ones is freed. */
+  public void releaseFiles() {
+    for (ReaderThread thread : threads) {
+      thread.worker.submit(
+          () -> {
+            thread.reader.close();
+            return true;
+          },
+          _ -> {});
+    }
+  }
+
+  /** Damaged parts and deltas do not matter here, because a restore reads each from any node. */
+  StoredStart findStart(ReadStart query) {
+    Holdings holdings = writer.getHoldings();
+    Long start = holdings.listStartEpochs(query.sequence()).floor(query.epoch());
+    // Deltas below the floor that this node lacks may be gone from every node.
+    boolean found =
+        start != null
+            && holdings.getSequence(query.sequence()).findUnbrokenEnd(start)
+                >= Math.min(query.epoch(), holdings.getRetention().floorEpoch());
+    return found
+        ? new StoredStart(
+            true,
+            requireNonNull(start),
+            holdings.getSequence(query.sequence().getBaseAt(start)).partCount())
+        : new StoredStart(false, 0, 0);
+  }
+
+  void readDeltas(ReadDeltas query, Consumer<Answer> callback) {
+    Holdings holdings = writer.getHoldings();
+    SequenceId sequence = query.sequence();
+    SequenceSnapshot content = holdings.getSequence(sequence);
+    Set<Long> baseEpochs = holdings.listBaseEpochs(sequence).tailSet(sequence.generation());
+    this.<Delta>submitRead(
+        sequence,
+        LongStream.range(0, Math.min(query.count(), MAX_REPLY_ITEMS))
+            .map(index -> query.firstEpoch() + index)
+            .takeWhile(epoch -> content.isStored(epoch) || baseEpochs.contains(epoch)),
+        (reader, epoch, reply) -> {
+          Delta delta =
+              content.isStored(epoch)
+                  ? reader.readDelta(sequence, epoch)
+                  : readCompactedDelta(reader, holdings, sequence.getBaseAt(epoch));
+          reply.addItem(
+              delta, 64L * (delta.manifest().blobs().size() + delta.manifest().chains().length));
+        },
+        deltas -> callback.accept(new Deltas(deltas)));
+  }
+
+  void readFrames(ReadFrames query, Consumer<Answer> callback) {
+    Holdings holdings = writer.getHoldings();
+    SequenceId sequence = query.sequence();
+    if ((sequence.isBase() ? sequence.baseEpoch() + 1 : query.epoch())
+        <= holdings.getRetention().floorEpoch()) {
+      graceEndNanos = clock.getMonotonicNanos() + READ_GRACE_NANOS;
+    }
+    this.<Frame>submitRead(
+        sequence,
+        LongStream.of(query.epoch()).filter(holdings.getSequence(sequence)::isStored),
+        (reader, _, reply) ->
+            reader.readFrames(query, frame -> reply.addItem(frame, frame.payload().length)),
+        frames -> callback.accept(new StoredFrames(frames)));
+  }
+
+  /** Reads the oldest frames that the sender of {@code request} lacks. */
+  void readRepairFrames(RepairRequest request, Consumer<RepairReply> callback) {
+    writer.planRepair(
+        request,
+        plan ->
+            this.<Frame>submitRead(
+                request.sequence(),
+                plan.listEpochs(),
+                (reader, epoch, reply) ->
+                    reader.readRepairFrames(
+                        plan, epoch, frame -> reply.addItem(frame, frame.payload().length)),
+                frames -> callback.accept(new RepairReply(request.sequence(), frames))));
+  }
+
+  private static Delta readCompactedDelta(StoreReader reader, Holdings holdings, SequenceId base)
+      throws IOException {
+    DeltaManifest lastPart =
+        reader.readDelta(base, holdings.getSequence(base).partCount()).manifest();
+    return requireNonNull(requireNonNull(lastPart.baseEnd()).delta());
+  }
+
+  private <T> void submitRead(
+      SequenceId sequence, LongStream epochs, DeltaRead<T> read, Consumer<List<T>> callback) {
+    ReaderThread thread =
+        Collections.min(threads, Comparator.comparingInt(candidate -> candidate.taskCount));
+    thread.taskCount++;
+    thread.worker.submit(
+        () -> buildReply(thread.reader, epochs.iterator(), read),
+        reply -> {
+          thread.taskCount--;
+          if (reply.failedEpoch > 0) {
+            scrubber.checkSoon(sequence, reply.failedEpoch);
+          }
+          callback.accept(reply.items);
+        });
+  }
+
+  private static <T> ReplyBuilder<T> buildReply(
+      StoreReader reader, Iterator<Long> epochs, DeltaRead<T> read) throws IOException {
+    ReplyBuilder<T> reply = new ReplyBuilder<>();
+    while (reply.hasCapacity() && epochs.hasNext()) {
+      long epoch = epochs.next();
+      try {
+        read.readDelta(reader, epoch, reply);
+      } catch (IOException damagedOrExpired) {
+        reply.failedEpoch = epoch;
+        reader.close();
+      }
+    }
+    return reply;
+  }
+}

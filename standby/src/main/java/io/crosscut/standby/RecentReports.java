@@ -1,0 +1,33 @@
+package io.crosscut.standby;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.core.platform.Clock;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The latest report of each node, for as long as it describes the present. */
+final class RecentReports<T> {
+  private static final long EXPIRY_NANOS = MILLISECONDS.toNanos(500);
+
+  private record Received<T>(T report, long receivedAtNanos) {}
+
+  private final Clock clock;
+  private final Map<String, Received<T>> reports = new TreeMap<>();
+
+  RecentReports(Clock clock) {
+    this.clock = clock;
+  }
+
+  void addReport(String name, T report) {
+    reports.put(name, new Received<>(report, clock.getMonotonicNanos()));
+  }
+
+  Map<String, T> listRecent() {
+    long nowNanos = clock.getMonotonicNanos();
+    reports.values().removeIf(received -> nowNanos - received.receivedAtNanos() >= EXPIRY_NANOS);
+    Map<String, T> recent = new TreeMap<>();
+    reports.forEach((name, received) -> recent.put(name, received.report()));
+    return recent;
+  }
+}

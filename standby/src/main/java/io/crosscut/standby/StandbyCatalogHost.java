@@ -1,0 +1,67 @@
+package io.crosscut.standby;
+
+import io.crosscut.core.protocol.Retention;
+import io.crosscut.core.protocol.Watermark;
+import io.crosscut.standby.catalog.CatalogHost;
+import io.crosscut.standby.compaction.Compactor;
+import io.crosscut.standby.store.NodeState;
+import java.util.function.Consumer;
+
+/** Connects the catalog log to the rest of a standby. */
+record StandbyCatalogHost(
+    StoreWriter writer, RecoveryGate gate, Compactor compactor, AgentService agents)
+    implements CatalogHost {
+  @Override
+  public int getTimeline() {
+    return writer.getTimeline();
+  }
+
+  @Override
+  public Watermark getWatermark() {
+    return writer.getHoldings().getWatermark();
+  }
+
+  @Override
+  public long getAnnouncedEpoch() {
+    NodeState state = writer.getHoldings().getState();
+    return Math.min(
+        state.watermark().epoch(), state.peerWatermarks().values().stream().reduce(0L, Math::max));
+  }
+
+  @Override
+  public boolean holdsCut(long epoch) {
+    return writer.getHoldings().getHeldCuts().contains(epoch);
+  }
+
+  @Override
+  public boolean isWorthCompacting(long floorEpoch) {
+    return compactor.isWorthCompacting(floorEpoch);
+  }
+
+  @Override
+  public void applyRetention(Retention retention) {
+    writer.adoptRetention(retention);
+  }
+
+  @Override
+  public void fenceTimeline(int timeline, Consumer<Watermark> callback) {
+    writer.fenceTimeline(timeline);
+    gate.runWhenOpen(() -> writer.runWhenDurable(() -> callback.accept(getWatermark())));
+  }
+
+  @Override
+  public void adoptWatermark(Watermark watermark, Runnable callback) {
+    writer.adoptWatermark(watermark);
+    writer.runWhenDurable(callback);
+  }
+
+  @Override
+  public void setSealRequested(boolean requested) {
+    agents.setSealRequested(requested);
+  }
+
+  @Override
+  public boolean isSealAcknowledged() {
+    return agents.isSealAcknowledged();
+  }
+}

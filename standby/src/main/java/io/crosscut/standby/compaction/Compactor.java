@@ -1,0 +1,182 @@
+package io.crosscut.standby.compaction;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.platform.Worker;
+import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import io.crosscut.standby.ReadService;
+import io.crosscut.standby.Scrubber;
+import io.crosscut.standby.StoreWriter;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.StoreLayout;
+import io.crosscut.standby.store.StoreReader;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds the bases that the floor and the holds need, and deletes what they replace. It keeps no
+ * state on disk: after a crash, the same base is built again, and its stored parts are skipped.
+ */
+public final class Compactor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(2);
+  private static final int THREAD_COUNT = 2;
+
+  private final Platform platform;
+  private final StoreLayout layout;
+  private final StoreWriter writer;
+  private final ReadService readService;
+  private final Scrubber scrubber;
+  private final DiskBudget budget;
+  private final Deque<Worker> idleThreads = new ArrayDeque<>();
+  private final Set<SequenceId> busyGenerations = new HashSet<>();
+  private boolean deleting;
+
+  public Compactor(
+      Platform platform,
+      StoreLayout layout,
+      StoreWriter writer,
+      ReadService readService,
+      Scrubber scrubber,
+      DiskBudget budget) {
+    this.platform = platform;
+    this.layout = layout;
+    this.writer = writer;
+    this.readService = readService;
+    this.scrubber = scrubber;
+    this.budget = budget;
+    IntStream.range(0, THREAD_COUNT)
+        .forEach(index -> idleThreads.add(platform.loop().createWorker("compaction-" + index)));
+    platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::startWork);
+  }
+
+  public boolean isCompacting() {
+    return deleting || !busyGenerations.isEmpty();
+  }
+
+  /** Returns whether the previous floor is done with, and {@code floorEpoch} frees enough. */
+  public boolean isWorthCompacting(long floorEpoch) {
+    ExpiryRules rules = new ExpiryRules(writer.getHoldings());
+    return !isCompacting()
+        && rules.listBuildableBases().isEmpty()
+        && rules.listExpiredDeltas().isEmpty()
+        && budget.isWorthCompacting(floorEpoch);
+  }
+
+  private void startWork() {
+    if (deleting) {
+      return;
+    }
+    Holdings holdings = writer.getHoldings();
+    ExpiryRules rules = new ExpiryRules(holdings);
+    List<SequenceId> obsoleteBases = rules.listObsoleteBases();
+    Map<SequenceId, Long> expiredDeltas = rules.listExpiredDeltas();
+    if ((!obsoleteBases.isEmpty() || !expiredDeltas.isEmpty())
+        && !readService.isReadingExpiredData()) {
+      deleting = true;
+      writer.deleteData(
+          obsoleteBases,
+          expiredDeltas,
+          () -> {
+            readService.releaseFiles();
+            deleting = false;
+            startWork();
+          });
+      return;
+    }
+    for (SequenceId base : rules.listBuildableBases()) {
+      if (!idleThreads.isEmpty()
+          && !budget.isExhausted()
+          && busyGenerations.add(base.getDeltas())) {
+        new Job(base, holdings, idleThreads.removeFirst()).runStep();
+      }
+    }
+  }
+
+  /** Builds one base in steps, each of which waits until the previous one's frames are durable. */
+  private final class Job {
+    private record StepResult(List<Frame> frames, @Nullable IOException failure) {}
+
+    private final SequenceId base;
+    private final Worker thread;
+    private final BaseBuilder builder;
+
+    Job(SequenceId base, Holdings holdings, Worker thread) {
+      this.base = base;
+      this.thread = thread;
+      builder =
+          new BaseBuilder(
+              base,
+              holdings,
+              new StoreReader(platform.disk(), layout),
+              new MutationSorter(
+                  platform.disk(),
+                  layout.getScratchDirectory().resolve(base.toString()),
+                  MutationSorter.DEFAULT_RUN_BYTES,
+                  budget::addScratchBytes));
+    }
+
+    void runStep() {
+      thread.submit(
+          this::buildFrames,
+          result -> {
+            if (result.failure() instanceof UnreadableDeltaException unreadable) {
+              scrubber.checkSoon(unreadable.getSequence(), unreadable.getEpoch());
+              endJob(RETRY_DELAY_NANOS);
+            } else if (result.failure() != null || budget.isExhausted()) {
+              LOGGER.error(
+                  "cannot compact source {} up to epoch {}: {}",
+                  base.source(),
+                  base.baseEpoch(),
+                  result.failure() == null
+                      ? "the disk limit is reached"
+                      : result.failure().toString());
+              endJob(RETRY_DELAY_NANOS);
+            } else {
+              writer.storeFrames(
+                  base, result.frames(), builder.isFinished() ? () -> endJob(0) : this::runStep);
+            }
+          });
+    }
+
+    /** A failure loses only temporary files, so it need not stop the node. */
+    private StepResult buildFrames() {
+      try {
+        return new StepResult(builder.runStep(), null);
+      } catch (IOException e) {
+        return new StepResult(List.of(), e);
+      }
+    }
+
+    private void endJob(long delayNanos) {
+      thread.submit(
+          () -> {
+            builder.close();
+            return true;
+          },
+          _ ->
+              platform
+                  .loop()
+                  .schedule(
+                      delayNanos,
+                      () -> {
+                        busyGenerations.remove(base.getDeltas());
+                        idleThreads.add(thread);
+                        startWork();
+                      }));
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.crosscut.standby.compaction;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.core.config.NodeConfig.StandbyConfig;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.platform.Worker;
+import io.crosscut.standby.StoreWriter;
+import io.crosscut.standby.store.Holdings;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A standby's disk use and limit. A part of the limit is reserved for compaction (rule 14). */
+public final class DiskBudget {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskBudget.class);
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final long MIN_SEGMENT_BYTES = 16 << 10;
+  private static final long MAX_SEGMENT_BYTES = 512 << 20;
+  private static final long SEGMENTS_PER_LIMIT = 64;
+
+  /** Compaction starts when expiry would free this much, unless the bases are larger. */
+  private static final long MAX_BATCH_BYTES = 1L << 30;
+
+  private static final long BATCHES_PER_LIMIT = 16;
+
+  private final StoreWriter writer;
+  private final long configuredLimitBytes;
+  private final AtomicLong scratchBytes = new AtomicLong();
+  private long limitBytes;
+  private boolean polling;
+  private boolean wasFull;
+
+  public DiskBudget(Platform platform, StandbyConfig self, StoreWriter writer) {
+    this.writer = writer;
+    configuredLimitBytes = getConfiguredLimitBytes(self);
+    limitBytes = configuredLimitBytes;
+    Worker thread = platform.loop().createWorker("disk-budget");
+    platform
+        .loop()
+        .scheduleRepeatedly(
+            POLL_INTERVAL_NANOS,
+            () -> {
+              if (!polling) {
+                polling = true;
+                long usedBytes = getUsedBytes();
+                thread.submit(
+                    () -> platform.disk().getFreeBytes(self.dataDirectory()),
+                    freeBytes -> updateLimit(usedBytes, freeBytes));
+              }
+            });
+  }
+
+  /** Returns the size of log segments, which are freed only as a whole. */
+  public static long getSegmentBytes(StandbyConfig self) {
+    return Math.clamp(
+        getConfiguredLimitBytes(self) / SEGMENTS_PER_LIMIT, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+  }
+
+  public long getUsedBytes() {
+    Holdings holdings = writer.getHoldings();
+    return holdings.deltas().byteCount() + holdings.getBaseBytes() + scratchBytes.get();
+  }
+
+  /** Returns the configured limit, or what the file system allows if that is less. */
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
+  /** Returns whether only compaction may write. It needs space for sorted runs and a new base. */
+  public boolean isFull() {
+    long reservedBytes =
+        Math.min(2 * (getBatchBytes() + writer.getHoldings().getBaseBytes()), limitBytes / 4);
+    return getUsedBytes() - scratchBytes.get() >= limitBytes - reservedBytes;
+  }
+
+  public boolean isExhausted() {
+    return getUsedBytes() >= limitBytes;
+  }
+
+  /**
+   * Returns whether to move the floor to {@code floorEpoch}. Compaction rewrites all bases, so it
+   * waits until it can free as much as it writes, unless the disk is filling.
+   */
+  boolean isWorthCompacting(long floorEpoch) {
+    Holdings holdings = writer.getHoldings();
+    long expiredBytes = writer.getDeltaBytesThrough(floorEpoch);
+    boolean twiceTheRetention =
+        floorEpoch - holdings.getRetention().floorEpoch()
+            >= holdings.getWatermark().epoch() - floorEpoch;
+    if (expiredBytes >= holdings.getBaseBytes()
+        && (twiceTheRetention || expiredBytes >= getBatchBytes())) {
+      return true;
+    }
+    return isFull()
+        ? expiredBytes > 0
+        : getUsedBytes() > limitBytes / 2 && expiredBytes >= limitBytes / BATCHES_PER_LIMIT;
+  }
+
+  /** Counts a change in the size of compaction's temporary files. Any thread may call it. */
+  void addScratchBytes(long byteCount) {
+    scratchBytes.addAndGet(byteCount);
+  }
+
+  private long getBatchBytes() {
+    return Math.min(MAX_BATCH_BYTES, limitBytes / BATCHES_PER_LIMIT);
+  }
+
+  private void updateLimit(long usedBytes, long freeBytes) {
+    polling = false;
+    limitBytes = usedBytes + Math.min(freeBytes, configuredLimitBytes - usedBytes);
+    if (isFull() && !wasFull) {
+      LOGGER.error(
+          "this node stores no new data, because it uses {} of {} bytes and reserves the rest for"
+              + " compaction; add disk space, raise disk_limit_bytes, lower retention_s or release"
+              + " holds",
+          usedBytes,
+          limitBytes);
+    }
+    wasFull = isFull();
+  }
+
+  private static long getConfiguredLimitBytes(StandbyConfig self) {
+    return requireNonNullElse(self.diskLimitBytes(), Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,131 @@
+package io.crosscut.standby.compaction;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.protocol.Watermark;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.standby.store.Holdings;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+
+/** Derives from the committed floor which data a standby must build, fetch or delete (rule 14). */
+public final class ExpiryRules {
+  private final Holdings holdings;
+  private final long floorEpoch;
+  private final NavigableSet<Long> baseEpochs;
+
+  public ExpiryRules(Holdings holdings) {
+    this.holdings = holdings;
+    floorEpoch = holdings.getRetention().floorEpoch();
+    baseEpochs = holdings.getRetention().listBaseEpochs();
+  }
+
+  /** Returns the last delta or part of {@code sequence} that is worth fetching from a peer. */
+  public long findLastNeededEpoch(SequenceId sequence) {
+    SequenceId generation = sequence.getDeltas();
+    if (sequence.isBase()) {
+      return isObsolete(sequence)
+              || holdings.findStartEpoch(generation, sequence.baseEpoch()).isPresent()
+          ? 0
+          : Long.MAX_VALUE;
+    }
+    if (findExpiredEpoch(generation) == Long.MAX_VALUE) {
+      return 0;
+    }
+    return hasEnded(generation) ? getSavedEpochs(generation).getLast() : Long.MAX_VALUE;
+  }
+
+  /** Returns the missing bases that local data can produce, those with the oldest input first. */
+  List<SequenceId> listBuildableBases() {
+    return holdings.listGenerations().stream()
+        .flatMap(
+            generation ->
+                listMissingBaseEpochs(generation).stream()
+                    .filter(epoch -> holdings.findStartEpoch(generation, epoch).isPresent())
+                    .limit(1)
+                    .map(generation::getBaseAt))
+        .sorted(
+            Comparator.comparing(
+                base -> holdings.findStartEpoch(base.getDeltas(), base.baseEpoch()).orElseThrow()))
+        .toList();
+  }
+
+  List<SequenceId> listObsoleteBases() {
+    return holdings.bases().keySet().stream().filter(this::isObsolete).toList();
+  }
+
+  /** Returns the argument for {@link FrameStore#expireDeltas}; empty if there is nothing to do. */
+  Map<SequenceId, Long> listExpiredDeltas() {
+    Map<SequenceId, Long> lastEpochs = new LinkedHashMap<>();
+    for (SequenceId generation : holdings.listGenerations()) {
+      long epoch = findExpiredEpoch(generation);
+      if (epoch == Long.MAX_VALUE
+          ? holdings.deltas().sequences().containsKey(generation)
+          : epoch > holdings.getSequence(generation).expiredThrough()) {
+        lastEpochs.put(generation, epoch);
+      }
+    }
+    return lastEpochs;
+  }
+
+  private boolean isObsolete(SequenceId base) {
+    SequenceId generation = base.getDeltas();
+    IntervalSet epochs = holdings.getTopology().getEpochsOf(generation);
+    boolean abandonedSeed =
+        !epochs.isEmpty()
+            && epochs.getLast() < Topology.MAX_EPOCH
+            && getSavedEpochs(generation).isEmpty()
+            && !holdings.getSequence(base).isCompleteBase();
+    boolean kept = baseEpochs.contains(base.baseEpoch()) && base.baseEpoch() >= base.generation();
+    return abandonedSeed || (!kept && base.baseEpoch() < findExpiredEpoch(generation));
+  }
+
+  /**
+   * Returns the epoch up to which bases have replaced the history of {@code generation}, or {@code
+   * Long.MAX_VALUE} if it ends below the floor and its held cuts have their bases.
+   */
+  private long findExpiredEpoch(SequenceId generation) {
+    IntervalSet epochs = holdings.getTopology().getEpochsOf(generation);
+    List<Long> missing = listMissingBaseEpochs(generation);
+    if (epochs.isEmpty()) {
+      return 0;
+    }
+    if (epochs.getLast() < floorEpoch && missing.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    // A held cut whose input has already expired can only come from a peer.
+    long expiredThrough = holdings.getSequence(generation).expiredThrough();
+    long limit =
+        missing.stream().filter(epoch -> epoch > expiredThrough).findFirst().orElse(floorEpoch);
+    return requireNonNullElse(holdings.listBaseEpochs(generation).floor(limit), 0L);
+  }
+
+  private List<Long> listMissingBaseEpochs(SequenceId generation) {
+    IntervalSet epochs = holdings.getTopology().getEpochsOf(generation);
+    Set<Long> present = holdings.listBaseEpochs(generation);
+    return baseEpochs.stream()
+        .filter(epoch -> epochs.contains(epoch) && !present.contains(epoch))
+        .toList();
+  }
+
+  /** Returns whether no further cut of {@code generation} can be saved. */
+  private boolean hasEnded(SequenceId generation) {
+    Watermark watermark = holdings.getWatermark();
+    IntervalSet epochs = holdings.getTopology().getEpochsOf(generation);
+    return generation.timeline() < watermark.timeline()
+        || (!epochs.isEmpty() && epochs.getLast() < watermark.epoch());
+  }
+
+  private IntervalSet getSavedEpochs(SequenceId generation) {
+    return holdings
+        .getTopology()
+        .getEpochsOf(generation)
+        .intersect(holdings.getWatermark().savedEpochs());
+  }
+}

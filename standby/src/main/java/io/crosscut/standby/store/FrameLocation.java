@@ -1,0 +1,4 @@
+package io.crosscut.standby.store;
+
+/** A frame in the log. */
+record FrameLocation(int index, long position, int payloadBytes) {}

@@ -1,0 +1,47 @@
+package io.crosscut.standby.store;
+
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.protocol.ShippingProtocol.Inventory;
+import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
+
+/**
+ * The durable content of one sequence.
+ *
+ * @param inventory counts expired deltas as complete, because nobody needs to send them
+ * @param brokenEpochs the deltas that do not continue their predecessor's hash chains
+ * @param partCount the length of a base, once its last part is known; otherwise 0
+ */
+public record SequenceSnapshot(
+    Inventory inventory,
+    NewestMarker newestMarker,
+    long expiredThrough,
+    IntervalSet brokenEpochs,
+    long partCount) {
+  /** Returns the snapshot of a sequence of which nothing is stored. */
+  public static SequenceSnapshot createEmpty(SequenceId sequence) {
+    return new DeltaAssembler(sequence).createSnapshot();
+  }
+
+  public IntervalSet getStoredEpochs() {
+    return inventory.completeEpochs().subtract(IntervalSet.ofRange(1, expiredThrough));
+  }
+
+  public boolean isStored(long epoch) {
+    return epoch > expiredThrough && inventory.completeEpochs().contains(epoch);
+  }
+
+  public boolean isCompleteBase() {
+    return partCount > 0 && findUnbrokenEnd(0) >= partCount;
+  }
+
+  /** Returns how far stored deltas with unbroken chains lead from the state at {@code epoch}. */
+  public long findUnbrokenEnd(long epoch) {
+    return epoch < expiredThrough
+        ? epoch
+        : Math.min(
+                inventory.completeEpochs().findFirstAbsent(epoch + 1),
+                brokenEpochs.findFirstPresent(epoch + 1))
+            - 1;
+  }
+}

@@ -1,0 +1,207 @@
+package io.crosscut.standby.compaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.core.codec.ByteWriter;
+import io.crosscut.core.codec.Cbor;
+import io.crosscut.core.config.SourceTopology;
+import io.crosscut.core.frame.BlobExtent;
+import io.crosscut.core.frame.DeltaEncoder;
+import io.crosscut.core.frame.DeltaManifest;
+import io.crosscut.core.frame.FrameSetId;
+import io.crosscut.core.frame.Frames;
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.RecordBatch;
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.frame.Transfer;
+import io.crosscut.core.frame.Transfer.BlobTransfer;
+import io.crosscut.core.frame.Transfer.FrameTransfer;
+import io.crosscut.core.platform.Disk;
+import io.crosscut.core.protocol.Retention;
+import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import io.crosscut.core.protocol.Watermark;
+import io.crosscut.core.source.Marker;
+import io.crosscut.core.source.MarkerEntry;
+import io.crosscut.core.system.SystemDisk;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.core.topology.TopologyChange.DefineSources;
+import io.crosscut.core.topology.TopologyChange.SourceDefinition;
+import io.crosscut.standby.store.BaseStores;
+import io.crosscut.standby.store.FrameStore;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.NodeState;
+import io.crosscut.standby.store.StoreLayout;
+import io.crosscut.standby.store.StoreReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CompactionTest {
+  private static final int STREAM_COUNT = 3;
+  private static final int EPOCH_COUNT = 30;
+  private static final Topology TOPOLOGY =
+      Topology.NONE.applyChange(
+          new DefineSources(
+              List.of(
+                  new SourceDefinition(
+                      new SourceTopology("db-0", "database", List.of("db/0", "db/1", "db/2")),
+                      "agent"))),
+          1,
+          1);
+  private static final SequenceId SEQUENCE = TOPOLOGY.sources().getFirst().getCurrentSequence();
+
+  private final Disk disk = new SystemDisk();
+  private final Map<Long, List<String>> expectedStates = new HashMap<>();
+  private StoreLayout layout;
+  private FrameStore deltas;
+  private BaseStores bases;
+
+  @BeforeEach
+  void openStores(@TempDir Path directory) throws IOException {
+    layout = new StoreLayout(directory);
+    deltas = new FrameStore(disk, directory, 16 << 10);
+    bases = new BaseStores(disk, layout);
+  }
+
+  /** The smallest run size needs two merge passes. */
+  @ParameterizedTest
+  @ValueSource(ints = {400, 8000, MutationSorter.DEFAULT_RUN_BYTES})
+  void buildsTheSameBaseDirectlyAndThroughEarlierBases(int runBytes) throws IOException {
+    writeRandomDeltas(runBytes);
+    List<Frame> direct = buildBase(EPOCH_COUNT, runBytes);
+
+    for (long epoch : List.of(1L, 12L, 13L)) {
+      List<Frame> frames = buildBase(epoch, runBytes);
+      assertThat(readRecords(frames)).isEqualTo(expectedStates.get(epoch));
+      bases.writeFrames(frames);
+      assertThat(getHoldings().listBaseEpochs(SEQUENCE)).contains(epoch);
+    }
+
+    assertThat(readRecords(direct)).isEqualTo(expectedStates.get((long) EPOCH_COUNT));
+    assertThat(direct).anyMatch(frame -> frame.set().kind() == FrameSetId.Kind.BLOB);
+    assertThat(Cbor.encode(buildBase(EPOCH_COUNT, runBytes))).isEqualTo(Cbor.encode(direct));
+  }
+
+  @Test
+  void keepsHeldCutsAndEverythingFromTheFloor() throws IOException {
+    writeRandomDeltas(1);
+
+    compactTo(new Retention(1, 20, List.of(5L, 25L), List.of(9L)));
+    assertThat(getHoldings().getHeldCuts()).hasToString("5, 9, 20 to 30");
+
+    compactTo(new Retention(2, 28, List.of(5L, 25L), List.of()));
+    assertThat(getHoldings().getHeldCuts()).hasToString("5, 25, 28 to 30");
+    assertThat(new BaseStores(disk, layout).createSnapshots()).hasSize(3);
+  }
+
+  private void compactTo(Retention retention) throws IOException {
+    deltas.appendMetadata(
+        new NodeState(
+            1, new Watermark(1, IntervalSet.ofRange(1, EPOCH_COUNT), null), false, Map.of()),
+        TOPOLOGY,
+        retention);
+    deltas.commit();
+    while (true) {
+      ExpiryRules rules = new ExpiryRules(getHoldings());
+      deltas.deleteSegmentsBefore(deltas.expireDeltas(rules.listExpiredDeltas()));
+      for (SequenceId base : rules.listObsoleteBases()) {
+        bases.deleteBase(base);
+      }
+      assertThat(getHoldings().getMissingCuts()).isEqualTo(IntervalSet.EMPTY);
+      if (rules.listBuildableBases().isEmpty()) {
+        return;
+      }
+      long epoch = rules.listBuildableBases().getFirst().baseEpoch();
+      List<Frame> frames = buildBase(epoch, MutationSorter.DEFAULT_RUN_BYTES);
+      assertThat(readRecords(frames)).isEqualTo(expectedStates.get(epoch));
+      bases.writeFrames(frames);
+    }
+  }
+
+  private Holdings getHoldings() {
+    return new Holdings(deltas.createSnapshot(), bases.createSnapshots());
+  }
+
+  private List<Frame> buildBase(long epoch, int runBytes) throws IOException {
+    List<Frame> frames = new ArrayList<>();
+    AtomicLong scratchBytes = new AtomicLong();
+    try (BaseBuilder builder =
+        new BaseBuilder(
+            SEQUENCE.getBaseAt(epoch),
+            getHoldings(),
+            new StoreReader(disk, layout),
+            new MutationSorter(
+                disk, layout.getScratchDirectory(), runBytes, scratchBytes::addAndGet))) {
+      while (!builder.isFinished()) {
+        frames.addAll(builder.runStep());
+      }
+    }
+    assertThat(scratchBytes).hasValue(0);
+    assertThat(layout.getScratchDirectory()).doesNotExist();
+    return frames;
+  }
+
+  private static List<String> readRecords(List<Frame> frames) throws IOException {
+    List<String> records = new ArrayList<>();
+    for (Frame frame : frames) {
+      if (frame.set().kind() == FrameSetId.Kind.RECORDS) {
+        RecordBatch.readRecords(
+            Frames.decode(frame),
+            (streamIndex, bytes, offset, length) ->
+                records.add(ModelState.formatRecord(streamIndex, bytes, offset, length)));
+      }
+    }
+    return records;
+  }
+
+  private void writeRandomDeltas(long seed) throws IOException {
+    RandomGenerator random = new SplittableRandom(seed);
+    ModelState state = new ModelState(random);
+    DeltaEncoder encoder = new DeltaEncoder(SEQUENCE, 1, null);
+    deltas.appendMetadata(deltas.createSnapshot().state(), TOPOLOGY, Retention.NONE);
+    for (long epoch = 1; epoch <= EPOCH_COUNT; epoch++) {
+      for (int count = random.nextInt(100); count > 0; count--) {
+        int streamIndex = random.nextInt(STREAM_COUNT);
+        ByteWriter record = new ByteWriter();
+        IntStream.range(0, random.nextInt(1, 4))
+            .forEach(_ -> state.addRandomMutation(streamIndex, record));
+        encoder.acceptRecord(streamIndex, record.getArray(), 0, record.getSize());
+      }
+      encoder.finishDelta(
+          new MarkerEntry(
+              1, new Marker(epoch, new long[STREAM_COUNT], new long[STREAM_COUNT]), null, 0),
+          DeltaManifest.Context.NONE,
+          null);
+      expectedStates.put(epoch, state.listRecords());
+    }
+    for (Transfer transfer : encoder.takeTransfers()) {
+      switch (transfer) {
+        case FrameTransfer ready -> deltas.appendFrame(ready.frame());
+        case BlobTransfer(_, BlobExtent blob, _) -> {
+          for (int index = 0; index < blob.getChunkCount(); index++) {
+            deltas.appendFrame(
+                Frames.encode(
+                    SEQUENCE,
+                    blob.getFrameSet(),
+                    index,
+                    new byte[Frames.TARGET_BYTES],
+                    blob.getChunkBytes(index)));
+          }
+        }
+      }
+    }
+    deltas.commit();
+  }
+}
