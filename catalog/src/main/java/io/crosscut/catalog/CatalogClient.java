@@ -1,6 +1,5 @@
 package io.crosscut.catalog;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.catalog.WatermarkReader.Reading;
@@ -8,15 +7,9 @@ import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.frame.IntervalSet;
-import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
-import io.crosscut.core.protocol.CatalogProtocol.Answer;
-import io.crosscut.core.protocol.CatalogProtocol.Delta;
-import io.crosscut.core.protocol.CatalogProtocol.Deltas;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
-import io.crosscut.core.protocol.CatalogProtocol.Query;
-import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
 import io.crosscut.core.protocol.CatalogProtocol.ReadTopology;
 import io.crosscut.core.protocol.CatalogProtocol.StoredTopology;
 import io.crosscut.core.system.SystemClock;
@@ -25,25 +18,21 @@ import io.crosscut.core.system.SystemEventLoop;
 import io.crosscut.core.topology.Topology;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Reads saved cuts and status from the standbys alone. Its methods block and are thread-safe. */
 public final class CatalogClient implements Closeable {
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration SLOW_NODE_TIMEOUT = Duration.ofMillis(500);
 
   private final ClusterConfig config;
   private final SystemEventLoop loop;
   private final Clock clock = new SystemClock();
   private final WatermarkReader watermarkReader;
+  private final StandbyPool pool;
   private volatile Topology topology = Topology.NONE;
   private volatile boolean allNodesPolled;
 
@@ -64,6 +53,7 @@ public final class CatalogClient implements Closeable {
     watermarkReader =
         CompletableFuture.supplyAsync(() -> new WatermarkReader(platform, config, standbys), loop)
             .join();
+    pool = new StandbyPool(watermarkReader.getNodes());
   }
 
   List<StandbyClient> getNodes() {
@@ -143,8 +133,7 @@ public final class CatalogClient implements Closeable {
               report.storage().topologyTimeline(), report.storage().topologyEpoch(), List.of());
       if (reported.isNewerThan(topology.timeline(), topology.epoch())) {
         topology =
-            queryAnyNode(
-                    0,
+            pool.queryAnyNode(
                     new ReadTopology(),
                     StoredTopology.class,
                     answer ->
@@ -157,82 +146,15 @@ public final class CatalogClient implements Closeable {
     return topology;
   }
 
-  /** Throws a {@link UsageException} unless {@code reading} shows cut {@code epoch} as saved. */
-  public static void requireSaved(long epoch, Reading reading) {
-    long savedEpoch = reading.watermark().epoch();
-    if (savedEpoch == 0) {
-      throw new UsageException(
-          "no cut is saved yet; run 'crosscut status' to see what the first one waits for");
-    }
-    if (epoch < 1 || epoch > savedEpoch) {
-      throw new UsageException(
-          "cut "
-              + epoch
-              + " is not saved"
-              + (reading.confirmed() ? "" : " as far as the only answering standby knows")
-              + "; choose a cut from 1 to "
-              + savedEpoch);
-    }
-  }
-
   /**
-   * Returns all nodes, those that answered recently first. {@code rotation} spreads the load over
-   * them.
+   * Returns a reader that shares this client's connections. Bulk reads need a {@link DeltaClient}.
    */
-  private List<StandbyClient> listNodes(int rotation) {
-    Map<String, WatermarkReader.ReceivedReport> reports =
-        Map.copyOf(watermarkReader.getLatestReports());
-    Map<Boolean, List<StandbyClient>> nodes =
-        watermarkReader.getNodes().stream()
-            .collect(
-                Collectors.partitioningBy(
-                    node -> reports.containsKey(node.getName()),
-                    Collectors.toCollection(ArrayList::new)));
-    List<StandbyClient> ordered = requireNonNull(nodes.get(true));
-    Collections.rotate(ordered, -rotation);
-    ordered.addAll(requireNonNull(nodes.get(false)));
-    return ordered;
+  public DeltaReader getDeltaReader() {
+    return new DeltaClient(pool);
   }
 
-  /** Reads at least one consecutive delta from {@code firstEpoch}, up to {@code lastEpoch}. */
-  public List<Delta> readDeltas(int rotation, String source, long firstEpoch, long lastEpoch)
-      throws IOException {
-    return queryAnyNode(
-            rotation,
-            new ReadDeltas(
-                new SequenceId(source, 1, 1, 0),
-                firstEpoch,
-                Math.clamp(lastEpoch - firstEpoch + 1, 1, Integer.MAX_VALUE)),
-            Deltas.class,
-            answer -> !answer.deltas().isEmpty(),
-            "epoch " + firstEpoch + " of source " + source)
-        .deltas();
-  }
-
-  /**
-   * Returns the first answer that {@code isUsable}, asking the nodes in turn from the one that
-   * {@code rotation} selects.
-   */
-  public <T extends Answer> T queryAnyNode(
-      int rotation, Query query, Class<T> answerType, Predicate<T> isUsable, String subject)
-      throws IOException {
-    List<String> failures = new ArrayList<>();
-    for (StandbyClient node : listNodes(rotation)) {
-      try {
-        T answer = Futures.awaitResult(node.sendQuery(query, answerType, READ_TIMEOUT));
-        if (isUsable.test(answer)) {
-          return answer;
-        }
-        failures.add(node.getName() + ": no intact copy");
-      } catch (InterruptedIOException e) {
-        throw e;
-      } catch (IOException e) {
-        watermarkReader.getLatestReports().remove(node.getName());
-        failures.add(e.getMessage());
-      }
-    }
-    throw new IOException(
-        "cannot read " + subject + " from any standby (" + String.join("; ", failures) + ")");
+  StandbyPool getPool() {
+    return pool;
   }
 
   @Override

@@ -21,14 +21,14 @@ import java.util.Map;
 /** Combines the sources' deltas and bases into cuts and restore plans. */
 final class CutReader {
   private final CatalogClient catalog;
-  private final DeltaClient deltas;
+  private final DeltaReader deltas;
   private final Topology topology;
   private final Map<SequenceId, Deque<Delta>> bufferedDeltas = new HashMap<>();
 
   CutReader(CatalogClient catalog, Topology topology) {
     this.catalog = catalog;
     this.topology = topology;
-    deltas = new DeltaClient(catalog, 0);
+    deltas = catalog.getDeltaReader();
   }
 
   List<Cut> readCuts(IntervalSet epochs) throws IOException {
@@ -62,12 +62,13 @@ final class CutReader {
 
   private List<DeltaRange> listRanges(SequenceId sequence, long epoch) throws IOException {
     StoredStart start =
-        catalog.queryAnyNode(
-            0,
-            new ReadStart(sequence, epoch),
-            StoredStart.class,
-            StoredStart::found,
-            "the base for " + sequence.describeDelta(epoch));
+        catalog
+            .getPool()
+            .queryAnyNode(
+                new ReadStart(sequence, epoch),
+                StoredStart.class,
+                StoredStart::found,
+                "the base for " + sequence.describeDelta(epoch));
     long[] chains =
         start.epoch() < sequence.generation()
             ? new long[0]

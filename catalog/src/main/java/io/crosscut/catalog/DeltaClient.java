@@ -1,58 +1,77 @@
 package io.crosscut.catalog;
 
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.frame.Frames;
 import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
 import io.crosscut.core.protocol.CatalogProtocol.Deltas;
 import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
 import io.crosscut.core.protocol.CatalogProtocol.ReadFrames;
 import io.crosscut.core.protocol.CatalogProtocol.StoredFrames;
+import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import io.crosscut.core.system.SystemClock;
+import io.crosscut.core.system.SystemDisk;
+import io.crosscut.core.system.SystemEventLoop;
+import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
-/** Reads manifests and frames from any standby that has them. Its methods block. */
-public final class DeltaClient {
-  private final CatalogClient catalog;
-  private final int rotation;
+/**
+ * Reads manifests and frames from whichever standbys have them. Each standby has its own connection
+ * and event loop, so that decryption and decoding run in parallel.
+ */
+public final class DeltaClient implements DeltaReader, Closeable {
+  private final List<SystemEventLoop> loops = new ArrayList<>();
+  private final StandbyPool pool;
 
-  /** {@code rotation} selects the node that this client asks first. */
-  public DeltaClient(CatalogClient catalog, int rotation) {
-    this.catalog = catalog;
-    this.rotation = rotation;
+  /** Creates a client that contacts only {@code standbys}. */
+  public DeltaClient(ClusterConfig config, List<StandbyConfig> standbys) {
+    Hello hello = Hello.createOperator(config);
+    List<StandbyClient> clients = new ArrayList<>();
+    for (StandbyConfig standby : standbys) {
+      SystemEventLoop loop = new SystemEventLoop();
+      loops.add(loop);
+      Platform platform = loop.createPlatform(new SystemClock(), new SystemDisk());
+      clients.add(
+          CompletableFuture.supplyAsync(() -> new StandbyClient(platform, standby, hello), loop)
+              .join());
+    }
+    pool = new StandbyPool(clients);
   }
 
-  /** Reads at least one consecutive delta or part from {@code first}, up to {@code last}. */
+  DeltaClient(StandbyPool pool) {
+    this.pool = pool;
+  }
+
+  @Override
   public List<Delta> readDeltas(SequenceId sequence, long first, long last) throws IOException {
-    return catalog
-        .queryAnyNode(
-            rotation,
+    return pool.queryAnyNode(
             new ReadDeltas(sequence, first, Math.clamp(last - first + 1, 1, Integer.MAX_VALUE)),
             Deltas.class,
             answer -> !answer.deltas().isEmpty(),
-            describeDelta(sequence, first))
+            sequence.describeDelta(first))
         .deltas();
   }
 
-  /** Reads at least the first of the frames that {@code query} names. */
+  @Override
   public List<Frame> readFrames(ReadFrames query) throws IOException {
-    return catalog
-        .queryAnyNode(
-            rotation,
+    return pool.queryAnyNode(
             query,
             StoredFrames.class,
             answer ->
                 !answer.frames().isEmpty()
                     && answer.frames().stream().allMatch(Frames::hasValidChecksum),
-            "a frame of " + describeDelta(query.sequence(), query.epoch()))
+            "a frame of " + query.sequence().describeDelta(query.epoch()))
         .frames();
   }
 
-  private static String describeDelta(SequenceId sequence, long number) {
-    return (sequence.isBase()
-            ? "part " + number + " of the base at epoch " + sequence.baseEpoch()
-            : "epoch " + number)
-        + " of source "
-        + sequence.source();
+  @Override
+  public void close() {
+    loops.forEach(SystemEventLoop::close);
   }
 }

@@ -13,9 +13,8 @@ public final class Futures {
   public static <T> T awaitResult(Future<T> future) throws IOException {
     try {
       return future.get();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted");
+    } catch (InterruptedException _) {
+      throw convertInterruption();
     } catch (ExecutionException e) {
       switch (e.getCause()) {
         case IOException cause -> throw cause;
@@ -23,5 +22,11 @@ public final class Futures {
         case null, default -> throw new IOException(e.getCause());
       }
     }
+  }
+
+  /** Restores the thread's interrupt status, and returns the exception to throw for it. */
+  public static InterruptedIOException convertInterruption() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("interrupted");
   }
 }

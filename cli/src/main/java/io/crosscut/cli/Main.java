@@ -35,6 +35,7 @@ import picocli.CommandLine.ScopeType;
       CutsCommand.class,
       RestoreCommand.class,
       VerifyCommand.class,
+      FollowCommand.class,
       DumpCommand.class,
       ConfigCommand.class,
       CoordinatorCommand.class,

@@ -1,135 +1,204 @@
 package io.crosscut.cli;
 
+
 import io.crosscut.catalog.CatalogClient;
+import io.crosscut.catalog.DeltaReader;
+import io.crosscut.cli.RestoreState.FinalCut;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigFiles;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.config.SourceTopology;
 import io.crosscut.core.platform.Disk;
-import io.crosscut.core.restore.RestoreTarget;
 import io.crosscut.core.system.PortReservation;
 import io.crosscut.core.system.SystemDisk;
-import io.crosscut.core.topology.SourceHistory;
-import io.crosscut.core.topology.Topology;
 import io.crosscut.restore.Restorer;
 import io.crosscut.standins.StandinRestoreTarget;
-import io.crosscut.testkit.local.Directories;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The output of {@code restore}: the stand-ins' data directories, and a configuration that starts
- * them.
+ * The output of {@code restore}, {@code follow} and {@code promote}: the stand-ins' data
+ * directories, and a configuration that starts them, which is written last.
  */
-final class RestoreDirectory {
-  /**
-   * Created exclusively, so that of two restores into one directory only one writes or cleans up.
-   */
-  private static final String UNFINISHED_MARKER = "restore.unfinished";
+final class RestoreDirectory implements Closeable {
+  static final String LOCK_FILE = "restore.lock";
 
-  /** Present in the root of an empty ext4 file system. */
-  private static final String FILE_SYSTEM_ENTRY = "lost+found";
+  /** The control files of the three commands, and what an empty ext4 file system contains. */
+  private static final Pattern NAMES_IN_UNUSED_DIRECTORY =
+      Pattern.compile(
+          "restore\\.(lock|state\\.tmp)|follow\\.(pid|stop)|promotion(\\.\\w+)?|lost\\+found");
 
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Disk disk = new SystemDisk();
   private final Path directory;
+  private final UUID clusterId;
+  private final boolean isWarmCopy;
+  private @Nullable Closeable lock;
+  private @Nullable StandinRestoreTarget target;
 
-  /** Throws a {@link UsageException} unless {@code directory} is absent or empty, and writable. */
-  RestoreDirectory(Path directory) throws IOException {
+  /** Changes no file. Throws a {@link UsageException} unless {@code directory} can be used. */
+  RestoreDirectory(Path directory, UUID clusterId, boolean isWarmCopy) throws IOException {
     this.directory = directory;
-    requireEmpty(Set.of(FILE_SYSTEM_ENTRY));
+    this.clusterId = clusterId;
+    this.isWarmCopy = isWarmCopy;
     Path existingPath = OutputPaths.findExistingPath(directory);
+    if (Files.exists(directory) && !Files.isDirectory(directory)) {
+      throw createRefusal("is not a directory; choose a new or empty directory");
+    }
     if (!Files.isDirectory(existingPath) || !Files.isWritable(existingPath)) {
-      throw new UsageException(
-          "--output "
-              + directory
-              + " cannot be written, because "
+      throw createRefusal(
+          "cannot be written, because "
               + existingPath
               + " is not a writable directory; choose another path");
     }
+    var _ = readState();
   }
 
-  private void requireEmpty(Set<String> ignoredNames) throws IOException {
-    if (Files.exists(directory)
-        && !(Files.isDirectory(directory)
-            && ignoredNames.containsAll(new SystemDisk().listNames(directory)))) {
-      throw new UsageException(
-          "--output "
-              + directory
-              + (Files.isDirectory(directory) ? " is not empty" : " is not a directory")
-              + "; choose a new or empty directory");
+  /** Returns the state that an earlier run left, and refuses any other content. */
+  Optional<RestoreState> readState() throws IOException {
+    // Listed first: a concurrent run writes its state before any other file.
+    List<String> names = disk.listNames(directory);
+    Optional<RestoreState> state = RestoreState.readFrom(disk, directory);
+    if (state.isEmpty()) {
+      if (!names.stream().allMatch(NAMES_IN_UNUSED_DIRECTORY.asMatchPredicate())) {
+        throw createRefusal("is not empty; choose a new or empty directory");
+      }
+    } else if (!state.get().clusterId().equals(clusterId)) {
+      throw createRefusal(
+          "holds a copy of cluster " + state.get().clusterId() + "; choose another directory");
+    } else if (isWarmCopy != (state.get().request() == null)) {
+      throw createRefusal(
+          isWarmCopy
+              ? "holds an unfinished restore; finish it with 'crosscut restore', or choose another"
+                  + " directory"
+              : "belongs to 'crosscut follow' and 'crosscut promote'; choose another directory");
     }
+    return state;
+  }
+
+  Optional<FinalCut> readFinalCut() throws IOException {
+    return readState().map(RestoreState::finalCut);
+  }
+
+  UsageException createRefusal(String problem) {
+    return new UsageException("--output " + directory + " " + problem);
+  }
+
+  /** Creates and locks the directory until it is closed; false if another process has the lock. */
+  boolean tryLock() throws IOException {
+    disk.createDirectories(directory);
+    lock = disk.tryLock(directory.resolve(LOCK_FILE)).orElse(null);
+    return lock != null;
+  }
+
+  void requireLock() throws IOException {
+    if (!tryLock()) {
+      throw createRefusal(
+          "is in use by another restore, follow or promote; stop that process, or choose another"
+              + " directory");
+    }
+  }
+
+  /** Records what the locked directory is for, unless an earlier run has done so. */
+  void initializeState(RestoreState.@Nullable Request request) throws IOException {
+    if (readState().isEmpty()) {
+      new RestoreState(clusterId, request, null).writeTo(disk, directory);
+    }
+  }
+
+  Restorer createRestorer(CatalogClient catalog, DeltaReader reader) throws IOException {
+    return new Restorer(catalog::planRestore, reader, openTarget(), RETRY_TIMEOUT);
+  }
+
+  private StandinRestoreTarget openTarget() throws IOException {
+    if (target == null) {
+      target = new StandinRestoreTarget(disk, directory, !isWarmCopy);
+    }
+    return target;
+  }
+
+  /** Records that every source holds {@code cut} durably. */
+  void writeFinalCut(FinalCut cut) throws IOException {
+    new RestoreState(clusterId, readState().orElseThrow().request(), cut).writeTo(disk, directory);
   }
 
   /**
-   * Restores cut {@code epoch} of the cluster {@code original}. A failure removes what was written.
+   * Makes the final cut startable unless it is already, and returns its configuration file. {@code
+   * configEditor} receives a configuration with only the stand-ins.
    */
-  Restorer.Result restoreCut(ClusterConfig original, CatalogClient catalog, long epoch)
+  Path completeServices(ClusterConfig production, UnaryOperator<ClusterConfig> configEditor)
       throws IOException {
-    Disk disk = new SystemDisk();
-    Topology topology = catalog.getTopology();
-    disk.createDirectories(directory);
-    Path marker = Files.createFile(directory.resolve(UNFINISHED_MARKER));
-    try (PortReservation ports = new PortReservation()) {
-      // Another restore may have finished here while this one waited for the standbys.
-      requireEmpty(Set.of(FILE_SYSTEM_ENTRY, UNFINISHED_MARKER));
-      List<StandinConfig> standins = new ArrayList<>();
-      for (SourceTopology source :
-          topology.listCurrentSources().stream().map(SourceHistory::definition).toList()) {
-        Double retentionS =
-            original.standins().stream()
-                .filter(standin -> standin.name().equals(source.name()))
-                .findFirst()
-                .map(StandinConfig::retentionS)
-                .orElse(null);
-        standins.add(
-            new StandinConfig(
-                source.name(),
-                source.service(),
-                ports.allocateAddress(),
-                Path.of(source.name()),
-                source.streams(),
-                retentionS));
+    Path configFile = directory.resolve(ConfigFiles.FILE_NAME);
+    if (!disk.exists(configFile)) {
+      try (PortReservation ports = new PortReservation()) {
+        ClusterConfig config =
+            configEditor.apply(createConfig(production, readFinalCut().orElseThrow(), ports));
+        try (StandinRestoreTarget completedTarget = openTarget()) {
+          completedTarget.completeRestore(config);
+        }
+        ConfigFiles.write(disk, configFile, config);
       }
-      // A new cluster id keeps the copy out of the original's history. Relative paths let it be
-      // moved.
-      ConfigFiles.write(
-          disk,
-          marker,
-          new ClusterConfig(
-              UUID.randomUUID(),
-              null,
-              null,
-              null,
-              null,
-              null,
-              List.of(),
-              List.of(),
-              standins,
-              List.of(),
-              null));
-      Restorer.Result result = writeStandins(ConfigFiles.read(marker), disk, catalog, epoch);
-      disk.rename(marker, directory.resolve(ConfigFiles.FILE_NAME));
-      disk.syncDirectory(directory);
-      return result;
-    } finally {
-      Files.deleteIfExists(marker);
     }
+    return configFile;
   }
 
-  private static Restorer.Result writeStandins(
-      ClusterConfig restored, Disk disk, CatalogClient catalog, long epoch) throws IOException {
-    try (RestoreTarget target = new StandinRestoreTarget(restored, disk)) {
-      return Restorer.restoreCut(catalog, epoch, target);
-    } catch (IOException e) {
-      for (StandinConfig standin : restored.standins()) {
-        Directories.deleteRecursively(standin.dataDirectory());
-      }
-      throw e;
+  /** Paths are relative, so that the directory can be moved. */
+  private static ClusterConfig createConfig(
+      ClusterConfig production, FinalCut cut, PortReservation ports) throws IOException {
+    List<StandinConfig> standins = new ArrayList<>();
+    for (SourceTopology source : cut.sources()) {
+      Optional<StandinConfig> original =
+          production.standins().stream()
+              .filter(standin -> standin.name().equals(source.name()))
+              .findFirst();
+      standins.add(
+          new StandinConfig(
+              source.name(),
+              source.service(),
+              ports.allocateAddress(),
+              Path.of(source.name()),
+              source.streams(),
+              original.map(StandinConfig::retentionS).orElse(null),
+              original.map(StandinConfig::backlogLimitBytes).orElse(null)));
+    }
+    return new ClusterConfig(
+        cut.clusterId(),
+        cut.timeline(),
+        null,
+        null,
+        null,
+        null,
+        List.of(),
+        List.of(),
+        standins,
+        List.of(),
+        null);
+  }
+
+  /** Makes a reported restore an ordinary directory, which no later restore accepts. */
+  void deleteControlFiles() throws IOException {
+    disk.delete(directory.resolve(RestoreState.FILE_NAME));
+    disk.delete(directory.resolve(LOCK_FILE));
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (Closeable _ = lock;
+        Closeable _ = target) {
+      lock = null;
+      target = null;
     }
   }
 }

@@ -7,6 +7,7 @@ import io.crosscut.core.UsageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,7 +18,7 @@ class RestoreOptionsTest {
   @Test
   void outputBelowAFileIsRefused(@TempDir Path directory) throws IOException {
     Path file = Files.createFile(directory.resolve("file"));
-    assertThatThrownBy(() -> new RestoreDirectory(file.resolve("a/b")))
+    assertThatThrownBy(() -> new RestoreDirectory(file.resolve("a/b"), UUID.randomUUID(), false))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(file + " is not a writable directory");
   }

@@ -2,6 +2,7 @@ package io.crosscut.restore;
 
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.core.UsageException;
+import io.crosscut.core.frame.IntervalSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -11,29 +12,32 @@ public final class CutSelector {
   private CutSelector() {}
 
   /**
-   * Returns the newest cut up to {@code savedEpoch} that is certain to hold no write issued after
-   * {@code time}, provided that no source host's clock is off by more than {@code maxClockError}.
+   * Returns the newest restorable cut up to {@code savedEpoch} that is certain to hold no write
+   * issued after {@code time}, provided that no source host's clock is off by more than {@code
+   * maxClockError}.
    */
   public static long findCutAt(
       CatalogClient catalog, long savedEpoch, Instant time, Duration maxClockError)
       throws IOException {
+    IntervalSet epochs = catalog.readRestorableCuts().getRestorableEpochs();
     Instant latestPlacement = time.minus(maxClockError);
     long certainEpoch = 0;
     long candidateEpoch = savedEpoch;
     while (certainEpoch < candidateEpoch) {
-      long epoch = Math.ceilDiv(certainEpoch + candidateEpoch, 2);
-      if (readPlacementTime(catalog, epoch).isAfter(latestPlacement)) {
-        candidateEpoch = epoch - 1;
+      long middleEpoch = Math.ceilDiv(certainEpoch + candidateEpoch, 2);
+      long epoch = epochs.findFirstPresent(middleEpoch);
+      if (epoch > candidateEpoch || readPlacementTime(catalog, epoch).isAfter(latestPlacement)) {
+        candidateEpoch = middleEpoch - 1;
       } else {
         certainEpoch = epoch;
       }
     }
     if (certainEpoch == 0) {
       throw new UsageException(
-          "every saved cut may hold writes issued after "
+          "every restorable cut may hold writes issued after "
               + time
               + "; choose a time from "
-              + readPlacementTime(catalog, 1).plus(maxClockError)
+              + readPlacementTime(catalog, epochs.findFirstPresent(0)).plus(maxClockError)
               + " on");
     }
     return certainEpoch;

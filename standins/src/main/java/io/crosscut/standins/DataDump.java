@@ -1,5 +1,7 @@
 package io.crosscut.standins;
 
+import static java.util.Map.entry;
+
 import io.crosscut.core.UsageException;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.storage.DataDirectory;
@@ -49,7 +51,9 @@ public final class DataDump {
                             directory + " is in use; stop the process that uses it first")));
         if (DataDirectory.readIdentity(disk, directory).isEmpty()) {
           throw new UsageException(
-              directory + " holds an unfinished restore; delete it and restore again");
+              directory
+                  + " holds an unfinished restore or a warm copy; rerun the restore, or promote"
+                  + " it");
         }
       }
       OutputStream bufferedOutput = new BufferedOutputStream(output, 64 << 10);

@@ -3,171 +3,166 @@ package io.crosscut.standins;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.core.UsageException;
+import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.config.SourceTopology;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.restore.RestoreTarget;
 import io.crosscut.core.restore.SourceWriter;
-import io.crosscut.core.source.MutationVisitor;
 import io.crosscut.core.storage.DataDirectory;
-import io.crosscut.standinclient.ServiceDirectory;
 import io.crosscut.standins.service.InDoubtResolver;
-import io.crosscut.standins.store.BlobFiles;
+import io.crosscut.standins.store.RestoredStore;
 import io.crosscut.standins.store.StateStore;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Restores each source into the data directory of the {@code [[standin]]} that has its name. */
-public final class StandinRestoreTarget implements RestoreTarget {
-  private final ClusterConfig config;
-  private final ServiceDirectory serviceDirectory;
+/** Restores each source into a stand-in's data directory that has the source's name. */
+public final class StandinRestoreTarget implements RestoreTarget, Closeable {
+  /** A name with a dot cannot be that of a source. */
+  private static final String DELETED_SUFFIX = ".deleted";
+
   private final Disk disk;
-  private final ResourceStack resources = new ResourceStack();
-  private final Map<String, DirectoryWriter> writersByName = new ConcurrentHashMap<>();
+  private final Path rootDirectory;
+  private final boolean isBulkLoad;
+  private final Map<String, SourceDirectory> openDirectories = new ConcurrentHashMap<>();
 
-  /** Creates a target without touching any file. */
-  public StandinRestoreTarget(ClusterConfig restoredConfig, Disk disk) {
-    config = restoredConfig;
-    serviceDirectory = ServiceDirectories.fromConfig(restoredConfig);
+  /**
+   * Opens the data directories in {@code rootDirectory}, which no other restore may be using.
+   *
+   * @param isBulkLoad configures the stores for one long load, instead of like running services
+   */
+  public StandinRestoreTarget(Disk disk, Path rootDirectory, boolean isBulkLoad)
+      throws IOException {
     this.disk = disk;
+    this.rootDirectory = rootDirectory;
+    this.isBulkLoad = isBulkLoad;
+    for (String name : disk.listNames(rootDirectory)) {
+      if (name.endsWith(DELETED_SUFFIX)) {
+        disk.deleteRecursively(rootDirectory.resolve(name));
+      }
+    }
   }
 
   @Override
-  public SourceWriter createSource(SourceTopology source) throws IOException {
-    StandinConfig standin = config.getStandin(source.name());
-    if (!standin.toSourceTopology().equals(source)) {
-      throw new UsageException(
-          "[[standin]] '"
-              + source.name()
-              + "' differs from the backup; give it service '"
-              + source.service()
-              + "' and streams "
-              + source.streams());
+  public List<String> listSourceNames() throws IOException {
+    List<String> names = new ArrayList<>();
+    for (String name : disk.listNames(rootDirectory)) {
+      Path path = rootDirectory.resolve(name);
+      if (openDirectories.containsKey(name)
+          || (Files.isDirectory(path) && DirectoryLayout.read(disk, path).isPresent())) {
+        names.add(name);
+      }
     }
-    Path directory = standin.dataDirectory();
-    UsageException occupied =
-        new UsageException(
-            "data_directory " + directory + " is not empty; restore into an empty directory");
-    if (!disk.listNames(directory).isEmpty()) {
-      throw occupied;
-    }
-    disk.createDirectories(directory);
-    resources.add(DataDirectory.tryLock(disk, directory).orElseThrow(() -> occupied));
-    // A layout without an identity marks the directory as an unfinished restore.
-    new DirectoryLayout(source.service(), source.streams(), true).write(disk, directory);
-    StateStore store = resources.add(StateStore.open(directory, true));
-    DirectoryWriter writer =
-        resources.add(
-            new DirectoryWriter(store, new BlobFiles(disk, directory), source.streams().size()));
-    writersByName.put(source.name(), writer);
-    return writer;
+    return names;
   }
 
   @Override
-  public void complete() throws IOException {
+  public RestoredStore openSource(SourceTopology source) throws IOException {
+    SourceDirectory directory =
+        openDirectories.computeIfAbsent(source.name(), SourceDirectory::new);
+    return directory.openStore(source);
+  }
+
+  @Override
+  public List<SourceWriter> listOpenWriters() {
+    return openDirectories.values().stream()
+        .<SourceWriter>flatMap(directory -> Stream.ofNullable(directory.store))
+        .toList();
+  }
+
+  @Override
+  public void deleteSource(String sourceName) throws IOException {
+    SourceDirectory directory = openDirectories.remove(sourceName);
+    if (directory != null) {
+      directory.resources.close();
+    }
+    Path deletedPath = rootDirectory.resolve(sourceName + DELETED_SUFFIX);
+    disk.rename(resolveSource(sourceName), deletedPath);
+    disk.syncDirectory(rootDirectory);
+    disk.deleteRecursively(deletedPath);
+  }
+
+  private Path resolveSource(String sourceName) throws CorruptDataException {
+    if (!sourceName.matches("[\\w-]+")) {
+      throw new CorruptDataException("source name '" + sourceName + "' is not a directory name");
+    }
+    return rootDirectory.resolve(sourceName);
+  }
+
+  /**
+   * Resolves in-doubt transactions, and only then gives each directory the identity that makes it
+   * startable with {@code config}. Every source must hold the cut durably. After a crash, call this
+   * again without applying anything.
+   */
+  public void completeRestore(ClusterConfig config) throws IOException {
     Map<String, InDoubtResolver.Shard> shardsByStream = new HashMap<>();
     for (StandinConfig standin : config.standins()) {
-      DirectoryWriter writer = getWriter(standin);
-      writer.finishRecords();
+      StateStore store = openSource(standin.toSourceTopology()).getStore();
       for (int index = 0; index < standin.streams().size(); index++) {
-        shardsByStream.put(
-            standin.streams().get(index), new InDoubtResolver.Shard(writer.store, index));
+        shardsByStream.put(standin.streams().get(index), new InDoubtResolver.Shard(store, index));
       }
     }
     InDoubtResolver.resolveTransactions(
-        serviceDirectory.getShardStreams().stream()
+        ServiceDirectories.fromConfig(config).getShardStreams().stream()
             .map(stream -> requireNonNull(shardsByStream.get(stream)))
             .toList());
     for (StandinConfig standin : config.standins()) {
-      getWriter(standin).store.getWriter().flushStore();
-    }
-    for (StandinConfig standin : config.standins()) {
-      // The state directory's name must be durable before the identity's.
-      disk.syncDirectory(standin.dataDirectory());
-      DataDirectory.writeIdentity(disk, standin.dataDirectory(), config.getIdentity(standin));
+      DataDirectory.writeIdentity(disk, resolveSource(standin.name()), config.getIdentity(standin));
     }
   }
 
-  private DirectoryWriter getWriter(StandinConfig standin) {
-    DirectoryWriter writer = writersByName.get(standin.name());
-    if (writer == null) {
-      throw new UsageException(
-          "the backup has no source named '" + standin.name() + "'; remove that [[standin]]");
-    }
-    return writer;
-  }
-
-  /** Releases the directories. No call of a {@link SourceWriter} may be running. */
+  /** Releases the directories without syncing them. No writer may be in use. */
   @Override
   public void close() throws IOException {
-    resources.close();
+    try (ResourceStack resources = new ResourceStack()) {
+      openDirectories.values().forEach(directory -> resources.add(directory.resources));
+      openDirectories.clear();
+    }
   }
 
-  private static final class DirectoryWriter implements SourceWriter, Closeable {
-    private final StateStore store;
-    private final BlobFiles blobs;
-    private final int streamCount;
-    private @Nullable UUID openBlobId;
-    private BlobFiles.@Nullable Writer openBlob;
+  private final class SourceDirectory {
+    private final String name;
+    private final ResourceStack resources = new ResourceStack();
+    private List<String> streams = List.of();
+    private @Nullable RestoredStore store;
 
-    DirectoryWriter(StateStore store, BlobFiles blobs, int streamCount) {
-      this.store = store;
-      this.blobs = blobs;
-      this.streamCount = streamCount;
+    SourceDirectory(String name) {
+      this.name = name;
     }
 
-    @Override
-    public void acceptRecord(int streamIndex, byte[] bytes, int offset, int length)
-        throws IOException {
-      store
-          .getWriter()
-          .applyRecord(Objects.checkIndex(streamIndex, streamCount), bytes, offset, length);
-    }
-
-    @Override
-    public void writeBlob(UUID blobId, long offset, ByteBuffer content) throws IOException {
-      if (openBlob == null || !blobId.equals(openBlobId)) {
-        finishBlob();
-        blobs.createDirectories();
-        openBlob = blobs.openWriter(blobId);
-        openBlobId = blobId;
+    synchronized RestoredStore openStore(SourceTopology source) throws IOException {
+      Path path = resolveSource(name);
+      if (store == null) {
+        disk.createDirectories(path);
+        resources.add(
+            DataDirectory.tryLock(disk, path)
+                .orElseThrow(
+                    () ->
+                        new UsageException(
+                            path + " is in use; stop the process that uses it first")));
       }
-      openBlob.writeChunk(offset, content);
-    }
-
-    @Override
-    public void scanStream(int streamIndex, MutationVisitor visitor) throws IOException {
-      finishRecords();
-      store.scanStream(streamIndex, visitor);
-    }
-
-    synchronized void finishRecords() throws IOException {
-      finishBlob();
-      store.getWriter().writeBatch();
-    }
-
-    private void finishBlob() throws IOException {
-      if (openBlob != null) {
-        openBlob.syncBlob();
-        close();
+      if (!streams.equals(source.streams())) {
+        // A layout without an identity marks the directory as an unfinished restore.
+        new DirectoryLayout(source.service(), source.streams(), true).write(disk, path);
+        streams = source.streams();
       }
-    }
-
-    @Override
-    public void close() throws IOException {
-      if (openBlob != null) {
-        openBlob.close();
-        openBlob = null;
+      if (store == null) {
+        boolean hasBlobs = source.service().equals(ServiceType.OBJECTS.toString());
+        store = resources.add(new RestoredStore(disk, path, hasBlobs, isBulkLoad));
+        // RocksDB does not sync the name of its own directory.
+        disk.syncDirectory(path);
       }
+      return store;
     }
   }
 }

@@ -111,7 +111,7 @@ final class RestoreTest {
   }
 
   @Test
-  void unfinishedRestoreCannotBeStartedDumpedOrOverwritten() throws IOException {
+  void unfinishedRestoreCannotBeStartedOrDumped() throws IOException {
     restoreFirstCut(false);
 
     assertThatThrownBy(() -> restored.startServers("queue"))
@@ -122,12 +122,6 @@ final class RestoreTest {
         .hasMessageContaining("unfinished restore");
     assertThatThrownBy(() -> createDump(directory.resolve("absent")))
         .isInstanceOf(UsageException.class);
-    try (StandinRestoreTarget target = new StandinRestoreTarget(restored.config, restored.disk)) {
-      assertThatThrownBy(
-              () -> target.createSource(restored.config.getStandin("queue").toSourceTopology()))
-          .isInstanceOf(UsageException.class)
-          .hasMessageContaining("not empty");
-    }
   }
 
   @Test
@@ -146,26 +140,33 @@ final class RestoreTest {
 
   /** Places marker 1 in every source and copies that cut, as the agents and a restore would. */
   private void restoreFirstCut(boolean completesRestore) throws IOException {
-    try (StandinRestoreTarget target = new StandinRestoreTarget(restored.config, restored.disk)) {
+    try (StandinRestoreTarget target =
+        new StandinRestoreTarget(restored.disk, directory.resolve("restored"), true)) {
       for (SourceTopology topology :
           primary.config.standins().stream().map(StandinConfig::toSourceTopology).toList()) {
         Source source = primary.openSource(topology.name());
-        SourceWriter writer = target.createSource(topology);
+        SourceWriter writer = target.openSource(topology);
         for (String name :
             primary.disk.listNames(primary.getDirectory(topology.name()).resolve("blobs"))) {
           ByteBuffer content = ByteBuffer.allocate(LARGE_CONTENT.length);
           assertThat(source.readBlob(UUID.fromString(name), 0, content)).isTrue();
-          writer.writeBlob(UUID.fromString(name), 0, content.slice(0, 1000));
-          writer.writeBlob(UUID.fromString(name), 1000, content.position(1000));
+          try (SourceWriter.BlobWriter blob = writer.createBlob(UUID.fromString(name))) {
+            blob.writeChunk(0, content.clear());
+            blob.syncBlob();
+          }
         }
         Marker marker = source.placeMarker(1, null);
         SourceCursor cursor = source.openCursor(null);
-        for (boolean isAtMarker = false; !isAtMarker; ) {
-          isAtMarker = cursor.readToMarker(marker, 1, writer);
+        try (SourceWriter.Batch batch = writer.createBatch()) {
+          for (boolean isAtMarker = false; !isAtMarker; ) {
+            isAtMarker = cursor.readToMarker(marker, 1, batch);
+          }
+          batch.commitRecords(new byte[0]);
         }
+        writer.syncRecords();
       }
       if (completesRestore) {
-        target.complete();
+        target.completeRestore(restored.config);
       }
     }
   }

@@ -5,12 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigFiles;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
-import io.crosscut.core.config.SourceTopology;
-import io.crosscut.core.restore.RestoreTarget;
-import io.crosscut.core.source.Marker;
-import io.crosscut.core.source.Source;
 import io.crosscut.core.system.PortReservation;
-import io.crosscut.core.system.SystemClock;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.standinclient.StandinClient;
 import java.io.ByteArrayInputStream;
@@ -28,11 +23,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
@@ -43,9 +34,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Measures the stand-ins without backup. Arguments: an empty directory, then {@code peak SECONDS},
- * {@code restore SECONDS}, which also restores what that peak wrote, or {@code upload BYTES}. Each
- * server is a process.
+ * Measures the stand-ins without backup. Arguments: an empty directory, then {@code peak SECONDS}
+ * or {@code upload BYTES}. Each server is a process.
  */
 final class StandinBenchmark {
   private static final int PAYMENTS_PER_SECOND = 4000;
@@ -56,11 +46,11 @@ final class StandinBenchmark {
 
   private final AtomicLongArray latencyCounts = new AtomicLongArray(100_000);
   private final Map<String, ProcessHandle> processes = new TreeMap<>();
-  private final Path directory;
+
   private final ClusterConfig config;
 
-  private StandinBenchmark(Path directory, ClusterConfig config) {
-    this.directory = directory;
+  private StandinBenchmark(ClusterConfig config) {
+
     this.config = config;
   }
 
@@ -68,7 +58,7 @@ final class StandinBenchmark {
     Path directory = Files.createDirectories(Path.of(arguments[0]).toAbsolutePath());
     List<Process> servers = new ArrayList<>();
     try (PortReservation ports = new PortReservation()) {
-      StandinBenchmark benchmark = new StandinBenchmark(directory, createConfig(directory, ports));
+      StandinBenchmark benchmark = new StandinBenchmark(createConfig(directory, ports));
       Path configFile = directory.resolve(ConfigFiles.FILE_NAME);
       ConfigFiles.write(new SystemDisk(), configFile, benchmark.config);
       for (StandinConfig standin : benchmark.config.standins()) {
@@ -88,9 +78,6 @@ final class StandinBenchmark {
       } else {
         benchmark.measurePeak(Integer.parseInt(arguments[2]));
         servers.forEach(Process::destroyForcibly);
-      }
-      if (arguments[1].equals("restore")) {
-        benchmark.measureRestore(createConfig(directory.resolve("restored"), ports));
       }
     } finally {
       servers.forEach(Process::destroyForcibly);
@@ -254,41 +241,6 @@ final class StandinBenchmark {
         .filter(line -> line.startsWith("VmHWM") || line.startsWith("write_bytes"))
         .map(line -> line.replaceAll("\\s+", " "))
         .collect(Collectors.joining(", "));
-  }
-
-  private void measureRestore(ClusterConfig restoredConfig) throws Exception {
-    long startNanos = System.nanoTime();
-    long logBytes = 0;
-    try (StandinRestoreTarget target = new StandinRestoreTarget(restoredConfig, new SystemDisk());
-        ExecutorService threads = Executors.newCachedThreadPool()) {
-      for (Future<Long> copy :
-          threads.invokeAll(
-              config.standins().stream()
-                  .map(StandinConfig::toSourceTopology)
-                  .<Callable<Long>>map(topology -> () -> copySource(topology, target))
-                  .toList())) {
-        logBytes += copy.get();
-      }
-      target.complete();
-    }
-    System.out.printf(
-        "restored %d log bytes into %s in %.1f s%n",
-        logBytes, directory.resolve("restored"), (System.nanoTime() - startNanos) / 1e9);
-  }
-
-  private long copySource(SourceTopology topology, RestoreTarget target) throws IOException {
-    try (Source source =
-        StandinSource.open(config, topology.name(), new SystemClock(), new SystemDisk())) {
-      assertThat(source.isReady()).isTrue();
-      Marker marker = source.placeMarker(1, null);
-      assertThat(
-              source
-                  .openCursor(null)
-                  .readToMarker(marker, Integer.MAX_VALUE, target.createSource(topology)))
-          .as("log of at most 2 GiB")
-          .isTrue();
-      return marker.positions()[0];
-    }
   }
 
   private void measureUpload(long size) throws IOException {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.config.Role;
-import io.crosscut.core.restore.RestoreTarget;
 import io.crosscut.core.restore.SourceWriter;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.standins.ServiceDirectories;
@@ -166,12 +165,16 @@ class SeparateCopiesTest {
   }
 
   private void restoreCopies(ClusterConfig config) throws Exception {
-    try (RestoreTarget target = new StandinRestoreTarget(config, new SystemDisk());
+    try (StandinRestoreTarget target =
+            new StandinRestoreTarget(
+                new SystemDisk(),
+                config.standins().getFirst().dataDirectory().resolveSibling("."),
+                true);
         ExecutorService threads = Executors.newCachedThreadPool()) {
       List<Callable<Void>> tasks = new ArrayList<>();
       for (int index = 0; index < copies.size(); index++) {
         SeparateCopy copy = copies.get(index);
-        SourceWriter writer = target.createSource(config.standins().get(index).toSourceTopology());
+        SourceWriter writer = target.openSource(config.standins().get(index).toSourceTopology());
         tasks.add(
             () -> {
               copy.restoreTo(writer);
@@ -181,7 +184,7 @@ class SeparateCopiesTest {
       for (Future<Void> task : threads.invokeAll(tasks)) {
         task.get();
       }
-      target.complete();
+      target.completeRestore(config);
     }
   }
 }

@@ -112,16 +112,20 @@ final class SeparateCopy implements Closeable {
         int length = input.readInt();
         input.readFully(bytes, 0, length);
         if (streamIndex == BLOB_CHUNK) {
-          writer.writeBlob(
-              new UUID(input.readLong(), input.readLong()),
-              input.readLong(),
-              ByteBuffer.wrap(bytes, 0, length));
+          try (SourceWriter.BlobWriter blob =
+              writer.createBlob(new UUID(input.readLong(), input.readLong()))) {
+            blob.writeChunk(input.readLong(), ByteBuffer.wrap(bytes, 0, length));
+          }
         } else {
-          writer.acceptRecord(streamIndex, bytes, 0, length);
+          try (SourceWriter.Batch batch = writer.createBatch()) {
+            batch.acceptRecord(streamIndex, bytes, 0, length);
+            batch.commitRecords(new byte[0]);
+          }
         }
       }
     } catch (EOFException _) {
       // The copy ends here, possibly within a record.
+      writer.syncRecords();
     }
   }
 

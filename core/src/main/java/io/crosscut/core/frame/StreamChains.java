@@ -21,9 +21,17 @@ public final class StreamChains {
   }
 
   public void addRecord(int streamIndex, byte[] bytes, int offset, int length) {
+    addRecordHash(streamIndex, Hashes.computeHash(bytes, offset, length));
+  }
+
+  /** Adds a record whose {@link Hashes#computeHash} another thread has computed. */
+  public void addRecordHash(int streamIndex, long recordHash) {
     addStreams(streamIndex + 1);
-    chains[streamIndex] =
-        Hashes.extendChain(chains[streamIndex], Hashes.computeHash(bytes, offset, length));
+    chains[streamIndex] = Hashes.extendChain(chains[streamIndex], recordHash);
+  }
+
+  public long[] copyChains() {
+    return chains.clone();
   }
 
   /** Adds {@code marker} to every chain and returns a copy of the chains. */

@@ -1,17 +1,22 @@
 package io.crosscut.core.restore;
 
 import io.crosscut.core.config.SourceTopology;
-import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 
-/** The destination of one restore. Different sources are written concurrently. */
-public interface RestoreTarget extends Closeable {
-  /** Creates empty storage for {@code source}. It stays open until this target is closed. */
-  SourceWriter createSource(SourceTopology source) throws IOException;
+/** The destination of a restore, which can be reopened. Sources are written concurrently. */
+public interface RestoreTarget {
+  /** Returns the names of the sources that have storage here. */
+  List<String> listSourceNames() throws IOException;
 
   /**
-   * Resolves in-doubt transactions, makes everything durable, and only then makes the result
-   * startable. Called once, after all records of all sources were written.
+   * Returns the writer of {@code source}, and creates its storage if there is none. A later call
+   * may list more streams. The writer stays open until its source is deleted.
    */
-  void complete() throws IOException;
+  SourceWriter openSource(SourceTopology source) throws IOException;
+
+  List<SourceWriter> listOpenWriters();
+
+  /** Deletes a source's storage. After a crash, all of it or none of it exists. */
+  void deleteSource(String sourceName) throws IOException;
 }

@@ -23,7 +23,8 @@ public final class InDoubtResolver {
   private InDoubtResolver() {}
 
   /**
-   * Commits each prepare whose decision exists, aborts the others, and deletes all decisions.
+   * Commits each prepare whose decision exists, aborts the others, and deletes all decisions. The
+   * result is durable, and a call that a crash interrupted can be repeated.
    *
    * @param shards all shards, indexed by their number, with every record visible in their stores
    */
@@ -52,12 +53,21 @@ public final class InDoubtResolver {
                 mutations -> prepare.writeResolution(UUID.fromString(id), isCommitted, mutations));
           });
     }
+    // After a crash, a prepare whose decision was already deleted would be aborted.
+    flushStores(shards);
     for (Shard shard : shards) {
       ReservedKey.DECISION.scanKeys(
           shard.store(),
           shard.streamIndex(),
           (id, _) ->
               shard.applyRecord(mutations -> mutations.delete(ReservedKey.DECISION.wrapKey(id))));
+    }
+    flushStores(shards);
+  }
+
+  private static void flushStores(List<Shard> shards) throws IOException {
+    for (StateStore store : shards.stream().map(Shard::store).distinct().toList()) {
+      store.getWriter().flushStore();
     }
   }
 }

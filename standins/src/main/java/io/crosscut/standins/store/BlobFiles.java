@@ -2,8 +2,8 @@ package io.crosscut.standins.store;
 
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.DiskFile;
+import io.crosscut.core.restore.SourceWriter;
 import io.crosscut.core.storage.FileFormat;
-import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -108,7 +108,7 @@ public final class BlobFiles {
   }
 
   /** Writes one blob in order. One thread at a time uses it. */
-  public final class Writer implements Closeable {
+  public final class Writer implements SourceWriter.BlobWriter {
     private final DiskFile file;
     private long unsyncedBytes;
 
@@ -116,6 +116,7 @@ public final class BlobFiles {
       this.file = file;
     }
 
+    @Override
     public void writeChunk(long offset, ByteBuffer chunk) throws IOException {
       unsyncedBytes += chunk.remaining();
       file.write(chunk.duplicate(), FileFormat.HEADER_BYTES + offset);
@@ -128,7 +129,7 @@ public final class BlobFiles {
       }
     }
 
-    /** Makes the blob's content and name durable. */
+    @Override
     public void syncBlob() throws IOException {
       file.sync();
       disk.syncDirectory(blobDirectory);

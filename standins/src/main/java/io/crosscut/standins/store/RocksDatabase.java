@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -33,7 +34,8 @@ final class RocksDatabase implements Closeable {
   private final Options options = new Options();
   private final RocksDB database;
 
-  private RocksDatabase(Path directory, boolean createsIfAbsent) throws RocksDBException {
+  private RocksDatabase(Path directory, boolean createsIfAbsent, Consumer<Options> optionsEditor)
+      throws RocksDBException {
     options
         .setCreateIfMissing(createsIfAbsent)
         // The commit log replaces what a crash or an unflushed close loses.
@@ -65,6 +67,7 @@ final class RocksDatabase implements Closeable {
                 .setCacheIndexAndFilterBlocks(true)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true));
+    optionsEditor.accept(options);
     try {
       database = openWithFallback(directory.toString());
     } catch (RocksDBException e) {
@@ -73,11 +76,13 @@ final class RocksDatabase implements Closeable {
     }
   }
 
-  static RocksDatabase open(Path dataDirectory, boolean createsIfAbsent) throws IOException {
+  static RocksDatabase open(
+      Path dataDirectory, boolean createsIfAbsent, Consumer<Options> optionsEditor)
+      throws IOException {
     loadLibrary(dataDirectory);
     Path directory = dataDirectory.resolve(DIRECTORY_NAME);
     try {
-      return new RocksDatabase(directory, createsIfAbsent);
+      return new RocksDatabase(directory, createsIfAbsent, optionsEditor);
     } catch (RocksDBException e) {
       throw new IOException("cannot open the state store " + directory + ": " + e.getMessage(), e);
     }

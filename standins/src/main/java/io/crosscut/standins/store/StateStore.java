@@ -41,14 +41,14 @@ public final class StateStore implements Closeable {
   private final RocksDatabase database;
   private final StateWriter writer;
 
-  private StateStore(RocksDatabase database) {
+  StateStore(RocksDatabase database) {
     this.database = database;
     writer = new StateWriter(database.getHandle());
   }
 
   /** Opens the store of a data directory that the caller has locked. */
   public static StateStore open(Path dataDirectory, boolean createsIfAbsent) throws IOException {
-    return new StateStore(RocksDatabase.open(dataDirectory, createsIfAbsent));
+    return new StateStore(RocksDatabase.open(dataDirectory, createsIfAbsent, _ -> {}));
   }
 
   public StateWriter getWriter() {
@@ -173,7 +173,7 @@ public final class StateStore implements Closeable {
     return StoreKeys.decodeLong(findRawValue(key));
   }
 
-  private byte @Nullable [] findRawValue(byte[] key) throws IOException {
+  byte @Nullable [] findRawValue(byte[] key) throws IOException {
     try {
       return database.getHandle().get(key);
     } catch (RocksDBException e) {

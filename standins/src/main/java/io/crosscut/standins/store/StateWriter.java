@@ -54,7 +54,11 @@ public final class StateWriter implements Closeable {
   }
 
   void putLongs(byte[] key, long... values) throws IOException {
-    runAction(() -> batch.put(key, StoreKeys.encodeLongs(values)));
+    putRawValue(key, StoreKeys.encodeLongs(values));
+  }
+
+  void putRawValue(byte[] key, byte[] value) throws IOException {
+    runAction(() -> batch.put(key, value));
   }
 
   /** Stores the position up to which all records and all sessions were passed to this writer. */

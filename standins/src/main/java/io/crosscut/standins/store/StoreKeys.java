@@ -27,6 +27,9 @@ final class StoreKeys {
   static final byte OBSOLETE_BLOB = 4;
   static final byte OBSOLETE_BYTES = 5;
 
+  /** How far a restore has written this store. */
+  static final byte RESTORE_PROGRESS = 100;
+
   private StoreKeys() {}
 
   static byte[] createKey(int streamIndex, int kind, byte... suffix) {

@@ -2,50 +2,41 @@ package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
+import io.crosscut.catalog.DeltaRange;
 import io.crosscut.core.frame.DeltaManifest;
-import io.crosscut.core.frame.FrameSetId;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
-import io.crosscut.core.restore.SourceWriter;
-import io.crosscut.core.source.MutationVisitor;
-import io.crosscut.restore.DeltaApplier;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.UUID;
 
 /** Restores one source's deltas in order, and compares each record with the expected one. */
-final class DeltaVerifier implements SourceWriter {
+final class DeltaVerifier {
   private final SourceHistory history;
-  private final DeltaApplier applier;
+  private final RecordRestorer restorer = new RecordRestorer(this::checkRecord);
   private long verifiedEpoch;
   private int recordCount;
 
   DeltaVerifier(SourceHistory history) {
     this.history = history;
-    applier = new DeltaApplier(history.topology, this);
   }
 
   long getVerifiedEpoch() {
     return verifiedEpoch;
   }
 
-  /**
-   * Verifies the next delta. {@code frames} are in the order of {@link
-   * DeltaManifest#listFrameCounts}.
-   */
+  /** Verifies the next delta. */
   void verifyDelta(DeltaManifest manifest, List<Frame> frames) throws IOException {
-    for (Frame frame : frames) {
-      if (frame.set().kind() != FrameSetId.Kind.MANIFEST) {
-        applier.applyFrame(frame);
-      }
-    }
-    applier.finishDelta(manifest);
+    SequenceId sequence = new SequenceId(history.topology.name(), 1, 1, 0);
+    restorer.applyLastDelta(
+        history.topology,
+        new DeltaRange(sequence, 1, verifiedEpoch + 1, new long[0]),
+        manifest,
+        frames);
     history.checkDelta(manifest, recordCount);
     verifiedEpoch++;
   }
 
-  @Override
-  public void acceptRecord(int streamIndex, byte[] bytes, int offset, int length) {
+  private void checkRecord(int streamIndex, byte[] bytes, int offset, int length) {
     List<Write> expected = history.getWrites();
     requireTrue(
         recordCount < expected.size()
@@ -55,17 +46,5 @@ final class DeltaVerifier implements SourceWriter {
         history.topology.name(),
         verifiedEpoch + 1);
     recordCount++;
-  }
-
-  /**
-   * The applier compares the blob with the SHA-256 in its record, and that record is compared
-   * above.
-   */
-  @Override
-  public void writeBlob(UUID blobId, long offset, ByteBuffer content) {}
-
-  @Override
-  public void scanStream(int streamIndex, MutationVisitor visitor) {
-    throw new UnsupportedOperationException();
   }
 }

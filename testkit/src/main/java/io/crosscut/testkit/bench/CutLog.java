@@ -2,7 +2,7 @@ package io.crosscut.testkit.bench;
 
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.Cut;
-import io.crosscut.catalog.DeltaClient;
+import io.crosscut.catalog.DeltaReader;
 import io.crosscut.catalog.RestorableCuts;
 import io.crosscut.catalog.RestorePlan;
 import io.crosscut.core.UsageException;
@@ -134,7 +134,7 @@ final class CutLog {
   }
 
   private void compareEpochRecords(IntervalSet.Range range) throws IOException {
-    DeltaClient deltas = new DeltaClient(catalog, 0);
+    DeltaReader deltas = catalog.getDeltaReader();
     Map<Long, EpochRecord> recordsByEpoch = new HashMap<>();
     for (RestorePlan.SourcePlan source : catalog.planRestore(range.last()).sources()) {
       SequenceId sequence = source.ranges().getLast().sequence().getDeltas();

@@ -1,0 +1,145 @@
+package io.crosscut.catalog;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.core.protocol.CatalogProtocol.Answer;
+import io.crosscut.core.protocol.CatalogProtocol.Query;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets the answer to a query from any standby. A query goes to the node with the fewest pending
+ * queries, and also to the next one if that node fails, is silent or lacks the data. Thread-safe.
+ */
+final class StandbyPool {
+  /** Generous, because it matters only when no other node has a usable answer. */
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(15);
+
+  /** A node that answers no query for this long is suspected, and is asked last. */
+  private static final long SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+
+  /** After this time the next node is asked even if the first one answers other queries. */
+  private static final long HEDGE_DELAY_NANOS = SECONDS.toNanos(3);
+
+  private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private record Attempt<T>(Node node, CompletableFuture<T> answer, long sentAtNanos) {}
+
+  private final List<Node> nodes;
+
+  StandbyPool(List<StandbyClient> clients) {
+    nodes = clients.stream().map(Node::new).toList();
+  }
+
+  /** Returns the first answer that {@code isUsable}. {@code subject} names it in the error. */
+  <T extends Answer> T queryAnyNode(
+      Query query, Class<T> answerType, Predicate<T> isUsable, String subject) throws IOException {
+    nodes.forEach(node -> node.probeIfSuspected(query));
+    List<Node> unaskedNodes = new ArrayList<>(nodes);
+    Collections.shuffle(unaskedNodes);
+    BlockingQueue<Attempt<T>> finishedAttempts = new LinkedBlockingQueue<>();
+    List<String> failures = new ArrayList<>();
+    Attempt<T> newest = askBestNode(unaskedNodes, query, answerType, finishedAttempts);
+    while (failures.size() < nodes.size()) {
+      Attempt<T> finished = pollAttempt(finishedAttempts);
+      if (finished != null) {
+        try {
+          T answer = Futures.awaitResult(finished.answer());
+          if (isUsable.test(answer)) {
+            return answer;
+          }
+          failures.add(finished.node().client.getName() + ": no intact copy");
+        } catch (IOException e) {
+          failures.add(e.getMessage());
+        }
+      }
+      boolean needsAnotherNode =
+          finished != null
+              || newest.node().suspectIfSilent()
+              || System.nanoTime() - newest.sentAtNanos() > HEDGE_DELAY_NANOS;
+      if (needsAnotherNode && !unaskedNodes.isEmpty()) {
+        newest = askBestNode(unaskedNodes, query, answerType, finishedAttempts);
+      }
+    }
+    Collections.sort(failures);
+    throw new DataUnavailableException(
+        "cannot read " + subject + " from any standby (" + String.join("; ", failures) + ")", null);
+  }
+
+  private static <T extends Answer> Attempt<T> askBestNode(
+      List<Node> unaskedNodes,
+      Query query,
+      Class<T> answerType,
+      BlockingQueue<Attempt<T>> finishedAttempts) {
+    Node node =
+        Collections.min(
+            unaskedNodes,
+            Comparator.<Node, Boolean>comparing(candidate -> candidate.isSuspected)
+                .thenComparingInt(candidate -> candidate.pendingCount.get()));
+    unaskedNodes.remove(node);
+    Attempt<T> attempt = new Attempt<>(node, node.sendQuery(query, answerType), System.nanoTime());
+    var _ = attempt.answer().whenComplete((_, _) -> finishedAttempts.add(attempt));
+    return attempt;
+  }
+
+  private static <T> @Nullable Attempt<T> pollAttempt(BlockingQueue<Attempt<T>> attempts)
+      throws InterruptedIOException {
+    try {
+      return attempts.poll(SILENCE_TIMEOUT_NANOS, NANOSECONDS);
+    } catch (InterruptedException _) {
+      throw Futures.convertInterruption();
+    }
+  }
+
+  private static final class Node {
+    final StandbyClient client;
+    final AtomicInteger pendingCount = new AtomicInteger();
+    volatile boolean isSuspected;
+    private volatile long answeredAtNanos = System.nanoTime();
+    private volatile long probedAtNanos = System.nanoTime();
+
+    Node(StandbyClient client) {
+      this.client = client;
+    }
+
+    <T extends Answer> CompletableFuture<T> sendQuery(Query query, Class<T> answerType) {
+      pendingCount.incrementAndGet();
+      return client
+          .sendQuery(query, answerType, ANSWER_TIMEOUT)
+          .whenComplete(
+              (_, failure) -> {
+                pendingCount.decrementAndGet();
+                isSuspected = failure != null;
+                answeredAtNanos = System.nanoTime();
+              });
+    }
+
+    boolean suspectIfSilent() {
+      if (System.nanoTime() - answeredAtNanos >= SILENCE_TIMEOUT_NANOS) {
+        isSuspected = true;
+      }
+      return isSuspected;
+    }
+
+    /** Sends a copy of {@code query} for which nobody waits. Its answer ends the suspicion. */
+    void probeIfSuspected(Query query) {
+      if (isSuspected && System.nanoTime() - probedAtNanos > PROBE_INTERVAL_NANOS) {
+        probedAtNanos = System.nanoTime();
+        var _ = sendQuery(query, Answer.class);
+      }
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.crosscut.cli;
+
+import io.crosscut.catalog.RestorePlan;
+import io.crosscut.core.config.SourceTopology;
+import io.crosscut.core.platform.Disk;
+import io.crosscut.core.storage.AtomicFiles;
+import io.crosscut.core.storage.FileFormat;
+import io.crosscut.core.topology.HistoryBreak;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an output directory of {@code restore} or {@code follow} is meant to become. How far each
+ * source has got is stored with that source.
+ *
+ * @param clusterId the cluster that is backed up
+ * @param request null for a warm copy
+ * @param finalCut set once every source holds that cut durably. Nothing is applied after that,
+ *     because resolving transactions makes the state differ from the cut
+ */
+record RestoreState(UUID clusterId, @Nullable Request request, @Nullable FinalCut finalCut) {
+  static final String FILE_NAME = "restore.state";
+  private static final FileFormat FORMAT = new FileFormat("XRST", 1);
+
+  /** The options of {@code restore} that select a cut, and the cut that they selected. */
+  record Request(String selection, long epoch) {}
+
+  /**
+   * The cut that the directory holds, and the identity that its services get.
+   *
+   * @param digest null for a promotion, which does not read the data
+   */
+  record FinalCut(
+      long epoch,
+      List<SourceTopology> sources,
+      List<HistoryBreak> breaks,
+      @Nullable String digest,
+      long byteCount,
+      UUID clusterId,
+      int timeline) {
+    static FinalCut fromPlan(
+        RestorePlan plan, @Nullable String digest, long byteCount, UUID clusterId, int timeline) {
+      List<SourceTopology> sources =
+          plan.sources().stream().map(RestorePlan.SourcePlan::source).toList();
+      return new FinalCut(
+          plan.epoch(), sources, plan.breaks(), digest, byteCount, clusterId, timeline);
+    }
+  }
+
+  static Optional<RestoreState> readFrom(Disk disk, Path directory) throws IOException {
+    return AtomicFiles.readValue(disk, directory.resolve(FILE_NAME), FORMAT, RestoreState.class);
+  }
+
+  void writeTo(Disk disk, Path directory) throws IOException {
+    AtomicFiles.writeValue(disk, directory.resolve(FILE_NAME), FORMAT, this);
+  }
+}
