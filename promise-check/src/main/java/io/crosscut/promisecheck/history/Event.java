@@ -93,7 +93,11 @@ public sealed interface Event {
   /** The output of {@code cuts list}, if two standbys answered. */
   record CutListing(
       long startedUs, long receivedUs, EpochRange range, List<EpochRange> gaps, List<Long> epochs)
-      implements Event {}
+      implements Event {
+    public boolean isInGap(long epoch) {
+      return gaps.stream().anyMatch(gap -> gap.containsEpoch(epoch));
+    }
+  }
 
   /** A successful restore. {@code dumpSha256} covers the whole dump, and names its extract. */
   record Restore(

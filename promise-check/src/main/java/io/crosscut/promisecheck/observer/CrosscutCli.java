@@ -32,8 +32,11 @@ final class CrosscutCli {
 
   private final String launcher = System.getProperty("crosscut.launcher", "crosscut");
   private final Path configFile;
+  private final int niceness;
 
-  CrosscutCli(Path configFile) {
+  /** Runs all commands but {@code status} with {@code niceness}, so that they do not delay it. */
+  CrosscutCli(Path configFile, int niceness) {
+    this.niceness = niceness;
     this.configFile = configFile;
     Runtime.getRuntime()
         .addShutdownHook(
@@ -96,6 +99,8 @@ final class CrosscutCli {
         .addAll(
             0,
             List.of(
+                "nice",
+                "--adjustment=" + niceness,
                 "timeout",
                 "--foreground",
                 "--verbose",

@@ -4,17 +4,23 @@ import io.crosscut.promisecheck.history.EventLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.BlockingDeque;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Records the markers of announced cuts, newest first, as fast as {@code cuts show} runs. */
 final class CutSampler {
-  private record Attempt(long epoch, int failureCount) {}
+  /**
+   * A pending {@code cuts show}.
+   *
+   * @param delayed whether the cut was saved while catching up. Such cuts go first, because late
+   *     markers are the likeliest to break closure
+   */
+  private record Attempt(long epoch, boolean delayed, int failureCount) {}
 
+  private static final int SAMPLES_PER_CATCH_UP = 3;
   private static final int MAX_FAILURE_COUNT = 10;
   private static final long RETRY_DELAY_MS = 1000;
   private static final long LISTING_INTERVAL_MS = 5000;
@@ -22,30 +28,40 @@ final class CutSampler {
 
   private final CrosscutCli cli;
   private final EventLog log;
-  private final Set<Long> announcedEpochs = ConcurrentHashMap.newKeySet();
-  private final BlockingDeque<Attempt> attempts = new LinkedBlockingDeque<>();
+  private final BlockingQueue<Attempt> attempts =
+      new PriorityBlockingQueue<>(
+          1, Comparator.comparing(Attempt::delayed).thenComparingLong(Attempt::epoch).reversed());
   private final List<Long> shownEpochs = Collections.synchronizedList(new ArrayList<>());
+  private long newestEpoch;
 
   CutSampler(CrosscutCli cli, EventLog log) {
     this.cli = cli;
     this.log = log;
   }
 
-  void addAnnouncedEpoch(long epoch) {
-    if (epoch > 0 && announcedEpochs.add(epoch)) {
-      attempts.addFirst(new Attempt(epoch, 0));
+  synchronized void addAnnouncedEpoch(long epoch) {
+    if (epoch <= newestEpoch) {
+      return;
     }
+    long stride = (epoch - newestEpoch) / SAMPLES_PER_CATCH_UP;
+    if (newestEpoch > 0 && stride > 0) {
+      for (long skippedEpoch = newestEpoch + 1; skippedEpoch < epoch; skippedEpoch += stride) {
+        attempts.add(new Attempt(skippedEpoch, true, 0));
+      }
+    }
+    attempts.add(new Attempt(epoch, false, 0));
+    newestEpoch = epoch;
   }
 
   void showNextCut() throws IOException, InterruptedException {
-    Attempt attempt = attempts.takeFirst();
+    Attempt attempt = attempts.take();
     try {
       log.appendEvent(cli.showCut(attempt.epoch()));
       shownEpochs.add(attempt.epoch());
     } catch (CrosscutCli.CommandFailedException exception) {
       System.err.println("promise-check: " + exception.getMessage());
       if (attempt.failureCount() < MAX_FAILURE_COUNT) {
-        attempts.addFirst(new Attempt(attempt.epoch(), attempt.failureCount() + 1));
+        attempts.add(new Attempt(attempt.epoch(), false, attempt.failureCount() + 1));
       }
       Thread.sleep(RETRY_DELAY_MS);
     }

@@ -1,42 +1,39 @@
 package io.crosscut.promisecheck.observer;
 
 import io.crosscut.promisecheck.history.Event;
+import io.crosscut.promisecheck.history.Event.CutListing;
 import io.crosscut.promisecheck.history.Event.Phase;
 import io.crosscut.promisecheck.history.Event.Restore;
 import io.crosscut.promisecheck.history.Event.StatusReading;
 import io.crosscut.promisecheck.support.InputException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.LongStream;
 
 /** Chooses cuts to restore among those that the observer saw announced. */
 final class CutSelector {
-  private final NavigableSet<Long> announcedEpochs = new TreeSet<>();
+  private final CutListing listing;
   private final Map<String, List<Long>> epochsByPhase = new HashMap<>();
-  private final Set<Long> restoredEpochs = new HashSet<>();
+  private final List<Long> restoredEpochs = new ArrayList<>();
+  private long newestEpoch;
 
-  /**
-   * Ignores the cuts before {@code oldestEpoch}; the verdict checks that they were due to expire.
-   */
-  CutSelector(List<Event> events, long oldestEpoch) {
+  /** Draws only cuts that {@code listing} retains. The verdict judges what the listing omits. */
+  CutSelector(List<Event> events, CutListing listing) {
+    this.listing = listing;
     List<Long> phaseEpochs = new ArrayList<>();
     for (Event event : events) {
       switch (event) {
         case Phase phase ->
             phaseEpochs = epochsByPhase.computeIfAbsent(phase.name(), _ -> new ArrayList<>());
-        case StatusReading reading when reading.savedEpoch() >= Math.max(1, oldestEpoch) -> {
-          announcedEpochs.add(reading.savedEpoch());
-          phaseEpochs.add(reading.savedEpoch());
+        case StatusReading reading -> {
+          while (newestEpoch < reading.savedEpoch()) {
+            phaseEpochs.add(++newestEpoch);
+          }
         }
-        case Restore restore when restore.epoch() >= oldestEpoch ->
-            restoredEpochs.add(restore.epoch());
+        case Restore restore -> restoredEpochs.add(restore.epoch());
         default -> {}
       }
     }
@@ -46,9 +43,11 @@ final class CutSelector {
     String argument = selector.substring(selector.indexOf(':') + 1);
     List<Long> epochs;
     if (selector.equals("newest")) {
-      epochs = announcedEpochs.reversed().stream().limit(1).toList();
+      epochs = newestEpoch > 0 ? List.of(newestEpoch) : List.of();
     } else if (selector.matches("random:[0-9]{1,6}")) {
-      epochs = drawEpochs(announcedEpochs, Integer.parseInt(argument));
+      epochs =
+          drawEpochs(
+              LongStream.rangeClosed(1, newestEpoch).boxed().toList(), Integer.parseInt(argument));
     } else if (selector.matches("again:[0-9]{1,6}")) {
       epochs = drawEpochs(restoredEpochs, Integer.parseInt(argument));
     } else if (selector.startsWith("phase:")) {
@@ -68,9 +67,13 @@ final class CutSelector {
     return epochs;
   }
 
-  private static List<Long> drawEpochs(Collection<Long> epochs, int count) {
-    List<Long> shuffled = new ArrayList<>(new HashSet<>(epochs));
+  private List<Long> drawEpochs(List<Long> epochs, int count) {
+    List<Long> shuffled = new ArrayList<>(epochs);
     Collections.shuffle(shuffled);
-    return shuffled.stream().limit(count).toList();
+    return shuffled.stream()
+        .filter(epoch -> epoch >= listing.range().first() && !listing.isInGap(epoch))
+        .distinct()
+        .limit(count)
+        .toList();
   }
 }

@@ -9,6 +9,7 @@ import io.crosscut.promisecheck.support.Datagram.ClockQuery;
 import io.crosscut.promisecheck.support.Datagram.ObserverAnswer;
 import io.crosscut.promisecheck.support.Datagram.PhaseNotice;
 import io.crosscut.promisecheck.support.DatagramPort;
+import io.crosscut.promisecheck.support.InputException;
 import io.crosscut.promisecheck.support.LoopGroup;
 import io.crosscut.promisecheck.support.MonotonicClock;
 import java.io.IOException;
@@ -32,7 +33,6 @@ import picocli.CommandLine.Option;
             + " --listen 0.0.0.0:7900")
 public final class ObserveCommand implements Callable<Integer> {
   private static final int WATCHER_COUNT = 2;
-  private static final int SAMPLER_COUNT = 2;
 
   @Mixin ClusterFile cluster;
   @Mixin HistoryDirectory history;
@@ -51,23 +51,35 @@ public final class ObserveCommand implements Callable<Integer> {
       description = "Stops after this time. A signal is safe too. Default: ${DEFAULT-VALUE}.")
   long durationSeconds;
 
+  @Option(
+      names = "--parallel",
+      paramLabel = "COUNT",
+      defaultValue = "2",
+      description =
+          "Concurrent 'cuts show' commands, each of which uses a core or more. Default:"
+              + " ${DEFAULT-VALUE}.")
+  int samplerCount;
+
   private final String runId = "pc%08x-".formatted(ThreadLocalRandom.current().nextInt());
   private @Nullable PhaseNotice currentPhase;
 
   @Override
   public Integer call() throws IOException {
+    if (samplerCount < 1) {
+      throw new InputException("--parallel " + samplerCount + " must be at least 1");
+    }
     Long retentionSeconds = cluster.readRetentionSeconds();
     try (var port = new DatagramPort(listenAddress);
         EventLog log = history.createLog(HistoryDirectory.OBSERVER, runId)) {
       if (retentionSeconds != null) {
         log.appendEvent(new Retention(retentionSeconds));
       }
-      var cli = new CrosscutCli(cluster.getPath());
+      var cli = new CrosscutCli(cluster.getPath(), /* niceness= */ 15);
       var sampler = new CutSampler(cli, log);
       var loops = new LoopGroup();
       loops.startLoop("datagrams", () -> answerDatagram(port, log));
       loops.startLoop("listing", sampler::revisitCuts);
-      for (int index = 0; index < SAMPLER_COUNT; index++) {
+      for (int index = 0; index < samplerCount; index++) {
         loops.startLoop("sampler", sampler::showNextCut);
       }
       for (int index = 0; index < WATCHER_COUNT; index++) {

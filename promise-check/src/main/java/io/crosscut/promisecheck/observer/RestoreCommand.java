@@ -4,6 +4,7 @@ import io.crosscut.promisecheck.history.Event;
 import io.crosscut.promisecheck.history.Event.CutListing;
 import io.crosscut.promisecheck.history.Event.Restore;
 import io.crosscut.promisecheck.history.Event.RestoreFailure;
+import io.crosscut.promisecheck.history.Event.StatusReading;
 import io.crosscut.promisecheck.history.Event.UnsavedRestore;
 import io.crosscut.promisecheck.history.EventLog;
 import io.crosscut.promisecheck.history.HistoryDirectory;
@@ -95,7 +96,7 @@ public final class RestoreCommand implements Callable<Integer> {
     List<String> standbys = cluster.readStandbyNames();
     List<Event> events = history.readObservations();
     String runId = HistoryDirectory.getRunId(events);
-    var cli = new CrosscutCli(cluster.getPath());
+    var cli = new CrosscutCli(cluster.getPath(), /* niceness= */ 7);
     try (EventLog log =
             history.createLog(
                 HistoryDirectory.RESTORES_PREFIX + MonotonicClock.readMicros(), runId);
@@ -103,7 +104,7 @@ public final class RestoreCommand implements Callable<Integer> {
       try {
         CutListing listing = cli.listCuts(LISTING_LIMIT);
         log.appendEvent(listing);
-        var selector = new CutSelector(events, listing.range().first());
+        var selector = new CutSelector(events, listing);
         List<Long> epochs =
             selectors.stream()
                 .flatMap(text -> selector.selectEpochs(text).stream())
@@ -125,7 +126,14 @@ public final class RestoreCommand implements Callable<Integer> {
             restoreUnsavedCut(cli, listing.range().last(), selectPairs(standbys, 0).getFirst()));
         return failed ? 1 : 0;
       } catch (CrosscutCli.CommandFailedException exception) {
-        long newestEpoch = new CutSelector(events, 1).selectEpochs("newest").getFirst();
+        long newestEpoch =
+            HistoryDirectory.selectEvents(events, StatusReading.class).stream()
+                .mapToLong(StatusReading::savedEpoch)
+                .max()
+                .orElseThrow(
+                    () ->
+                        new InputException(
+                            "the observer saw no cut; start the cluster", exception));
         reportEvent(
             log,
             new RestoreFailure(

@@ -120,11 +120,7 @@ final class AnnouncementCheck {
       long epoch = listing.epochs().get(index);
       findings.addCase(
           Check.EPOCH_SEQUENCE_BROKEN,
-          epoch > previous
-              && LongStream.range(previous + 1, epoch)
-                  .allMatch(
-                      skipped ->
-                          listing.gaps().stream().anyMatch(gap -> gap.containsEpoch(skipped))),
+          epoch > previous && LongStream.range(previous + 1, epoch).allMatch(listing::isInGap),
           () ->
               "'cuts list' has cut %d after cut %d, with gaps %s"
                   .formatted(epoch, previous, listing.gaps()));
