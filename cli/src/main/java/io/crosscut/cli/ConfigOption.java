@@ -1,10 +1,12 @@
 package io.crosscut.cli;
 
 import io.crosscut.core.UsageException;
+import io.crosscut.core.address.ProcessAddresses;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigFiles;
 import io.crosscut.standins.ServiceDirectories;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The {@code --config} option. */
@@ -16,14 +18,20 @@ final class ConfigOption {
       description = "The cluster's crosscut.toml.")
   Path file;
 
-  /** Returns the validated configuration. */
+  /** Returns the validated configuration. The process follows later edits of its addresses. */
   ClusterConfig readConfig() {
+    return readConfig(null);
+  }
+
+  /** Acts like {@link #readConfig()} in a process that runs the node {@code nodeName}. */
+  ClusterConfig readConfig(@Nullable String nodeName) {
     ClusterConfig config = ConfigFiles.read(file);
     try {
       ServiceDirectories.validateConfig(config);
     } catch (UsageException e) {
       throw new UsageException(file + ": " + e.getMessage(), e);
     }
+    ProcessAddresses.followFile(file, config, nodeName);
     return config;
   }
 }

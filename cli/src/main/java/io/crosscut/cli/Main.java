@@ -37,6 +37,8 @@ import picocli.CommandLine.ScopeType;
       VerifyCommand.class,
       FollowCommand.class,
       DumpCommand.class,
+      TopologyCommand.class,
+      ReseedCommand.class,
       ConfigCommand.class,
       CoordinatorCommand.class,
       AgentCommand.class,

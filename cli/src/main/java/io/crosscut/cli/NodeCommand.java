@@ -50,7 +50,7 @@ abstract class NodeCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws Exception {
-    ClusterConfig config = configOption.readConfig();
+    ClusterConfig config = configOption.readConfig(name);
     Clock clock = new SystemClock();
     Disk disk = new SystemDisk();
     if (emulationDirectory != null) {

@@ -3,8 +3,10 @@ package io.crosscut.coordinator;
 import static io.crosscut.simulation.SimulatedClusters.COORDINATORS;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 
+import io.crosscut.core.address.RedirectingNetwork;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.Clock;
+import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.ClockReading;
 import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
 import io.crosscut.core.protocol.EpochRecord;
@@ -30,6 +32,10 @@ final class CoordinatorCluster {
   final NavigableMap<Long, EpochRecord> records = new TreeMap<>();
   final Map<String, FakeAgent> agents = new TreeMap<>();
   final Map<String, FakeStandby> standbys = new TreeMap<>();
+
+  /** The present content of a node's configuration file, if it is not {@link #config}. */
+  final Map<String, ClusterConfig> editedConfigs = new TreeMap<>();
+
   boolean gapsAllowed;
 
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
@@ -66,7 +72,13 @@ final class CoordinatorCluster {
             .getHost(hostName)
             .startProcess(
                 name,
-                platform -> {
+                hostPlatform -> {
+                  Platform platform =
+                      RedirectingNetwork.decoratePlatform(
+                          hostPlatform,
+                          config,
+                          name,
+                          () -> editedConfigs.getOrDefault(name, config));
                   if (agents.containsKey(name)) {
                     platform.disk().createDirectories(config.getAgent(name).dataDirectory());
                     agents

@@ -156,7 +156,9 @@ class CoordinatorTest {
     // The lost records can include one that only some agents have received.
     cluster.gapsAllowed = true;
     if (recordsInFlight) {
-      simulation.getNetwork().partitionOneWay(List.of(leader), sourceHosts);
+      simulation
+          .getNetwork()
+          .setLatency(List.of(leader), sourceHosts, Duration.ofMillis(1500), Duration.ZERO);
       simulation.runFor(Duration.ofMillis(50));
     } else {
       simulation.getHost(leader).losePower();

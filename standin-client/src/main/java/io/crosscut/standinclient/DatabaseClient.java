@@ -11,24 +11,26 @@ import java.util.concurrent.CompletableFuture;
 /** The sharded key-value database. Methods without a shard use {@link #getShard} of the key. */
 public final class DatabaseClient {
   private final Transport transport;
-  private final List<String> streams;
 
   DatabaseClient(Transport transport) {
     this.transport = transport;
-    streams = transport.getDirectory().getShardStreams();
   }
 
   public int getShardCount() {
-    return streams.size();
+    return getStreams().size();
   }
 
   /** Returns the shard that {@code key} routes to. */
   public int getShard(String key) {
-    return ServiceDirectory.routeKey(key, streams);
+    return transport.getDirectory().routeKey(key, getStreams());
+  }
+
+  private List<String> getStreams() {
+    return transport.getDirectory().getShardStreams();
   }
 
   public String getStream(int shard) {
-    return ServiceDirectory.selectStream(streams, shard);
+    return ServiceDirectory.selectStream(getStreams(), shard);
   }
 
   public CompletableFuture<Optional<byte[]>> get(String key) {

@@ -34,12 +34,12 @@ public final class ObjectStoreClient {
   }
 
   private final Transport transport;
-  private final List<String> streams;
+
   private final ThreadPoolExecutor transferThreads;
 
   ObjectStoreClient(Transport transport) {
     this.transport = transport;
-    streams = transport.getDirectory().getObjectStreams();
+
     transferThreads =
         new ThreadPoolExecutor(
             MAX_RUNNING_TRANSFERS,
@@ -56,16 +56,20 @@ public final class ObjectStoreClient {
   }
 
   public int getPartitionCount() {
-    return streams.size();
+    return getStreams().size();
   }
 
   /** Returns the partition that {@code key} routes to. */
   public int getPartition(String key) {
-    return ServiceDirectory.routeKey(key, streams);
+    return transport.getDirectory().routeKey(key, getStreams());
+  }
+
+  private List<String> getStreams() {
+    return transport.getDirectory().getObjectStreams();
   }
 
   public String getStream(int partition) {
-    return ServiceDirectory.selectStream(streams, partition);
+    return ServiceDirectory.selectStream(getStreams(), partition);
   }
 
   public CompletableFuture<WriteResult> put(String key, byte[] content) {

@@ -20,7 +20,7 @@ public final class QueueClient {
 
   /** Returns the partition that {@code key} routes to. */
   public int getPartition(String topic, String key) {
-    return ServiceDirectory.routeKey(key, transport.getDirectory().getTopicStreams(topic));
+    return transport.getDirectory().routeKey(key, transport.getDirectory().getTopicStreams(topic));
   }
 
   public String getStream(String topic, int partition) {

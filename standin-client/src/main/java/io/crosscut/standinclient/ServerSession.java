@@ -1,5 +1,6 @@
 package io.crosscut.standinclient;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.client.CausalContext;
@@ -20,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,10 +34,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * One client's pipelined requests to one server. It connects on first use, and after a reconnect
  * resends every unanswered request with its original sequence number, in the original order.
+ *
+ * <p>Requests to a stream are held until the server has opened it. Retrying refused requests
+ * instead would reorder writes.
  */
 final class ServerSession implements Closeable {
   private record PendingRequest<T>(
-      ByteBuffer frame, Function<FrameReader, T> decoder, CompletableFuture<T> result) {
+      ByteBuffer frame,
+      boolean isWrite,
+      Function<FrameReader, T> decoder,
+      CompletableFuture<T> result) {
     void complete(Reply reply) {
       try {
         if (reply.failure() == null) {
@@ -57,6 +65,7 @@ final class ServerSession implements Closeable {
   private static final int RECONNECT_DELAY_MS = 25;
   private static final SecureRandom SESSION_IDS = new SecureRandom();
 
+  private final StreamTable streams;
   private final InetSocketAddress address;
   private final Handshake handshake;
   private final CausalContext context;
@@ -66,6 +75,9 @@ final class ServerSession implements Closeable {
   // deduplication window.
   private final Map<Long, PendingRequest<?>> pendingWrites = new LinkedHashMap<>();
   private final Map<Long, PendingRequest<?>> otherRequests = new LinkedHashMap<>();
+  private final Map<String, List<PendingRequest<?>>> heldRequests = new HashMap<>();
+  private int heldCount;
+  private long heldBytes;
   private long pendingBytes;
   private long nextSequence = 1;
   private @Nullable FrameSocket connection;
@@ -76,13 +88,15 @@ final class ServerSession implements Closeable {
   private long lastContactNanos;
 
   ServerSession(
-      ServiceDirectory directory,
+      StreamTable streams,
       InetSocketAddress address,
       CausalContext context,
       Duration outageTimeout) {
+    this.streams = streams;
     this.address = address;
     this.context = context;
     this.outageTimeout = outageTimeout;
+    ServiceDirectory directory = streams.getDirectory();
     handshake =
         new Handshake(
             directory.getClusterId(), directory.getTimeline(), SESSION_IDS.nextLong() | 1);
@@ -96,36 +110,100 @@ final class ServerSession implements Closeable {
     FrameWriter writer = Request.startFrame(operation, context.getTimestamp(), stream);
     argumentWriter.accept(writer);
     PendingRequest<T> request =
-        new PendingRequest<>(writer.toFrame(), decoder, new CompletableFuture<>());
+        new PendingRequest<>(
+            writer.toFrame(),
+            operation.getKind() == Operation.Kind.WRITE,
+            decoder,
+            new CompletableFuture<>());
     try {
-      enqueueRequest(request, operation.getKind() == Operation.Kind.WRITE);
+      acceptRequest(stream, request);
     } catch (StandinException refusal) {
       request.result().completeExceptionally(refusal);
     }
     return request.result();
   }
 
-  private synchronized void enqueueRequest(PendingRequest<?> request, boolean isWrite) {
+  private synchronized void acceptRequest(String stream, PendingRequest<?> request) {
     if (isClosed) {
       throw createClosedError();
     }
-    int pendingCount = pendingWrites.size() + otherRequests.size();
-    if (pendingCount >= Limits.MAX_PENDING_REQUESTS || pendingBytes >= Limits.MAX_PENDING_BYTES) {
+    // The request that opens a held stream does not count.
+    int pendingCount =
+        pendingWrites.size() + otherRequests.size() + heldCount - heldRequests.size();
+    long byteCount = pendingBytes + heldBytes;
+    if (pendingCount >= Limits.MAX_PENDING_REQUESTS || byteCount >= Limits.MAX_PENDING_BYTES) {
       throw new StandinException(
           Code.OVERLOADED,
           pendingCount
               + " requests of "
-              + pendingBytes
+              + byteCount
               + " bytes to "
               + address
               + " are unanswered; wait for replies before sending more");
+    }
+    if (streams.isOpen(stream) && !heldRequests.containsKey(stream)) {
+      enqueueRequest(request);
+      return;
+    }
+    List<PendingRequest<?>> held = heldRequests.computeIfAbsent(stream, key -> new ArrayList<>());
+    held.add(request);
+    heldCount++;
+    heldBytes += request.frame().limit();
+    if (held.size() == 1) {
+      openStream(stream, System.nanoTime());
+    }
+  }
+
+  private void openStream(String stream, long startedAtNanos) {
+    ByteBuffer frame =
+        Request.startFrame(Operation.OPEN_STREAM, context.getTimestamp(), stream)
+            .writeInt(streams.getDirectory().getHashedCount(stream))
+            .toFrame();
+    CompletableFuture<FrameReader> result = new CompletableFuture<>();
+    CompletableFuture<?> unused =
+        result.whenComplete((reply, failure) -> finishOpening(stream, startedAtNanos, failure));
+    enqueueRequest(new PendingRequest<>(frame, false, Function.identity(), result));
+  }
+
+  private void finishOpening(String stream, long startedAtNanos, @Nullable Throwable failure) {
+    if (failure == null) {
+      streams.recordOpen(stream);
+      synchronized (this) {
+        removeHeldRequests(stream).forEach(this::enqueueRequest);
+      }
+    } else if (failure instanceof StandinException refusal
+        && streams.isTemporaryRefusal(stream, refusal)
+        && !hasTimedOut(startedAtNanos)) {
+      CompletableFuture.delayedExecutor(RECONNECT_DELAY_MS, MILLISECONDS)
+          .execute(() -> openStream(stream, startedAtNanos));
+    } else {
+      removeHeldRequests(stream)
+          .forEach(request -> request.result().completeExceptionally(failure));
+    }
+  }
+
+  private synchronized List<PendingRequest<?>> removeHeldRequests(String stream) {
+    List<PendingRequest<?>> held = requireNonNullElse(heldRequests.remove(stream), List.of());
+    heldCount -= held.size();
+    held.forEach(request -> heldBytes -= request.frame().limit());
+    return held;
+  }
+
+  private boolean hasTimedOut(long startedAtNanos) {
+    return Duration.ofNanos(System.nanoTime() - startedAtNanos).compareTo(outageTimeout) > 0;
+  }
+
+  private synchronized void enqueueRequest(PendingRequest<?> request) {
+    if (isClosed) {
+      request.result().completeExceptionally(createClosedError());
+      return;
     }
     long sequence = nextSequence++;
     Request.setSequences(
         request.frame(),
         sequence,
         pendingWrites.isEmpty() ? sequence : pendingWrites.keySet().iterator().next());
-    (isWrite ? pendingWrites : otherRequests).put(sequence, request);
+    (request.isWrite() ? pendingWrites : otherRequests).put(sequence, request);
     pendingBytes += request.frame().limit();
     if (connection != null) {
       connection.sendFrames(List.of(request.frame()));
@@ -207,7 +285,7 @@ final class ServerSession implements Closeable {
   }
 
   private void awaitNextAttempt(Exception failure) {
-    if (Duration.ofNanos(System.nanoTime() - lastContactNanos).compareTo(outageTimeout) > 0) {
+    if (hasTimedOut(lastContactNanos)) {
       failPendingRequests(
           new StandinException(
               Code.UNAVAILABLE,

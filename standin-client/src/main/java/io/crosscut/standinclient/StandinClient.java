@@ -39,6 +39,16 @@ public final class StandinClient implements Closeable {
     objectStore = new ObjectStoreClient(transport);
   }
 
+  /**
+   * Adopts added shards, partitions, topics and servers. Operations in progress continue, and every
+   * key keeps its stream.
+   *
+   * @throws IllegalArgumentException if {@code extended} removes or moves a stream, or moves a key
+   */
+  public void updateDirectory(ServiceDirectory extended) {
+    transport.updateDirectory(extended);
+  }
+
   /** Returns the context that exports and imports this client's causal token. */
   public CausalContext getCausalContext() {
     return context;

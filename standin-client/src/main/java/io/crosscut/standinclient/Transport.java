@@ -9,9 +9,7 @@ import io.crosscut.standinclient.wire.Operation;
 import java.io.Closeable;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,30 +19,36 @@ import java.util.function.Function;
 
 /** Routes the requests of one client to its sessions. */
 final class Transport implements Closeable {
-  private final ServiceDirectory directory;
+  private final StreamTable streams;
   private final CausalContext context;
   private final Duration outageTimeout;
-  private final Map<String, ServerSession> sessionsByStream = new HashMap<>();
+  private final Map<String, ServerSession> sessionsByStream = new ConcurrentHashMap<>();
+  private final Map<InetSocketAddress, ServerSession> sessionsByAddress = new HashMap<>();
   private final Set<ServerSession> dedicatedSessions = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
 
   Transport(ServiceDirectory directory, CausalContext context, Duration outageTimeout) {
-    this.directory = directory;
+    streams = new StreamTable(directory);
     this.context = context;
     this.outageTimeout = outageTimeout;
-    List<String> streams = new ArrayList<>(directory.getShardStreams());
-    streams.addAll(directory.getObjectStreams());
-    directory.getTopics().forEach(topic -> streams.addAll(directory.getTopicStreams(topic)));
-    Map<InetSocketAddress, ServerSession> sessionsByAddress = new HashMap<>();
-    for (String stream : streams) {
+    updateDirectory(directory);
+  }
+
+  synchronized void updateDirectory(ServiceDirectory extended) {
+    if (isClosed) {
+      throw ServerSession.createClosedError();
+    }
+    getDirectory().checkExtension(extended);
+    for (String stream : extended.getStreams()) {
       sessionsByStream.put(
           stream,
-          sessionsByAddress.computeIfAbsent(directory.getAddress(stream), this::createSession));
+          sessionsByAddress.computeIfAbsent(extended.getAddress(stream), this::createSession));
     }
+    streams.setDirectory(extended);
   }
 
   ServiceDirectory getDirectory() {
-    return directory;
+    return streams.getDirectory();
   }
 
   <T> CompletableFuture<T> sendRequest(
@@ -64,7 +68,7 @@ final class Transport implements Closeable {
 
   /** Opens a session with its own connection, so that bulk data does not delay other requests. */
   ServerSession openDedicatedSession(String stream) {
-    ServerSession session = createSession(directory.getAddress(stream));
+    ServerSession session = createSession(getDirectory().getAddress(stream));
     dedicatedSessions.add(session);
     if (isClosed) {
       closeDedicatedSession(session);
@@ -78,12 +82,14 @@ final class Transport implements Closeable {
   }
 
   private ServerSession createSession(InetSocketAddress address) {
-    return new ServerSession(directory, address, context, outageTimeout);
+    return new ServerSession(streams, address, context, outageTimeout);
   }
 
   @Override
   public void close() {
-    isClosed = true;
+    synchronized (this) {
+      isClosed = true;
+    }
     sessionsByStream.values().forEach(ServerSession::close);
     dedicatedSessions.forEach(this::closeDedicatedSession);
   }

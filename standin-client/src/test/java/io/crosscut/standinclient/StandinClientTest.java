@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.standinclient.StandinException.Code;
 import io.crosscut.standinclient.wire.FrameSocket;
+import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Handshake;
 import io.crosscut.standinclient.wire.Limits;
+import io.crosscut.standinclient.wire.Operation;
 import io.crosscut.standinclient.wire.Reply;
 import io.crosscut.standinclient.wire.Request;
 import java.io.IOException;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,13 +34,14 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 final class StandinClientTest {
+  private final Map<String, InetSocketAddress> addresses = new HashMap<>();
   private ServerSocket server;
   private ServiceDirectory directory;
 
   @BeforeEach
   void bindServer() throws IOException {
     server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-    Map<String, InetSocketAddress> addresses = new HashMap<>();
+
     IntStream.range(0, 40)
         .forEach(
             shard ->
@@ -69,22 +74,23 @@ final class StandinClientTest {
     HybridTimestamp clock = new HybridTimestamp(4, 5, 6);
     try (StandinClient client = new StandinClient(directory)) {
       CompletableFuture<WriteResult> first = client.getDatabase().put(0, "a", new byte[1]);
-      CompletableFuture<WriteResult> second = client.getDatabase().put(1, "b", new byte[1]);
+      CompletableFuture<WriteResult> second = client.getDatabase().put(0, "b", new byte[1]);
       Handshake handshake;
       try (FrameSocket connection = acceptConnection()) {
         handshake = answerHandshake(connection);
-        assertThat(Request.decode(connection.readFrame()).sequence()).isEqualTo(1);
+        answerOpenStream(connection, Reply::startSuccess);
         assertThat(Request.decode(connection.readFrame()).sequence()).isEqualTo(2);
+        assertThat(Request.decode(connection.readFrame()).sequence()).isEqualTo(3);
         connection.sendFrames(
-            List.of(Reply.finishFrame(Reply.startSuccess(1).writeLong(99).writeLong(0), clock)));
+            List.of(Reply.finishFrame(Reply.startSuccess(2).writeLong(99).writeLong(0), clock)));
         assertThat(first.join()).isEqualTo(new WriteResult("db/0", 99));
       }
-      CompletableFuture<WriteResult> third = client.getDatabase().delete(2, "c");
+      CompletableFuture<WriteResult> third = client.getDatabase().delete(0, "c");
       try (FrameSocket connection = acceptConnection()) {
         assertThat(answerHandshake(connection)).isEqualTo(handshake);
-        assertThat(Request.decode(connection.readFrame()).sequence()).isEqualTo(2);
+        assertThat(Request.decode(connection.readFrame()).sequence()).isEqualTo(3);
         Request request = Request.decode(connection.readFrame());
-        assertThat(request.firstPendingSequence()).isEqualTo(2);
+        assertThat(request.firstPendingSequence()).isEqualTo(3);
         assertThat(request.token()).isEqualTo(clock);
         assertThat(List.of(second, third)).noneMatch(Future::isDone);
       }
@@ -103,6 +109,64 @@ final class StandinClientTest {
         .hasMessageContaining("wait for replies");
     assertThatThrownBy(results.get(Limits.MAX_PENDING_REQUESTS - 1)::join)
         .hasMessageContaining("closed");
+  }
+
+  @Test
+  void adoptsAddedStreamsWithoutMovingAKey() {
+    try (StandinClient oldClient = new StandinClient(directory);
+        StandinClient client = new StandinClient(directory)) {
+      assertThatThrownBy(() -> client.updateDirectory(extendDirectory("db/40")))
+          .hasMessageContaining("name further ones from db/added/40");
+      assertThatThrownBy(() -> extendDirectory("db/added/41"))
+          .hasMessageContaining("'db/added/40' is missing");
+      client.updateDirectory(extendDirectory("db/added/40", "queue/new/0"));
+      assertThat(client.getDatabase().getStream(40)).isEqualTo("db/added/40");
+      assertThat(client.getQueue().getPartitionCount("new")).isOne();
+      assertThat(IntStream.range(0, 1000).mapToObj(index -> "row-" + index))
+          .allMatch(
+              key -> client.getDatabase().getShard(key) == oldClient.getDatabase().getShard(key));
+      assertThatThrownBy(() -> oldClient.getDatabase().getStream(40))
+          .isInstanceOf(IllegalArgumentException.class);
+      assertThatThrownBy(() -> client.updateDirectory(directory))
+          .hasMessageContaining("is no longer at");
+    }
+  }
+
+  @Test
+  void holdsWritesInOrderUntilTheStreamIsAdmitted() throws IOException {
+    try (StandinClient client = new StandinClient(directory)) {
+      client.updateDirectory(extendDirectory("objects/0"));
+      List<CompletableFuture<?>> results =
+          new ArrayList<>(List.of(client.getObjectStore().delete("0")));
+      try (FrameSocket connection = acceptConnection()) {
+        answerHandshake(connection);
+        for (Code code : List.of(Code.INVALID_REQUEST, Code.NOT_ADMITTED)) {
+          answerOpenStream(
+              connection,
+              sequence -> Reply.startFailure(sequence, new StandinException(code, "not yet")));
+          results.add(client.getObjectStore().delete(String.valueOf(results.size())));
+        }
+        answerOpenStream(connection, Reply::startSuccess);
+        for (String key : List.of("0", "1", "2")) {
+          assertThat(Request.decode(connection.readFrame()).arguments().readKey()).isEqualTo(key);
+        }
+        assertThat(results).noneMatch(Future::isDone);
+      }
+    }
+  }
+
+  private ServiceDirectory extendDirectory(String... streams) {
+    Map<String, InetSocketAddress> extended = new HashMap<>(addresses);
+    List.of(streams).forEach(stream -> extended.put(stream, addresses.get("db/0")));
+    return new ServiceDirectory(directory.getClusterId(), 1, extended);
+  }
+
+  private static void answerOpenStream(
+      FrameSocket connection, Function<Long, FrameWriter> replyFactory) throws IOException {
+    Request request = Request.decode(connection.readFrame());
+    assertThat(request.operation()).isEqualTo(Operation.OPEN_STREAM);
+    connection.sendFrames(
+        List.of(Reply.finishFrame(replyFactory.apply(request.sequence()), HybridTimestamp.ZERO)));
   }
 
   private FrameSocket acceptConnection() throws IOException {

@@ -42,6 +42,7 @@ public final class StandinServer implements Closeable {
 
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final Map<String, Integer> streamIndexes = new ConcurrentHashMap<>();
+  private final Map<String, Integer> hashedCountsByStream = new ConcurrentHashMap<>();
   private final ResourceStack resources;
   private final String name;
   private final Disk disk;
@@ -67,6 +68,7 @@ public final class StandinServer implements Closeable {
     resources.add(DataDirectory.lock(disk, directory, config.getIdentity(standin)));
     ServerSocket serverSocket = resources.add(new ServerSocket());
     bindSocket(serverSocket, standin);
+    RoutingGuard.updateRouting(disk, standin, serviceDirectory);
     DirectoryLayout layout = DirectoryLayout.update(disk, standin);
     StateStore store = resources.add(layout.openStore(directory));
     WritePipeline pipeline =
@@ -85,7 +87,7 @@ public final class StandinServer implements Closeable {
             });
     CommitThread commitThread =
         resources.add(new CommitThread(pipeline, service, failure::complete));
-    indexStreams(standin.streams());
+    indexStreams(standin.streams(), serviceDirectory);
     serveStreams();
     resources.add(
         new PeriodicTask(
@@ -101,6 +103,7 @@ public final class StandinServer implements Closeable {
                 config.clusterId(),
                 config.getTimeline(),
                 streamIndexes,
+                hashedCountsByStream,
                 service,
                 commitThread,
                 log)));
@@ -152,6 +155,7 @@ public final class StandinServer implements Closeable {
               + "' has changed; restart that stand-in");
     }
     try {
+      RoutingGuard.updateRouting(disk, standin, serviceDirectory);
       DirectoryLayout.update(disk, standin);
     } catch (IOException e) {
       throw new UsageException(
@@ -163,7 +167,7 @@ public final class StandinServer implements Closeable {
           e);
     }
     service.updateStreams(standin.streams(), serviceDirectory);
-    indexStreams(standin.streams());
+    indexStreams(standin.streams(), serviceDirectory);
     config = edited;
   }
 
@@ -181,7 +185,8 @@ public final class StandinServer implements Closeable {
         current.getStandin(name).streams().size(), current.findAgentOf(name).isPresent());
   }
 
-  private void indexStreams(List<String> streams) {
+  private void indexStreams(List<String> streams, ServiceDirectory directory) {
+    streams.forEach(stream -> hashedCountsByStream.put(stream, directory.getHashedCount(stream)));
     streams.forEach(stream -> streamIndexes.putIfAbsent(stream, streamIndexes.size()));
   }
 

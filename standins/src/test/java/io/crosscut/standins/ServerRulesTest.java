@@ -178,7 +178,8 @@ final class ServerRulesTest {
     "queue, db/0 db/1, does not belong to service",
     "database, db/0 db/01, is invalid",
     "database, db/0 db/2, 'db/1'' is missing'",
-    "database, db/1 db/0, in this order"
+    "database, db/0 db/1 db/2 db/3 db/4, name further ones from db/added/4",
+    "database, db/1 db/0 db/2 db/3, in this order"
   })
   void refusesInvalidConfiguration(String service, String streams, String expectedMessage)
       throws IOException {

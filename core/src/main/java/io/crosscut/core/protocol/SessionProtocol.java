@@ -2,6 +2,7 @@ package io.crosscut.core.protocol;
 
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.Role;
+import io.crosscut.core.platform.Address;
 import java.util.UUID;
 
 /** Identification and liveness, common to all connections. */
@@ -20,6 +21,9 @@ public sealed interface SessionProtocol extends Message {
       return create(config, Role.OPERATOR, "admin");
     }
   }
+
+  /** Precedes the {@link Hello} of a coordinator or standby: the address at which it listens. */
+  record InstanceAddress(String name, Address address) implements SessionProtocol {}
 
   /** Rejects a {@link Hello}. Later messages on the connection are ignored. */
   record Refusal(String reason) implements SessionProtocol {}

@@ -3,6 +3,7 @@ package io.crosscut.core.system;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.core.address.ProcessAddresses;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.EventLoop;
@@ -30,12 +31,13 @@ public final class SystemEventLoop implements EventLoop, AutoCloseable {
 
   /** Returns a platform with this loop, TCP, and the given clock and disk. */
   public Platform createPlatform(Clock clock, Disk disk) {
-    return new Platform(
-        clock,
-        this,
-        new NettyNetwork(this, group),
-        disk,
-        new SplittableRandom(new SecureRandom().nextLong()));
+    return ProcessAddresses.decoratePlatform(
+        new Platform(
+            clock,
+            this,
+            new NettyNetwork(this, group),
+            disk,
+            new SplittableRandom(new SecureRandom().nextLong())));
   }
 
   /** Blocks until a task fails, and returns its exception. No task runs after that. */

@@ -46,7 +46,9 @@ public enum Operation {
   /** Blob id: nothing. Makes the blob durable. */
   FINISH_UPLOAD(Kind.UPLOAD),
   /** Key, blob id. */
-  COMMIT_UPLOAD(Kind.WRITE);
+  COMMIT_UPLOAD(Kind.WRITE),
+  /** The hashed stream count of the stream's group: nothing. Precedes a client's first request. */
+  OPEN_STREAM(Kind.CONTROL);
 
   /** How a server schedules an operation. */
   public enum Kind {
@@ -55,7 +57,9 @@ public enum Operation {
     /** Executed concurrently with other requests. */
     READ,
     /** Executed in order on an upload that ends with its connection. */
-    UPLOAD
+    UPLOAD,
+    /** Answered at once, without the service. */
+    CONTROL
   }
 
   private static final List<Operation> ALL = List.of(values());

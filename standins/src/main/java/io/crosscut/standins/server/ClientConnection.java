@@ -1,5 +1,7 @@
 package io.crosscut.standins.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.standinclient.StandinException;
 import io.crosscut.standinclient.wire.FrameSocket;
@@ -87,6 +89,7 @@ final class ClientConnection {
       Limits.checkRange(
           "the token's physicalMicros", request.token().physicalMicros(), 0, MAX_TOKEN_VALUE);
       switch (request.operation().getKind()) {
+        case CONTROL -> openStream(request);
         case WRITE -> server.commitThread().submitWrite(this, streamIndex, request);
         case READ -> {
           waitingReadPermits.acquire();
@@ -104,6 +107,22 @@ final class ClientConnection {
     } catch (IOException | StandinException | IllegalArgumentException e) {
       sendReplies(List.of(startFailure(request.sequence(), e)));
     }
+  }
+
+  private void openStream(Request request) {
+    int hashedCount = request.arguments().readInt();
+    int expectedCount = requireNonNull(server.hashedCountsByStream().get(request.stream()));
+    if (hashedCount != expectedCount) {
+      throw new IllegalArgumentException(
+          "the server of "
+              + request.stream()
+              + " hashes keys over "
+              + expectedCount
+              + " streams, but the client over "
+              + hashedCount
+              + "; give both the same configuration");
+    }
+    sendReplies(List.of(Reply.startSuccess(request.sequence())));
   }
 
   private void executeRead(int streamIndex, Request request) {

@@ -14,6 +14,7 @@ public record ServerContext(
     UUID clusterId,
     int timeline,
     Map<String, Integer> streamIndexes,
+    Map<String, Integer> hashedCountsByStream,
     Service service,
     CommitThread commitThread,
     CommitLog log) {}

@@ -1,0 +1,183 @@
+package io.crosscut.core.address;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.NodeConfig.CoordinatorConfig;
+import io.crosscut.core.config.NodeConfig.StandbyConfig;
+import io.crosscut.core.platform.Address;
+import io.crosscut.core.platform.Connection;
+import io.crosscut.core.platform.ConnectionHandler;
+import io.crosscut.core.platform.ForwardingConnectionHandler;
+import io.crosscut.core.platform.Network;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.Message;
+import io.crosscut.core.protocol.SessionProtocol.InstanceAddress;
+import io.crosscut.core.protocol.SessionProtocol.Refusal;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a process follow the replacement of a coordinator or standby. Its code keeps the
+ * configuration that it started with, and its connections go to the present addresses. A replaced
+ * instance has the same name and certificate as its successor, so each instance states the address
+ * at which it listens, and only the configured one is heard.
+ */
+public final class RedirectingNetwork implements Network {
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+  private final Network delegate;
+  private final boolean inPrimaryRegion;
+  private final @Nullable Instance self;
+  private final Map<Address, String> namesByInitialAddress = new HashMap<>();
+  private final Map<Connection, Instance> connectedInstances = new LinkedHashMap<>();
+  private Map<String, Instance> instances;
+
+  /** A listening node, and the address at which this process reaches it. */
+  private record Instance(String name, Address address, Address dialAddress) {}
+
+  private RedirectingNetwork(Network delegate, ClusterConfig config, @Nullable String nodeName) {
+    this.delegate = delegate;
+    inPrimaryRegion =
+        nodeName != null
+            && config.standbys().stream().noneMatch(node -> node.name().equals(nodeName));
+    instances = listInstances(config, inPrimaryRegion);
+    self = instances.get(nodeName);
+    instances.values().forEach(node -> namesByInitialAddress.put(node.dialAddress, node.name));
+  }
+
+  /**
+   * Returns {@code platform} with a network that follows {@code currentConfig}.
+   *
+   * @param nodeName the node that the process runs; null for an operator's command
+   */
+  public static Platform decoratePlatform(
+      Platform platform,
+      ClusterConfig initialConfig,
+      @Nullable String nodeName,
+      Supplier<ClusterConfig> currentConfig) {
+    RedirectingNetwork network =
+        new RedirectingNetwork(platform.network(), initialConfig, nodeName);
+    network.updateConfig(currentConfig.get());
+    platform
+        .loop()
+        .scheduleRepeatedly(POLL_INTERVAL_NANOS, () -> network.updateConfig(currentConfig.get()));
+    return new Platform(
+        platform.clock(), platform.loop(), network, platform.disk(), platform.random());
+  }
+
+  @Override
+  public void listen(Address address, ConnectionHandler handler) {
+    delegate.listen(address, new InboundHandler(handler));
+  }
+
+  @Override
+  public void connect(Address address, ConnectionHandler handler) {
+    Instance peer = instances.get(namesByInitialAddress.get(address));
+    if (peer == null) {
+      delegate.connect(address, handler);
+    } else {
+      delegate.connect(peer.dialAddress, new OutboundHandler(handler, peer));
+    }
+  }
+
+  private static Map<String, Instance> listInstances(ClusterConfig config, boolean fromPrimary) {
+    Map<String, Instance> listed = new HashMap<>();
+    for (CoordinatorConfig node : config.coordinators()) {
+      listed.put(node.name(), new Instance(node.name(), node.address(), node.address()));
+    }
+    for (StandbyConfig node : config.standbys()) {
+      Address dialAddress = fromPrimary ? node.getAddressFromPrimary() : node.address();
+      listed.put(node.name(), new Instance(node.name(), node.address(), dialAddress));
+    }
+    return listed;
+  }
+
+  private void updateConfig(ClusterConfig config) {
+    instances = listInstances(config, inPrimaryRegion);
+    connectedInstances.keySet().stream().filter(this::isReplaced).forEach(Connection::close);
+  }
+
+  private boolean isReplaced(Connection connection) {
+    Instance peer = connectedInstances.get(connection);
+    return peer != null && !peer.equals(instances.getOrDefault(peer.name, peer));
+  }
+
+  /** Drops the messages of replaced instances. */
+  private abstract class InstanceHandler extends ForwardingConnectionHandler {
+    InstanceHandler(ConnectionHandler handler) {
+      super(handler);
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+      if (!isReplaced(connection)) {
+        super.onMessage(connection, message);
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      connectedInstances.remove(connection);
+      super.onClose(connection);
+    }
+  }
+
+  private final class OutboundHandler extends InstanceHandler {
+    private final Instance peer;
+
+    OutboundHandler(ConnectionHandler handler, Instance peer) {
+      super(handler);
+      this.peer = peer;
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+      connectedInstances.put(connection, peer);
+      if (isReplaced(connection)) {
+        connection.close();
+        return;
+      }
+      if (self != null) {
+        connection.send(new InstanceAddress(self.name, self.address));
+      }
+      super.onOpen(connection);
+    }
+  }
+
+  private final class InboundHandler extends InstanceHandler {
+    InboundHandler(ConnectionHandler handler) {
+      super(handler);
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+      if (message instanceof InstanceAddress(String name, Address address)) {
+        identifyInstance(connection, name, address);
+      } else {
+        super.onMessage(connection, message);
+      }
+    }
+
+    private void identifyInstance(Connection connection, String name, Address address) {
+      Instance expected = instances.get(name);
+      if (expected != null) {
+        connectedInstances.put(connection, new Instance(name, address, expected.dialAddress));
+        if (isReplaced(connection)) {
+          connection.send(
+              new Refusal(
+                  "its configuration has '"
+                      + name
+                      + "' at "
+                      + expected.address
+                      + ", not at "
+                      + address
+                      + "; stop this instance if it was replaced, or update that configuration"));
+        }
+      }
+    }
+  }
+}
