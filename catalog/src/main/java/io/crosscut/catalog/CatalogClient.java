@@ -15,6 +15,7 @@ import io.crosscut.core.protocol.CatalogProtocol.StoredTopology;
 import io.crosscut.core.system.SystemClock;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.system.SystemEventLoop;
+import io.crosscut.core.tls.Credentials;
 import io.crosscut.core.topology.Topology;
 import java.io.Closeable;
 import java.io.IOException;
@@ -48,8 +49,9 @@ public final class CatalogClient implements Closeable {
               + " up");
     }
     this.config = config;
+    Credentials credentials = Credentials.loadOperator(config);
     loop = new SystemEventLoop();
-    Platform platform = loop.createPlatform(clock, new SystemDisk());
+    Platform platform = loop.createPlatform(clock, new SystemDisk(), credentials);
     watermarkReader =
         CompletableFuture.supplyAsync(() -> new WatermarkReader(platform, config, standbys), loop)
             .join();

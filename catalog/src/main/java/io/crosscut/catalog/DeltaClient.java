@@ -12,8 +12,6 @@ import io.crosscut.core.protocol.CatalogProtocol.ReadFrames;
 import io.crosscut.core.protocol.CatalogProtocol.StoredFrames;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
-import io.crosscut.core.system.SystemClock;
-import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.system.SystemEventLoop;
 import java.io.Closeable;
 import java.io.IOException;
@@ -36,7 +34,7 @@ public final class DeltaClient implements DeltaReader, Closeable {
     for (StandbyConfig standby : standbys) {
       SystemEventLoop loop = new SystemEventLoop();
       loops.add(loop);
-      Platform platform = loop.createPlatform(new SystemClock(), new SystemDisk());
+      Platform platform = loop.createOperatorPlatform(config);
       clients.add(
           CompletableFuture.supplyAsync(() -> new StandbyClient(platform, standby, hello), loop)
               .join());

@@ -39,6 +39,8 @@ import picocli.CommandLine.ScopeType;
       DumpCommand.class,
       TopologyCommand.class,
       ReseedCommand.class,
+      InitCommand.class,
+      CertificatesCommand.class,
       ConfigCommand.class,
       CoordinatorCommand.class,
       AgentCommand.class,

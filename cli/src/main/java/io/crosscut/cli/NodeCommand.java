@@ -7,6 +7,7 @@ import io.crosscut.core.platform.Platform;
 import io.crosscut.core.system.SystemClock;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.system.SystemEventLoop;
+import io.crosscut.core.tls.Credentials;
 import io.crosscut.testkit.emulation.EmulatedHost;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,11 +66,12 @@ abstract class NodeCommand implements Callable<Integer> {
 
   /** Runs {@code starter} on a new event loop, and returns the failure that ended the loop. */
   final Throwable runEventLoop(Clock clock, Disk disk, NodeStarter starter) {
+    Credentials credentials = Credentials.loadNode(configOption.readConfig(), name);
     SystemEventLoop loop = new SystemEventLoop();
     loop.execute(
         () -> {
           try {
-            starter.start(networkDecorator.apply(loop.createPlatform(clock, disk)));
+            starter.start(networkDecorator.apply(loop.createPlatform(clock, disk, credentials)));
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

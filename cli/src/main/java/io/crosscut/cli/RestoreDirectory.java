@@ -1,6 +1,5 @@
 package io.crosscut.cli;
 
-
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.DeltaReader;
 import io.crosscut.cli.RestoreState.FinalCut;

@@ -7,6 +7,7 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.AgentConfig;
 import io.crosscut.core.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
+import io.crosscut.core.config.TlsConfig;
 import io.crosscut.core.platform.Address;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
@@ -14,6 +15,8 @@ import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.system.SystemClock;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.system.SystemEventLoop;
+import io.crosscut.core.tls.CertificateAuthority;
+import io.crosscut.core.tls.Credentials;
 import io.crosscut.simulation.SimulatedClusters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +32,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -60,7 +64,9 @@ class FailoverBenchmark {
     ClusterConfig config =
         Cbor.decode(Files.readAllBytes(Path.of(arguments[0])), ClusterConfig.class);
     SystemEventLoop loop = new SystemEventLoop();
-    Platform platform = loop.createPlatform(new SystemClock(), new SystemDisk());
+    Platform platform =
+        loop.createPlatform(
+            new SystemClock(), new SystemDisk(), Credentials.loadNode(config, arguments[1]));
     loop.execute(
         () -> {
           try {
@@ -81,15 +87,19 @@ class FailoverBenchmark {
   @Test
   @Timeout(900)
   void measureCommitsAndFailovers() throws Exception {
-    ClusterConfig config = createConfig();
+    ClusterConfig config = createConfig().withTls(new TlsConfig(directory.resolve("tls"), null));
+    CertificateAuthority.issueMissing(config);
     Files.createDirectories(config.getAgent("agent").dataDirectory());
     Files.write(directory.resolve("config"), Cbor.encode(config));
     try (SystemEventLoop loop = new SystemEventLoop()) {
-      Platform platform = loop.createPlatform(clock, new SystemDisk());
+      Function<String, Platform> platforms =
+          name -> loop.createPlatform(clock, new SystemDisk(), Credentials.loadNode(config, name));
       loop.execute(
           () -> {
-            config.standbys().forEach(node -> standby.start(platform, config, node.name()));
-            new FakeAgent().start(platform, config, "agent", this::recordArrival);
+            config
+                .standbys()
+                .forEach(node -> standby.start(platforms.apply(node.name()), config, node.name()));
+            new FakeAgent().start(platforms.apply("agent"), config, "agent", this::recordArrival);
           });
       for (CoordinatorConfig node : config.coordinators()) {
         startCoordinator(node.name());

@@ -7,8 +7,6 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.DecisionProtocol.CatalogView;
 import io.crosscut.core.protocol.DecisionProtocol.Promotion;
-import io.crosscut.core.system.SystemClock;
-import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.system.SystemEventLoop;
 import java.io.Closeable;
 import java.io.IOException;
@@ -31,7 +29,7 @@ public final class DecisionClient implements Closeable {
               + " up");
     }
     loop = new SystemEventLoop();
-    Platform platform = loop.createPlatform(new SystemClock(), new SystemDisk());
+    Platform platform = loop.createOperatorPlatform(config);
     session =
         CompletableFuture.supplyAsync(() -> new DecisionSession(platform, config), loop).join();
   }

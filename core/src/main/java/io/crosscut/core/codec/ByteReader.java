@@ -61,11 +61,19 @@ public final class ByteReader {
 
   /** Advances by {@code length} bytes and returns the array offset of the first. */
   public int skipBytes(int length) throws CorruptDataException {
-    if (length > limit - offset) {
-      throw new CorruptDataException(
-          "field of " + length + " bytes exceeds the " + (limit - offset) + " bytes that remain");
-    }
+    checkLength(length, limit - offset);
     offset += length;
     return offset - length;
+  }
+
+  static void checkLength(int length, int remainingBytes) throws CorruptDataException {
+    if (length < 0 || length > remainingBytes) {
+      throw new CorruptDataException(
+          "field of "
+              + Integer.toUnsignedString(length)
+              + " bytes exceeds the "
+              + remainingBytes
+              + " bytes that remain");
+    }
   }
 }

@@ -1,14 +1,22 @@
 package io.crosscut.core.codec;
 
-import java.io.OutputStream;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
-/** Encodes messages and stored metadata, which are Java records, as CBOR. */
+/**
+ * Encodes messages and stored metadata, which are Java records, as CBOR. Decoding refuses a null or
+ * absent component, and null elements in it, unless the component is {@code Nullable}.
+ */
 public final class Cbor {
-  private static final CBORMapper MAPPER =
-      CBORMapper.builder().enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY).build();
+  private static final CBORMapper MAPPER = createMapperBuilder().build();
 
   private Cbor() {}
 
@@ -16,20 +24,37 @@ public final class Cbor {
     return MAPPER.writeValueAsBytes(value);
   }
 
-  public static void encode(Object value, OutputStream output) {
-    MAPPER.writeValue(output, value);
+  public static <T> T decode(byte[] bytes, Class<T> type) throws CorruptDataException {
+    return decode(MAPPER.readerFor(type), bytes, type);
   }
 
-  public static <T> T decode(byte[] bytes, Class<T> type) throws CorruptDataException {
+  static <T> T decode(ObjectReader reader, byte[] bytes, Class<T> type)
+      throws CorruptDataException {
     try {
-      T value = MAPPER.readValue(bytes, type);
+      Object value = reader.readValue(bytes);
       if (value == null) {
         throw new CorruptDataException("expected " + type.getSimpleName() + " but found null");
       }
-      return value;
+      return type.cast(value);
     } catch (JacksonException e) {
       throw new CorruptDataException(
           "cannot decode " + type.getSimpleName() + ": " + e.getOriginalMessage(), e);
+    }
+  }
+
+  static CBORMapper.Builder createMapperBuilder() {
+    return CBORMapper.builder()
+        .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+        .annotationIntrospector(new NullnessIntrospector());
+  }
+
+  private static final class NullnessIntrospector extends JacksonAnnotationIntrospector {
+    @Override
+    public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated annotated) {
+      return annotated instanceof AnnotatedMember member
+              && RecordComponents.findNonNullComponent(member).isPresent()
+          ? JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL)
+          : super.findSetterInfo(config, annotated);
     }
   }
 }

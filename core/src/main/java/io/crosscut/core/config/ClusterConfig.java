@@ -1,5 +1,6 @@
 package io.crosscut.core.config;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -32,7 +33,62 @@ public record ClusterConfig(
     @JsonProperty("standby") List<StandbyConfig> standbys,
     @JsonProperty("standin") List<StandinConfig> standins,
     @JsonProperty("agent") List<AgentConfig> agents,
-    @Nullable LinkConfig link) {
+    @Nullable LinkConfig link,
+    @Nullable TlsConfig tls) {
+
+  /** Creates a configuration without a {@code [tls]} table. */
+  public ClusterConfig(
+      UUID clusterId,
+      @Nullable Integer timeline,
+      @Nullable Integer epochIntervalMs,
+      @Nullable Integer maxClockErrorMs,
+      @Nullable Double retentionS,
+      @Nullable Path controlDirectory,
+      List<CoordinatorConfig> coordinators,
+      List<StandbyConfig> standbys,
+      List<StandinConfig> standins,
+      List<AgentConfig> agents,
+      @Nullable LinkConfig link) {
+    this(
+        clusterId,
+        timeline,
+        epochIntervalMs,
+        maxClockErrorMs,
+        retentionS,
+        controlDirectory,
+        coordinators,
+        standbys,
+        standins,
+        agents,
+        link,
+        null);
+  }
+
+  public ClusterConfig withTls(TlsConfig newTls) {
+    return new ClusterConfig(
+        clusterId,
+        timeline,
+        epochIntervalMs,
+        maxClockErrorMs,
+        retentionS,
+        controlDirectory,
+        coordinators,
+        standbys,
+        standins,
+        agents,
+        link,
+        newTls);
+  }
+
+  /** Returns the directory of keys and certificates. {@link ConfigFiles#read} sets its default. */
+  public Path getTlsDirectory() {
+    return requireNonNull(tls == null ? null : tls.directory(), "tls.directory is not set");
+  }
+
+  /** Returns the operator whose certificate commands use. */
+  public String getOperatorName() {
+    return requireNonNullElse(tls == null ? null : tls.operator(), "admin");
+  }
 
   public int getTimeline() {
     return requireNonNullElse(timeline, 1);
@@ -65,20 +121,24 @@ public record ClusterConfig(
         .toList();
   }
 
+  public NodeConfig getNode(String name) {
+    return getNode(listNodes(), "node", name);
+  }
+
   public CoordinatorConfig getCoordinator(String name) {
-    return getNode(coordinators, Role.COORDINATOR, name);
+    return getNode(coordinators, "[[coordinator]]", name);
   }
 
   public StandbyConfig getStandby(String name) {
-    return getNode(standbys, Role.STANDBY, name);
+    return getNode(standbys, "[[standby]]", name);
   }
 
   public StandinConfig getStandin(String name) {
-    return getNode(standins, Role.STANDIN, name);
+    return getNode(standins, "[[standin]]", name);
   }
 
   public AgentConfig getAgent(String name) {
-    return getNode(agents, Role.AGENT, name);
+    return getNode(agents, "[[agent]]", name);
   }
 
   /** Returns the agent that backs up the stand-in named {@code source}, if there is one. */
@@ -90,16 +150,16 @@ public record ClusterConfig(
     return new DataDirectory.Identity(clusterId, node.getRole(), node.name());
   }
 
-  private static <T extends NodeConfig> T getNode(List<T> nodes, Role role, String name) {
+  private static <T extends NodeConfig> T getNode(List<T> nodes, String kind, String name) {
     return nodes.stream()
         .filter(node -> node.name().equals(name))
         .findFirst()
         .orElseThrow(
             () ->
                 new UsageException(
-                    "the configuration has no [["
-                        + role
-                        + "]] named '"
+                    "the configuration has no "
+                        + kind
+                        + " named '"
                         + name
                         + "'; use one of "
                         + nodes.stream().map(NodeConfig::name).toList()));

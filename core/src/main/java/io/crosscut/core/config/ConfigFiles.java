@@ -1,6 +1,7 @@
 package io.crosscut.core.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.core.UsageException;
 import io.crosscut.core.platform.Disk;
@@ -13,6 +14,7 @@ import tools.jackson.databind.JsonNode;
 /** Reads and writes {@code crosscut.toml}. */
 public final class ConfigFiles {
   public static final String FILE_NAME = "crosscut.toml";
+  public static final String DEFAULT_TLS_DIRECTORY = "tls";
 
   private ConfigFiles() {}
 
@@ -24,7 +26,11 @@ public final class ConfigFiles {
     } catch (UsageException e) {
       throw new UsageException(file + ": " + e.getMessage(), e);
     }
-    return config;
+    TlsConfig tls = requireNonNullElse(config.tls(), new TlsConfig(null, null));
+    Path defaultTlsDirectory =
+        file.toAbsolutePath().normalize().resolveSibling(DEFAULT_TLS_DIRECTORY);
+    return config.withTls(
+        new TlsConfig(requireNonNullElse(tls.directory(), defaultTlsDirectory), tls.operator()));
   }
 
   /** Writes {@code config} with one table for each node, for operators to edit. */

@@ -10,7 +10,6 @@ import io.crosscut.core.config.NodeConfig.StandinConfig;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The constraints between the values of a {@link ClusterConfig}. */
@@ -18,9 +17,6 @@ final class ConfigValidator {
   private static final int GROUP_SIZE = 3;
   private static final int MIN_EPOCH_INTERVAL_MS = 10;
   private static final long MIN_DISK_LIMIT_BYTES = 1_000_000;
-
-  /** Node names become file names, so they cannot contain a separator or start with a dot. */
-  private static final Pattern NODE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
 
   private ConfigValidator() {}
 
@@ -53,12 +49,8 @@ final class ConfigValidator {
                 config.listNodes().stream().map(NodeConfig::name),
                 Stream.ofNullable(config.link()).map(LinkConfig::name))
             .toList();
-    for (String name : names) {
-      require(
-          NODE_NAME.matcher(name).matches(),
-          "name '%s' is invalid; use up to 64 letters, digits, '-' and '_'",
-          name);
-    }
+    names.forEach(Names::requireValid);
+    Names.requireValid(config.getOperatorName());
     requireDistinct("name", names.stream());
     requireDistinct(
         "address",

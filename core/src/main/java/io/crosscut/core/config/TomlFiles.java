@@ -3,8 +3,8 @@ package io.crosscut.core.config;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.crosscut.core.UsageException;
+import io.crosscut.core.codec.RecordComponents;
 import java.io.IOException;
-import java.lang.reflect.RecordComponent;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -28,7 +28,6 @@ import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.introspect.AnnotatedMember;
-import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.std.ToStringSerializer;
@@ -149,21 +148,10 @@ public final class TomlFiles {
   private static final class RequiredKeyIntrospector extends JacksonAnnotationIntrospector {
     @Override
     public Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
-      RecordComponent[] components = member.getDeclaringClass().getRecordComponents();
-      if (components == null) {
-        return false;
-      }
-      for (int index = 0; index < components.length; index++) {
-        RecordComponent component = components[index];
-        if (member instanceof AnnotatedParameter parameter
-            ? parameter.getIndex() == index
-            : component.getName().equals(member.getName())) {
-          return !component.getAnnotatedType().isAnnotationPresent(Nullable.class)
-              && component.getType() != List.class
-              && component.getType() != Map.class;
-        }
-      }
-      return false;
+      return RecordComponents.findNonNullComponent(member)
+          .filter(
+              component -> component.getType() != List.class && component.getType() != Map.class)
+          .isPresent();
     }
   }
 

@@ -15,8 +15,6 @@ import io.crosscut.core.protocol.TopologyProtocol.ChangeDeferred;
 import io.crosscut.core.protocol.TopologyProtocol.ChangeRefused;
 import io.crosscut.core.protocol.TopologyProtocol.ChangeTopology;
 import io.crosscut.core.protocol.TopologyProtocol.TopologyUpdate;
-import io.crosscut.core.system.SystemClock;
-import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.system.SystemEventLoop;
 import io.crosscut.core.topology.Topology;
 import io.crosscut.core.topology.TopologyChange;
@@ -68,7 +66,7 @@ public final class TopologyClient {
   public static Result commitChange(ClusterConfig config, Duration timeout, ChangeFactory factory)
       throws IOException {
     try (SystemEventLoop loop = new SystemEventLoop()) {
-      Platform platform = loop.createPlatform(new SystemClock(), new SystemDisk());
+      Platform platform = loop.createOperatorPlatform(config);
       return CompletableFuture.completedFuture(factory)
           .thenComposeAsync(_ -> submitChange(platform, config, timeout, factory), loop)
           .join();

@@ -19,6 +19,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Accepts connections from {@link Dialer}s, and refuses a peer of another cluster, or whose {@link
@@ -43,6 +45,8 @@ public final class Acceptor {
     Optional<Session> openSession(Hello peer, Connection connection) throws RefusalException;
   }
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(Acceptor.class);
+  private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
   private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
   private static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
@@ -114,6 +118,8 @@ public final class Acceptor {
   }
 
   private final class Handler implements ConnectionHandler {
+    private long nextWarningAtNanos = clock.getMonotonicNanos();
+
     @Override
     public void onOpen(Connection connection) {
       ConnectionState state = new ConnectionState();
@@ -140,6 +146,16 @@ public final class Acceptor {
         }
       } else if (!state.identified) {
         connection.close();
+      }
+    }
+
+    /** Logs at a bounded rate, because anyone who reaches the port can cause this. */
+    @Override
+    public void onAuthenticationFailure(Connection connection, String reason) {
+      long nowNanos = clock.getMonotonicNanos();
+      if (nowNanos - nextWarningAtNanos >= 0) {
+        nextWarningAtNanos = nowNanos + WARNING_INTERVAL_NANOS;
+        LOGGER.warn("refused a connection, because {}", reason);
       }
     }
 

@@ -18,7 +18,7 @@ public sealed interface SessionProtocol extends Message {
 
     /** Identifies a command as the operator whose certificate it uses. */
     public static Hello createOperator(ClusterConfig config) {
-      return create(config, Role.OPERATOR, "admin");
+      return create(config, Role.OPERATOR, config.getOperatorName());
     }
   }
 

@@ -4,6 +4,7 @@ import io.crosscut.core.UsageException;
 import io.crosscut.core.platform.Address;
 import io.crosscut.core.platform.ConnectionHandler;
 import io.crosscut.core.platform.Network;
+import io.crosscut.core.tls.Credentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -13,14 +14,16 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import java.util.function.Consumer;
 
-/** Message connections over TCP. */
+/** Message connections over mutual TLS. */
 final class NettyNetwork implements Network {
   private static final int CONNECT_TIMEOUT_MS = 2000;
 
   private final SystemEventLoop loop;
   private final EventLoopGroup group;
+  private final TlsConnections connections;
 
-  NettyNetwork(SystemEventLoop loop, EventLoopGroup group) {
+  NettyNetwork(SystemEventLoop loop, EventLoopGroup group, Credentials credentials) {
+    connections = new TlsConnections(loop, credentials);
     this.loop = loop;
     this.group = group;
   }
@@ -31,7 +34,7 @@ final class NettyNetwork implements Network {
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
-            new NettyConnection(loop, handler).attachTo(channel);
+            new NettyConnection(loop, connections, handler).attachTo(channel);
           }
         };
     ChannelFuture binding =
@@ -56,7 +59,7 @@ final class NettyNetwork implements Network {
 
   @Override
   public void connect(Address address, ConnectionHandler handler) {
-    NettyConnection connection = new NettyConnection(loop, handler);
+    NettyConnection connection = new NettyConnection(loop, connections, handler);
     ChannelInitializer<Channel> initializer =
         new ChannelInitializer<>() {
           @Override

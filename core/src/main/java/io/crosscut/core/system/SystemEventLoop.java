@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.core.address.ProcessAddresses;
+import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.EventLoop;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
+import io.crosscut.core.tls.Credentials;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -29,15 +31,20 @@ public final class SystemEventLoop implements EventLoop, AutoCloseable {
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile boolean closed;
 
-  /** Returns a platform with this loop, TCP, and the given clock and disk. */
-  public Platform createPlatform(Clock clock, Disk disk) {
+  /** Returns a platform with this loop, and with TLS connections that use {@code credentials}. */
+  public Platform createPlatform(Clock clock, Disk disk, Credentials credentials) {
     return ProcessAddresses.decoratePlatform(
         new Platform(
             clock,
             this,
-            new NettyNetwork(this, group),
+            new NettyNetwork(this, group, credentials),
             disk,
             new SplittableRandom(new SecureRandom().nextLong())));
+  }
+
+  /** Returns the platform of a command, which connects as the operator of {@code config}. */
+  public Platform createOperatorPlatform(ClusterConfig config) {
+    return createPlatform(new SystemClock(), new SystemDisk(), Credentials.loadOperator(config));
   }
 
   /** Blocks until a task fails, and returns its exception. No task runs after that. */

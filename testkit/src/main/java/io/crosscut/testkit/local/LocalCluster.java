@@ -10,6 +10,7 @@ import io.crosscut.core.config.Role;
 import io.crosscut.core.storage.DataDirectory;
 import io.crosscut.core.system.PortReservation;
 import io.crosscut.core.system.SystemDisk;
+import io.crosscut.core.tls.CertificateAuthority;
 import io.crosscut.testkit.emulation.EmulatedHost;
 import io.crosscut.testkit.process.Launcher;
 import io.crosscut.testkit.process.ProcessInspector;
@@ -74,6 +75,9 @@ public final class LocalCluster implements Closeable {
           new SystemDisk(),
           getConfigFile(absoluteDirectory),
           plan.createConfig(absoluteDirectory, ports, withBackup));
+      if (withBackup) {
+        CertificateAuthority.issueMissing(ConfigFiles.read(getConfigFile(absoluteDirectory)));
+      }
       return new LocalCluster(absoluteDirectory, launcher, ports);
     } catch (IOException | RuntimeException e) {
       ports.close();

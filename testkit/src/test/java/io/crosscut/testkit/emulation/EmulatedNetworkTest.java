@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.TlsConfig;
 import io.crosscut.core.platform.Address;
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.ConnectionHandler;
@@ -16,10 +18,13 @@ import io.crosscut.core.system.PortReservation;
 import io.crosscut.core.system.SystemClock;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.system.SystemEventLoop;
+import io.crosscut.core.tls.CertificateAuthority;
+import io.crosscut.core.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -42,10 +47,26 @@ class EmulatedNetworkTest {
   private Network network;
 
   @BeforeEach
-  void connectEndpoints(@TempDir Path directory) throws Exception {
+  void connectEndpoints(@TempDir Path directory, @TempDir Path tlsDirectory) throws Exception {
     table = new EffectTable(directory);
     address = ports.allocateAddress();
-    Platform platform = loop.createPlatform(new SystemClock(), new SystemDisk());
+    ClusterConfig config =
+        new ClusterConfig(
+            UUID.randomUUID(),
+            null,
+            null,
+            null,
+            null,
+            null,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            null,
+            new TlsConfig(tlsDirectory, null));
+    CertificateAuthority.issueMissing(config);
+    Platform platform =
+        loop.createPlatform(new SystemClock(), new SystemDisk(), Credentials.loadOperator(config));
     network = new EmulatedNetwork(platform, table, "client", Map.of(address, "server"));
     loop.execute(() -> platform.network().listen(address, server));
     do {

@@ -1,0 +1,109 @@
+package io.crosscut.core.system;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.core.UsageException;
+import io.crosscut.core.platform.EventLoop;
+import io.crosscut.core.platform.Worker;
+import io.crosscut.core.tls.Credentials;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connections of one identity. It reloads the credentials when their files change, applies them
+ * to open connections, and bounds the connections that have not authenticated.
+ */
+final class TlsConnections {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TlsConnections.class);
+  private static final long RELOAD_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long EXPIRY_CHECK_INTERVAL_NANOS = HOURS.toNanos(6);
+  private static final int MAX_HANDSHAKE_COUNT = 2048;
+
+  private final EventLoop loop;
+  private final Worker worker;
+  private final SequencedSet<NettyConnection> acceptedHandshakes = new LinkedHashSet<>();
+  private final Set<NettyConnection> authenticated = new HashSet<>();
+  private Credentials credentials;
+
+  /** Used only by the worker. */
+  private @Nullable String reloadError;
+
+  TlsConnections(EventLoop loop, Credentials credentials) {
+    this.loop = loop;
+    this.credentials = credentials;
+    worker = loop.createWorker("tls-reload");
+    warnOfExpiry();
+    scheduleReload();
+    loop.scheduleRepeatedly(EXPIRY_CHECK_INTERVAL_NANOS, this::warnOfExpiry);
+  }
+
+  Credentials getCredentials() {
+    return credentials;
+  }
+
+  /** Past the limit the oldest handshake ends, so that idle sockets cannot exclude a node. */
+  void addAcceptedHandshake(NettyConnection connection) {
+    acceptedHandshakes.add(connection);
+    if (acceptedHandshakes.size() > MAX_HANDSHAKE_COUNT) {
+      acceptedHandshakes.removeFirst().close();
+    }
+  }
+
+  void addAuthenticated(NettyConnection connection) {
+    acceptedHandshakes.remove(connection);
+    authenticated.add(connection);
+  }
+
+  void removeConnection(NettyConnection connection) {
+    acceptedHandshakes.remove(connection);
+    authenticated.remove(connection);
+  }
+
+  private void scheduleReload() {
+    Credentials current = credentials;
+    loop.schedule(
+        RELOAD_INTERVAL_NANOS,
+        () -> worker.submit(() -> reloadCredentials(current), this::applyCredentials));
+  }
+
+  private Credentials reloadCredentials(Credentials current) {
+    try {
+      Credentials reloaded = current.reloadFiles();
+      reloadError = null;
+      return reloaded;
+    } catch (UsageException e) {
+      if (!Objects.equals(reloadError, e.getMessage())) {
+        LOGGER.error("keeping the previous key and trust.pem: {}", e.getMessage());
+      }
+      reloadError = e.getMessage();
+      return current;
+    }
+  }
+
+  private void applyCredentials(Credentials reloaded) {
+    if (!reloaded.equals(credentials)) {
+      credentials = reloaded;
+      LOGGER.info(
+          "reloaded the key and trust.pem; the certificate expires at {}", reloaded.getExpiry());
+      List.copyOf(authenticated).forEach(NettyConnection::verifyPeer);
+    }
+    scheduleReload();
+  }
+
+  private void warnOfExpiry() {
+    if (Instant.now().plus(Credentials.EXPIRY_WARNING_PERIOD).isAfter(credentials.getExpiry())) {
+      LOGGER.warn(
+          "the certificate expires at {}; run 'crosscut certificates rotate'",
+          credentials.getExpiry());
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.crosscut.core.net;
+
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.NodeConfig.AgentConfig;
+import io.crosscut.core.config.NodeConfig.StandbyConfig;
+import io.crosscut.core.config.Role;
+import io.crosscut.core.config.TlsConfig;
+import io.crosscut.core.platform.Address;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.Message;
+import io.crosscut.core.protocol.SessionProtocol.Hello;
+import io.crosscut.core.system.PortReservation;
+import io.crosscut.core.system.SystemClock;
+import io.crosscut.core.system.SystemDisk;
+import io.crosscut.core.system.SystemEventLoop;
+import io.crosscut.core.tls.CertificateAuthority;
+import io.crosscut.core.tls.Credentials;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/** The certificates of a standby "server" and an agent "client", and their loopback connections. */
+final class TlsFixture implements Closeable {
+  private final PortReservation ports = new PortReservation();
+  private final List<SystemEventLoop> loops = new ArrayList<>();
+  final Address address = ports.allocateAddress();
+  final Endpoint server = Endpoint.ofStandby("server", address);
+  final ClusterConfig config;
+
+  TlsFixture(Path directory) throws IOException {
+    config = createCluster(UUID.randomUUID(), directory);
+  }
+
+  ClusterConfig createCluster(UUID clusterId, Path directory) throws IOException {
+    ClusterConfig cluster =
+        new ClusterConfig(
+            clusterId,
+            null,
+            null,
+            null,
+            null,
+            null,
+            List.of(),
+            List.of(new StandbyConfig("server", address, null, directory, null)),
+            List.of(),
+            List.of(new AgentConfig("client", "source", directory)),
+            null,
+            new TlsConfig(directory, null));
+    CertificateAuthority.issueMissing(cluster);
+    return cluster;
+  }
+
+  void startServer(ClusterConfig cluster, Acceptor.SessionFactory factory) {
+    Platform platform = createPlatform(Credentials.loadNode(cluster, "server"));
+    CompletableFuture.runAsync(
+            () ->
+                Acceptor.listen(
+                    platform, address, Hello.create(cluster, Role.STANDBY, "server"), factory),
+            platform.loop())
+        .join();
+  }
+
+  Client dialServer(ClusterConfig cluster, Message request) {
+    return new Client(
+        Credentials.loadNode(cluster, "client"),
+        server,
+        Hello.create(cluster, Role.AGENT, "client"),
+        request);
+  }
+
+  private Platform createPlatform(Credentials credentials) {
+    loops.add(new SystemEventLoop());
+    return loops.getLast().createPlatform(new SystemClock(), new SystemDisk(), credentials);
+  }
+
+  @Override
+  public void close() throws IOException {
+    loops.forEach(SystemEventLoop::close);
+    ports.close();
+  }
+
+  /** Sends its request on each new connection. */
+  final class Client implements Dialer.Listener {
+    final BlockingQueue<Message> replies = new LinkedBlockingQueue<>();
+    final AtomicInteger disconnectionCount = new AtomicInteger();
+    private final Platform platform;
+    private final Message request;
+    private Dialer dialer;
+
+    Client(Credentials credentials, Endpoint peer, Hello hello, Message request) {
+      this.request = request;
+      platform = createPlatform(credentials);
+      platform.loop().execute(() -> dialer = new Dialer(platform, peer, hello, this));
+    }
+
+    /** Returns the queued bytes just after sending. */
+    long sendMessage(Message message) {
+      return callOnLoop(
+          () -> {
+            dialer.send(message);
+            return dialer.getQueuedBytes();
+          });
+    }
+
+    long getQueuedBytes() {
+      return callOnLoop(() -> dialer.getQueuedBytes());
+    }
+
+    String awaitRefusal() throws InterruptedException {
+      Optional<String> refusal = Optional.empty();
+      while (refusal.isEmpty()) {
+        Thread.sleep(10);
+        refusal = callOnLoop(() -> dialer.getRefusal());
+      }
+      return refusal.get();
+    }
+
+    private <T> T callOnLoop(Supplier<T> task) {
+      return CompletableFuture.supplyAsync(task, platform.loop()).join();
+    }
+
+    @Override
+    public void onConnected() {
+      dialer.send(request);
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      replies.add(message);
+    }
+
+    @Override
+    public void onDisconnected() {
+      disconnectionCount.incrementAndGet();
+    }
+  }
+}
