@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
-/** The real disk, with an action that runs before each sync of a log segment. */
+/**
+ * The real disk, with actions that run before each sync of a log segment and deletion of a blob.
+ */
 final class FaultyDisk implements Disk {
   /** May block or fail. */
   interface SyncAction {
@@ -20,6 +22,7 @@ final class FaultyDisk implements Disk {
 
   private final Disk disk = new SystemDisk();
   volatile SyncAction beforeLogSync = () -> {};
+  volatile SyncAction beforeBlobDeletion = () -> {};
 
   @Override
   public DiskFile openForWriting(Path path) throws IOException {
@@ -67,6 +70,9 @@ final class FaultyDisk implements Disk {
 
   @Override
   public void delete(Path file) throws IOException {
+    if (file.getParent().endsWith("blobs")) {
+      beforeBlobDeletion.run();
+    }
     disk.delete(file);
   }
 

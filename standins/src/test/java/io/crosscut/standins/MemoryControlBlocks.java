@@ -1,7 +1,10 @@
 package io.crosscut.standins;
 
 import io.crosscut.standins.log.ControlBlock;
+import io.crosscut.standins.log.ControlBlock.Field;
 import io.crosscut.standins.log.ControlBlockDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,23 +15,27 @@ import java.util.Optional;
  */
 final class MemoryControlBlocks implements ControlBlockDirectory {
   private final Map<String, ControlBlock> blocks = new HashMap<>();
-  private Runnable scheduledAction;
+  private FaultyDisk.SyncAction scheduledAction;
   private int remainingAccessCount;
 
   /**
    * Runs {@code action} once, after {@code accessCount} more loads and stores and before the next.
    */
-  void scheduleAction(int accessCount, Runnable action) {
+  void scheduleAction(int accessCount, FaultyDisk.SyncAction action) {
     remainingAccessCount = accessCount;
     scheduledAction = action;
   }
 
   /** Runs the scheduled action now if it has not run, and returns whether it had not. */
   boolean runRemainingAction() {
-    Runnable action = scheduledAction;
+    FaultyDisk.SyncAction action = scheduledAction;
     scheduledAction = null;
     if (action != null) {
-      action.run();
+      try {
+        action.run();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
     return action != null;
   }

@@ -24,8 +24,10 @@ import java.util.function.Consumer;
 /** A blocking client without retries. */
 final class RawClient implements Closeable {
   private final FrameSocket socket;
+  private final List<String> shardStreams;
 
   RawClient(ClusterConfig config, String name, long sessionId) throws IOException {
+    shardStreams = ServiceDirectories.fromConfig(config).getShardStreams();
     Address address = config.getStandin(name).address();
     socket = new FrameSocket(new Socket(address.host(), address.port()), 0);
     socket.sendFrames(
@@ -51,7 +53,7 @@ final class RawClient implements Closeable {
         sendRequest(
             sequence,
             Operation.PREPARE,
-            "db/" + shard,
+            shardStreams.get(shard),
             arguments ->
                 arguments
                     .writeUuid(id)

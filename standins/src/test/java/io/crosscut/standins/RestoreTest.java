@@ -78,6 +78,8 @@ final class RestoreTest {
             """)
         .contains("\"kind\":\"group_offset\",\"key\":\"billing\",\"offset\":1,")
         .endsWith(createDump(restored.getDirectory("queue")));
+    // Restored streams wait for no admission, even with an agent.
+    restored.updateConfig(TestCluster.limitBacklog(restored.config, 1 << 30));
     StandinClient restoredClient = restored.startServers().createClient();
     assertThat(restoredClient.getQueue().fetchOffset(TOPIC, 1, "billing").join()).hasValue(1);
     assertThat(restoredClient.getQueue().publish(TOPIC, 1, "k", new byte[0]).join().offset())
@@ -88,6 +90,12 @@ final class RestoreTest {
         .isEqualTo(-1);
     assertThatThrownBy(() -> restored.openSource("queue").openCursor(null))
         .isInstanceOf(SourceTrimmedException.class);
+    for (String name : List.of("db-1", "objects")) {
+      assertThat(restored.openSource(name).needsSnapshot()).isTrue();
+      assertThat(SnapshotTest.copyState(restored.openSource(name)).values)
+          .isNotEmpty()
+          .isEqualTo(SnapshotTest.copyState(primary.openSource(name)).values);
+    }
   }
 
   @Test

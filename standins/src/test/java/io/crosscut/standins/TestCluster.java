@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.NodeConfig.AgentConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.system.PortReservation;
@@ -16,6 +17,7 @@ import io.crosscut.standinclient.StandinException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,7 @@ final class TestCluster implements Closeable {
   static final String TOPIC = "payments";
   static final List<String> NAMES = List.of("db-0", "db-1", "objects", "queue");
 
-  final ClusterConfig config;
+  ClusterConfig config;
   final Clock clock = new SystemClock();
   final FaultyDisk disk = new FaultyDisk();
   private final ResourceStack resources = new ResourceStack();
@@ -76,6 +78,19 @@ final class TestCluster implements Closeable {
 
   static ClusterConfig createConfig(
       UUID clusterId, Path controlDirectory, List<StandinConfig> standins) {
+    return createConfig(clusterId, controlDirectory, standins, List.of());
+  }
+
+  static ClusterConfig replaceNodes(
+      ClusterConfig config, List<StandinConfig> standins, List<AgentConfig> agents) {
+    return createConfig(config.clusterId(), config.getControlDirectory(), standins, agents);
+  }
+
+  private static ClusterConfig createConfig(
+      UUID clusterId,
+      Path controlDirectory,
+      List<StandinConfig> standins,
+      List<AgentConfig> agents) {
     return new ClusterConfig(
         clusterId,
         null,
@@ -86,8 +101,48 @@ final class TestCluster implements Closeable {
         List.of(),
         List.of(),
         standins,
-        List.of(),
+        agents,
         null);
+  }
+
+  /** Returns {@code config} with a backlog limit and an agent for each stand-in. */
+  static ClusterConfig limitBacklog(ClusterConfig config, long backlogLimitBytes) {
+    List<StandinConfig> standins = new ArrayList<>();
+    List<AgentConfig> agents = new ArrayList<>();
+    for (StandinConfig standin : config.standins()) {
+      standins.add(copyStandin(standin, standin.streams(), backlogLimitBytes));
+      String name = "agent-" + standin.name();
+      agents.add(
+          new AgentConfig(name, standin.name(), standin.dataDirectory().resolveSibling(name)));
+    }
+    return replaceNodes(config, standins, agents);
+  }
+
+  /** Returns the configuration with other streams for stand-in {@code name}. */
+  ClusterConfig replaceStreams(String name, List<String> streams) {
+    List<StandinConfig> standins = new ArrayList<>(config.standins());
+    StandinConfig standin = config.getStandin(name);
+    standins.set(
+        standins.indexOf(standin), copyStandin(standin, streams, standin.backlogLimitBytes()));
+    return replaceNodes(config, standins, config.agents());
+  }
+
+  private static StandinConfig copyStandin(
+      StandinConfig standin, List<String> streams, Long backlogLimitBytes) {
+    return new StandinConfig(
+        standin.name(),
+        standin.service(),
+        standin.address(),
+        standin.dataDirectory(),
+        streams,
+        standin.retentionS(),
+        backlogLimitBytes);
+  }
+
+  /** Gives {@code edited} to the running servers and to those that start later. */
+  void updateConfig(ClusterConfig edited) {
+    servers.values().forEach(server -> server.updateConfig(edited));
+    config = edited;
   }
 
   TestCluster startServers(String... names) throws IOException {
