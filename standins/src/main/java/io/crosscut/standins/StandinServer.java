@@ -23,6 +23,7 @@ import io.crosscut.standins.service.Service;
 import io.crosscut.standins.store.BlobFiles;
 import io.crosscut.standins.store.StateStore;
 import io.crosscut.standins.store.TrimmableStore;
+import io.crosscut.standins.store.ValueFileCollector;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
@@ -39,6 +40,7 @@ public final class StandinServer implements Closeable {
   private static final int ACCEPT_BACKLOG = 1024;
   private static final long ADMISSION_INTERVAL_MS = 20;
   private static final long TRIM_INTERVAL_MS = 100;
+  private static final long COLLECTOR_INTERVAL_MS = 1000;
 
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final Map<String, Integer> streamIndexes = new ConcurrentHashMap<>();
@@ -92,6 +94,12 @@ public final class StandinServer implements Closeable {
     resources.add(
         new PeriodicTask(
             "standin-admission", ADMISSION_INTERVAL_MS, this::serveStreams, failure::complete));
+    resources.add(
+        new PeriodicTask(
+            "standin-collector",
+            COLLECTOR_INTERVAL_MS,
+            new ValueFileCollector(store)::updateOption,
+            failure::complete));
     Trimmer trimmer = new Trimmer(clock, disk, directory, log, new TrimmableStore(store));
     resources.add(
         new PeriodicTask(

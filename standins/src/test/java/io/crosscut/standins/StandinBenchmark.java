@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigFiles;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
+import io.crosscut.core.source.Source;
+import io.crosscut.core.source.SourceSnapshot;
 import io.crosscut.core.system.PortReservation;
+import io.crosscut.core.system.SystemClock;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.standinclient.StandinClient;
 import java.io.ByteArrayInputStream;
@@ -24,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
@@ -34,8 +38,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Measures the stand-ins without backup. Arguments: an empty directory, then {@code peak SECONDS}
- * or {@code upload BYTES}. Each server is a process.
+ * Measures the stand-ins without backup. Arguments: an empty directory, then {@code peak SECONDS},
+ * {@code snapshot SECONDS}, which then reads a snapshot of each server, or {@code upload BYTES}.
+ * Each server is a process.
  */
 final class StandinBenchmark {
   private static final int PAYMENTS_PER_SECOND = 4000;
@@ -46,11 +51,9 @@ final class StandinBenchmark {
 
   private final AtomicLongArray latencyCounts = new AtomicLongArray(100_000);
   private final Map<String, ProcessHandle> processes = new TreeMap<>();
-
   private final ClusterConfig config;
 
   private StandinBenchmark(ClusterConfig config) {
-
     this.config = config;
   }
 
@@ -78,6 +81,11 @@ final class StandinBenchmark {
       } else {
         benchmark.measurePeak(Integer.parseInt(arguments[2]));
         servers.forEach(Process::destroyForcibly);
+      }
+      if (arguments[1].equals("snapshot")) {
+        for (StandinConfig standin : benchmark.config.standins()) {
+          benchmark.measureSnapshot(standin.name());
+        }
       }
     } finally {
       servers.forEach(Process::destroyForcibly);
@@ -241,6 +249,27 @@ final class StandinBenchmark {
         .filter(line -> line.startsWith("VmHWM") || line.startsWith("write_bytes"))
         .map(line -> line.replaceAll("\\s+", " "))
         .collect(Collectors.joining(", "));
+  }
+
+  private void measureSnapshot(String name) throws IOException {
+    try (Source source = StandinSource.open(config, name, new SystemClock(), new SystemDisk())) {
+      assertThat(source.isReady()).isTrue();
+      long startNanos = System.nanoTime();
+      try (SourceSnapshot snapshot = source.openSnapshot()) {
+        long openedNanos = System.nanoTime();
+        AtomicLong byteCount = new AtomicLong();
+        for (boolean isAtEnd = false; !isAtEnd; ) {
+          isAtEnd = snapshot.readRecords(1 << 20, (_, _, _, length) -> byteCount.addAndGet(length));
+        }
+        System.out.printf(
+            "%-11s opened in %.0f ms; %d bytes (estimate %d) read in %.2f s%n",
+            name,
+            (openedNanos - startNanos) / 1e6,
+            byteCount.get(),
+            snapshot.getEstimatedBytes(),
+            (System.nanoTime() - openedNanos) / 1e9);
+      }
+    }
   }
 
   private void measureUpload(long size) throws IOException {

@@ -117,7 +117,14 @@ public final class ObjectService implements Service {
     Limits.checkRange("length", length, 0, Limits.MAX_VALUE_BYTES);
     ByteBuffer chunk = ByteBuffer.allocate(length);
     if (!blobs.readBlob(blobId, offset, chunk)) {
-      throw new IOException("blob " + blobId + " has no " + length + " bytes at offset " + offset);
+      throw new IOException(
+          "blob "
+              + blobId
+              + " has no "
+              + length
+              + " bytes at offset "
+              + offset
+              + "; if its object was overwritten or deleted meanwhile, get the object again");
     }
     return chunk.flip();
   }

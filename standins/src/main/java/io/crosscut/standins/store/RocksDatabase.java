@@ -52,12 +52,12 @@ final class RocksDatabase implements Closeable {
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setEnableBlobFiles(true)
         .setMinBlobSize(2048)
-        .setEnableBlobGarbageCollection(true)
         .setUseDirectIoForFlushAndCompaction(true)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0)
         .setKeepLogFileNum(2)
         .setMaxLogFileSize(4 << 20)
+        .setMaxManifestFileSize(4 << 20)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
                 .setBlockSize(16 << 10)
