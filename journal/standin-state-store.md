@@ -20,9 +20,31 @@ commit log from whichever checkpoint RocksDB last flushed, and nothing ever wait
 
 Receipts are incompressible, so 2 (log and one flush) is their floor, and blob files reach it. The first two rows differ
 in three options, which were not measured apart. Alone, direct I/O gained nothing measurable; it is on because it keeps
-half of the bytes out of the page cache that the standbys compete for. RocksDB's blob garbage collection is off, because
-it rewrites live values in every compaction; it belongs with log trimming. These runs are short, and amplification
+half of the bytes out of the page cache that the standbys compete for. These runs are short, and amplification
 grows with the number of compactions.
+
+A later experiment wrote payment-like records straight into RocksDB, in 1,000 flushes of 400 kB, waiting for compactions
+after each. At the peak a server flushes about once a second. The figures are RocksDB's written bytes for each payload
+byte after 60, 300 and 1,000 flushes, from one run each.
+
+| Options | Messages | Rows | Objects |
+|---|---|---|---|
+| **Universal at 12 files** | 1.04, 1.47, 1.87 | 1.18, 1.61, 2.02 | 1.01, 1.01, 1.01 |
+| Blob garbage collection always on | | | 1.59, 1.80, 1.59 |
+| Merge at least 8 files, size ratio 20% | 1.25, 1.74, 2.30 | | |
+| Compaction at 24 files | 1.01, 1.19, 1.47 | 1.12, 1.63, 2.10 | |
+| Compaction at 32 files | 1.18, 1.23, 1.29 | 1.30, 1.60, 2.18 | |
+| 24 files, zstd level 1 | 0.91, 1.08, 1.33 | 1.08, 1.58, 2.03 | |
+| Blob files from 128 bytes | 0.80, 0.85, 0.89 | 0.79, 0.83, 0.88 | |
+
+The guess that wider merges would write less was wrong. A higher trigger helps only the queue, only after minutes, and
+raises the mean number of sorted runs that each poll seeks in from 9 to 15 or 20. Small values in blob files halve the
+writes, but a full scan took 3.2 and 6.0 s instead of 0.7 and 0.9 s, and seeding, dumps and lagging consumers scan. None
+was adopted.
+
+Garbage collection is needed, or one surviving value keeps a whole blob file. It was first simply turned on, which the
+table shows to cost 60 to 80% more on receipts that never change. It now runs only while a third of the blob files'
+bytes is garbage.
 
 Not built: pointing from RocksDB into the log for large values, which would reach 1.0 for objects. The log could then
 not be trimmed, and a restored directory has no log.

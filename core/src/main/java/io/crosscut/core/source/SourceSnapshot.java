@@ -14,7 +14,7 @@ public interface SourceSnapshot extends Closeable {
    */
   Marker getMarker(long epoch);
 
-  /** Returns the approximate size of the records and blobs, for progress reports. */
+  /** Returns the size as stored, which may be compressed, for progress reports. */
   long getEstimatedBytes();
 
   /**

@@ -104,10 +104,7 @@ public final class SnapshotPin implements Closeable {
   @Override
   public void close() throws IOException {
     try (lock) {
-      for (String name : disk.listNames(directory)) {
-        disk.delete(directory.resolve(name));
-      }
-      disk.delete(directory);
+      disk.deleteRecursively(directory);
       disk.delete(getLockFile(directory));
     }
   }

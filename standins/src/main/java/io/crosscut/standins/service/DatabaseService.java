@@ -186,6 +186,7 @@ public final class DatabaseService implements Service {
   public void runMaintenance(RecordAppender appender) {
     Routing current = routing;
     if (!current.directory().equals(recoveryDirectory)) {
+      // A new client also accepts another server's changed address.
       recoveryClient.close();
       recoveryDirectory = current.directory();
       recoveryClient = new StandinClient(recoveryDirectory);
