@@ -36,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       RestoreCommand.class,
       VerifyCommand.class,
       FollowCommand.class,
+      PromoteCommand.class,
       DumpCommand.class,
       TopologyCommand.class,
       ReseedCommand.class,

@@ -84,6 +84,10 @@ final class CrosscutProcess {
     return process.toHandle();
   }
 
+  String readOutput() throws IOException {
+    return Files.readString(outputFile);
+  }
+
   String readErrorOutput() throws IOException {
     return Files.readString(errorFile);
   }
@@ -93,7 +97,7 @@ final class CrosscutProcess {
       assertThat(process.waitFor(TIMEOUT))
           .as("exit within %s; output:%n%s", TIMEOUT, readErrorOutput())
           .isTrue();
-      return new Result(process.exitValue(), Files.readString(outputFile), readErrorOutput());
+      return new Result(process.exitValue(), readOutput(), readErrorOutput());
     } finally {
       process.destroyForcibly();
     }

@@ -1,7 +1,7 @@
 package io.crosscut.systemtests;
 
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
-import static io.crosscut.systemtests.SampleData.PARTITION_COUNT;
+import static io.crosscut.systemtests.SampleData.PLAN;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,9 +11,7 @@ import io.crosscut.core.config.Role;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standins.ServiceDirectories;
 import io.crosscut.systemtests.CrosscutProcess.Result;
-import io.crosscut.testkit.local.ClusterPlan;
 import io.crosscut.testkit.local.ClusterReadiness;
-import io.crosscut.testkit.local.HostCounts;
 import io.crosscut.testkit.local.LocalCluster;
 import io.crosscut.testkit.local.LocalNode;
 import io.crosscut.testkit.local.Workspace;
@@ -40,18 +38,6 @@ import tools.jackson.databind.JsonNode;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 10, unit = MINUTES)
 class RestoreTest {
-  private static final ClusterPlan PLAN =
-      new ClusterPlan(
-          PARTITION_COUNT,
-          Map.of(SampleData.TOPIC, PARTITION_COUNT),
-          PARTITION_COUNT,
-          new HostCounts(1, 1, 1),
-          null,
-          null,
-          null,
-          ClusterPlan.createDefault().link(),
-          null);
-
   private final SampleData data = new SampleData();
   private final Map<String, Instant> issueTimesByKey = new HashMap<>();
   private Path directory;

@@ -9,6 +9,8 @@ import io.crosscut.standinclient.ObjectStoreClient;
 import io.crosscut.standinclient.QueueClient;
 import io.crosscut.standinclient.Row;
 import io.crosscut.standinclient.StandinClient;
+import io.crosscut.testkit.local.ClusterPlan;
+import io.crosscut.testkit.local.HostCounts;
 import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -25,6 +27,18 @@ final class SampleData {
   static final int PARTITION_COUNT = 3;
 
   static final String TOPIC = "settlement";
+  static final ClusterPlan PLAN =
+      new ClusterPlan(
+          PARTITION_COUNT,
+          Map.of(TOPIC, PARTITION_COUNT),
+          PARTITION_COUNT,
+          new HostCounts(1, 1, 1),
+          null,
+          null,
+          null,
+          ClusterPlan.createDefault().link(),
+          null);
+
   private static final String GROUP = "bank";
   private static final int BLOB_BYTES = 6_000_001;
   private static final int PAGE_ENTRIES = 1000;
@@ -70,7 +84,9 @@ final class SampleData {
 
   /** Writes a row that no round overwrites or deletes. */
   void writeRow(StandinClient client, String key) {
-    client.getDatabase().put(key, generateValue(rows, key, 10)).join();
+    byte[] value = generateBytes(10);
+    client.getDatabase().put(key, value).join();
+    rows.put(key, ByteBuffer.wrap(value));
   }
 
   /** Asserts that the services return exactly the modeled state. */

@@ -112,7 +112,9 @@ public record ClusterConfig(
 
   /** Returns the directory for control blocks, which should be on tmpfs. */
   public Path getControlDirectory() {
-    return requireNonNullElse(controlDirectory, Path.of("/dev/shm", "crosscut-" + clusterId));
+    // Promoted services can share a host with those of an earlier timeline.
+    String name = "crosscut-" + clusterId + (getTimeline() == 1 ? "" : "-" + getTimeline());
+    return requireNonNullElse(controlDirectory, Path.of("/dev/shm", name));
   }
 
   public List<NodeConfig> listNodes() {

@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest {
   private static final Duration RETENTION = ofSeconds(4);
@@ -114,16 +115,19 @@ class RetentionTest {
     assertThat(catalog.getRetention().leasedEpochs()).isEmpty();
   }
 
-  @Test
-  void leaseSurvivesAnOutageLongerThanItsDuration() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void leaseSurvivesAnOutageLongerThanItsDuration(long seed) {
+    SimulatedCatalog partitioned = new SimulatedCatalog(seed, ofSeconds(80));
     LeaseRenewer lease =
-        catalog.startOperator().runCall(session -> session.acquireLease(1, "restore"));
-    simulation.getNetwork().partition(NAMES, NAMES);
-    simulation.runFor(DecisionProtocol.LEASE_DURATION.multipliedBy(2));
-    catalog.removeFaults();
-    simulation.runFor(TIMEOUT);
+        partitioned.startOperator().runCall(session -> session.acquireLease(1, "restore"));
+    partitioned.simulation.runFor(ofMillis(20_000 + 333 * seed));
+    partitioned.simulation.getNetwork().partition(NAMES, NAMES);
+    partitioned.simulation.runFor(DecisionProtocol.LEASE_DURATION.multipliedBy(2));
+    partitioned.removeFaults();
+    partitioned.simulation.runFor(TIMEOUT);
 
-    assertThat(catalog.getRetention().floorEpoch()).isZero();
+    assertThat(partitioned.getRetention().floorEpoch()).isZero();
     assertThat(lease.isLapsed()).isFalse();
   }
 

@@ -2,6 +2,7 @@ package io.crosscut.testkit.local;
 
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.ClusterStatus;
+import io.crosscut.core.config.Role;
 import io.crosscut.core.platform.Address;
 import java.io.IOException;
 import java.net.Socket;
@@ -58,7 +59,7 @@ public final class ClusterReadiness {
                             + " (log: "
                             + cluster.getLogFile(node)
                             + ")")
-                .or(() -> catalog == null ? Optional.empty() : findBackupProblem(catalog));
+                .or(() -> catalog == null ? Optional.empty() : findBackupProblem(cluster, catalog));
         cluster.restartReplacedAgents();
         List<LocalNode> crashedNodes = cluster.listCrashedNodes();
         if (!crashedNodes.isEmpty()) {
@@ -72,10 +73,14 @@ public final class ClusterReadiness {
     }
   }
 
-  private static Optional<String> findBackupProblem(CatalogClient catalog) {
+  private static Optional<String> findBackupProblem(LocalCluster cluster, CatalogClient catalog) {
     try {
       ClusterStatus status = catalog.getStatus();
-      if (status.state() == ClusterStatus.State.HEALTHY) {
+      // After a promotion, an inherited standby may be down, and seeding takes as long as a
+      // restore.
+      if (status.state() == ClusterStatus.State.HEALTHY
+          || (cluster.listNodes(Role.STANDBY).isEmpty()
+              && (status.state() == ClusterStatus.State.DEGRADED || !status.seeding().isEmpty()))) {
         return Optional.empty();
       }
       return Optional.of(

@@ -60,7 +60,7 @@ public final class LocalCluster implements Closeable {
     this.config = ConfigFiles.read(getConfigFile(directory));
     this.launcher = launcher;
     this.ports = ports;
-    this.nodes = LocalNode.listNodes(config);
+    this.nodes = LocalNode.listNodes(config).stream().filter(node -> !isInherited(node)).toList();
     processes.putAll(NodeProcessFinder.findProcesses(getConfigFile(directory), nodes));
   }
 
@@ -120,6 +120,13 @@ public final class LocalCluster implements Closeable {
 
   public ClusterConfig getConfig() {
     return config;
+  }
+
+  /** A promoted directory names the standbys of the cluster that it came from, but runs none. */
+  private boolean isInherited(LocalNode node) {
+    return config.getTimeline() > 1
+        && node.role() == Role.STANDBY
+        && !config.getStandby(node.name()).dataDirectory().startsWith(directory);
   }
 
   public List<LocalNode> listNodes() {

@@ -1,0 +1,142 @@
+package io.crosscut.cli;
+
+import io.crosscut.catalog.CatalogClient;
+import io.crosscut.core.UsageException;
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.ConfigFiles;
+import io.crosscut.core.config.NodeConfig.AgentConfig;
+import io.crosscut.core.config.NodeConfig.CoordinatorConfig;
+import io.crosscut.core.config.NodeConfig.StandbyConfig;
+import io.crosscut.core.config.Role;
+import io.crosscut.core.platform.Disk;
+import io.crosscut.core.protocol.DecisionProtocol.Promotion;
+import io.crosscut.core.storage.AtomicFiles;
+import io.crosscut.core.storage.FileFormat;
+import io.crosscut.core.system.PortReservation;
+import io.crosscut.core.system.SystemDisk;
+import io.crosscut.testkit.local.ClusterReadiness;
+import io.crosscut.testkit.local.LocalCluster;
+import io.crosscut.testkit.local.LocalNode;
+import io.crosscut.testkit.process.Launcher;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The output of {@code promote}, locked against followers and other promotions until it is closed.
+ */
+final class PromotedDirectory implements Closeable {
+  private static final FileFormat OWNER_FORMAT = new FileFormat("XPRO", 1);
+  private static final String OWNER_FILE = "promotion";
+  private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
+
+  private final Path directory;
+  private final ClusterConfig production;
+  private final FollowedDirectory copy;
+  private final PortReservation ports = new PortReservation();
+
+  /**
+   * Stops the follower, or throws a {@link UsageException} if the directory cannot start {@code
+   * timeline}.
+   */
+  PromotedDirectory(Path directory, ClusterConfig production, int timeline) throws IOException {
+    this.directory = directory;
+    this.production = production;
+    Path configFile = directory.resolve(ConfigFiles.FILE_NAME);
+    if (Files.exists(configFile) && ConfigFiles.read(configFile).getTimeline() != timeline) {
+      throw new UsageException(
+          "--output "
+              + directory
+              + " holds services that do not belong to timeline "
+              + timeline
+              + "; choose an empty directory or the output of 'crosscut follow'");
+    }
+    copy = FollowedDirectory.takeOver(directory, production);
+  }
+
+  /** Returns the durable id by which the catalog tells this directory from any other. */
+  UUID getOrCreateOwnerId() throws IOException {
+    Disk disk = new SystemDisk();
+    Path file = directory.resolve(OWNER_FILE);
+    UUID ownerId =
+        AtomicFiles.readValue(disk, file, OWNER_FORMAT, UUID.class).orElseGet(UUID::randomUUID);
+    // Written even if it exists: a killed process may have left the rename unsynced.
+    AtomicFiles.writeValue(disk, file, OWNER_FORMAT, ownerId);
+    return ownerId;
+  }
+
+  String describeLocation() throws IOException {
+    return Files.readAllLines(HOST_NAME_FILE).getFirst() + ":" + directory.toRealPath();
+  }
+
+  /** Applies the final cut, makes the services startable, and returns their configuration file. */
+  Path finishPromotion(CatalogClient catalog, Promotion promotion) throws IOException {
+    // The names stay, so that production's certificates and the standbys' configuration admit them.
+    List<CoordinatorConfig> coordinators = new ArrayList<>();
+    for (CoordinatorConfig coordinator : production.coordinators()) {
+      coordinators.add(
+          new CoordinatorConfig(
+              coordinator.name(), ports.allocateAddress(), Path.of(coordinator.name())));
+    }
+    return copy.finishPromotion(
+        catalog,
+        promotion.finalWatermark().epoch(),
+        promotion.timeline(),
+        services -> addBackupNodes(services, coordinators));
+  }
+
+  /** Starts the services that do not run, and waits until all accept connections. */
+  void startServices() throws IOException, InterruptedException {
+    try (Launcher launcher = new Launcher(Launcher.Lifetime.DETACHED);
+        LocalCluster cluster = LocalCluster.open(directory, launcher)) {
+      List<LocalNode> services = cluster.listNodes(Role.STANDIN);
+      cluster.startNodes(services);
+      ClusterReadiness.awaitReady(cluster, services);
+    }
+  }
+
+  private ClusterConfig addBackupNodes(
+      ClusterConfig services, List<CoordinatorConfig> coordinators) {
+    List<StandbyConfig> standbys =
+        production.standbys().stream()
+            .map(
+                standby ->
+                    new StandbyConfig(
+                        standby.name(),
+                        standby.address(),
+                        null,
+                        standby.dataDirectory(),
+                        standby.diskLimitBytes()))
+            .toList();
+    List<AgentConfig> agents =
+        services.standins().stream().map(standin -> createAgent(standin.name())).toList();
+    return new ClusterConfig(
+        services.clusterId(),
+        services.timeline(),
+        production.epochIntervalMs(),
+        production.maxClockErrorMs(),
+        production.retentionS(),
+        null,
+        coordinators,
+        standbys,
+        services.standins(),
+        agents,
+        null);
+  }
+
+  private AgentConfig createAgent(String source) {
+    String name = production.findAgentOf(source).map(AgentConfig::name).orElse("agent-" + source);
+    return new AgentConfig(name, source, Path.of(name));
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (ports) {
+      copy.close();
+    }
+  }
+}

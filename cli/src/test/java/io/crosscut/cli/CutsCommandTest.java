@@ -1,0 +1,50 @@
+package io.crosscut.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.catalog.Cut;
+import io.crosscut.catalog.RestorableCuts;
+import io.crosscut.core.codec.Json;
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.protocol.Retention;
+import io.crosscut.core.topology.HistoryBreak;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+class CutsCommandTest {
+  private static final RestorableCuts RESTORABLE =
+      new RestorableCuts(
+          IntervalSet.ofRange(1, 20).unite(IntervalSet.ofRange(30, 32)),
+          new Retention(1, 10, List.of(5L), List.of()),
+          List.of(new HistoryBreak("database-0", 1, 20, "its disk is empty")),
+          true);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        " | 2 | 31 to 32",
+        " | 5 | 19 to 20, 30 to 32",
+        " | 99 | 5, 10 to 20, 30 to 32",
+        "5 | 3 | 5, 10 to 11",
+        "20 | 99 | 20, 30 to 32"
+      })
+  void pageSkipsGapsAndExpiredCuts(Long firstEpoch, int limit, String expectedEpochs) {
+    assertThat(CutsCommand.ListCuts.selectPage(RESTORABLE.getRestorableEpochs(), firstEpoch, limit))
+        .hasToString(expectedEpochs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, true, false", "20, false, false", "30, false, true"})
+  void reportShowsHoldsAndFlagsCutsAfterABreak(long epoch, boolean held, boolean flagged) {
+    Cut cut = new Cut(epoch, null, Instant.EPOCH, 0, 0, false, List.of());
+    JsonNode report = Json.MAPPER.valueToTree(CutsCommand.CutReport.create(cut, RESTORABLE));
+
+    assertThat(report.required("epoch").asLong()).isEqualTo(epoch);
+    assertThat(report.required("held").asBoolean()).isEqualTo(held);
+    assertThat(report.required("flagged").asBoolean()).isEqualTo(flagged);
+  }
+}
