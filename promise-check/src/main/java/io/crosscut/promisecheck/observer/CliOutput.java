@@ -43,7 +43,7 @@ final class CliOutput {
         cut.required("epoch").asLong(),
         positions,
         Element.computeFingerprint(Json.MAPPER.writeValueAsBytes(chains)),
-        cut.path("flagged").asBoolean(false));
+        cut.required("flagged").asBoolean());
   }
 
   static CutListing parseListing(JsonNode listing, long startedUs, long receivedUs) {
@@ -53,7 +53,7 @@ final class CliOutput {
         new EpochRange(
             listing.required("oldest_epoch").asLong(), listing.required("newest_epoch").asLong()),
         listing
-            .path("gaps")
+            .required("gaps")
             .valueStream()
             .map(
                 gap ->

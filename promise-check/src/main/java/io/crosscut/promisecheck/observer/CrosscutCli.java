@@ -29,6 +29,7 @@ final class CrosscutCli {
   }
 
   private static final long QUERY_TIMEOUT_SECONDS = 30;
+  private static final String STATUS_INTERVAL = "40ms";
 
   private final String launcher = System.getProperty("crosscut.launcher", "crosscut");
   private final Path configFile;
@@ -46,7 +47,8 @@ final class CrosscutCli {
   }
 
   Process startStatusWatch() throws IOException {
-    return createProcessBuilder(addCommonOptions("status", "--watch"))
+    return createProcessBuilder(
+            addCommonOptions("status", "--watch", "--interval=" + STATUS_INTERVAL))
         .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();
   }

@@ -33,6 +33,7 @@ import picocli.CommandLine.Option;
             + " --listen 0.0.0.0:7900")
 public final class ObserveCommand implements Callable<Integer> {
   private static final int WATCHER_COUNT = 2;
+  private static final long WATCHER_RESTART_DELAY_MS = 100;
 
   @Mixin ClusterFile cluster;
   @Mixin HistoryDirectory history;
@@ -87,7 +88,7 @@ public final class ObserveCommand implements Callable<Integer> {
         loops.startLoop(
             "watcher",
             () -> {
-              Thread.sleep(100 + 1000L * watcher / WATCHER_COUNT);
+              Thread.sleep(WATCHER_RESTART_DELAY_MS);
               long startUs = MonotonicClock.readMicros();
               StatusWatcher.readLines(
                   cli.startStatusWatch(),
