@@ -122,7 +122,7 @@ final class PromoteCommand implements Callable<Integer> {
                 promoted,
                 promotion.location(),
                 promotion.sealed(),
-                (System.nanoTime() - startedAtNanos) / 1e9,
+                Duration.ofNanos(System.nanoTime() - startedAtNanos).toMillis() / 1000.0,
                 configFile),
             this::formatReport);
         return promoted ? Main.EXIT_SUCCESS : Main.EXIT_FAILURE;

@@ -8,18 +8,24 @@ import io.crosscut.core.config.NodeConfig.AgentConfig;
 import io.crosscut.core.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.config.Role;
+import io.crosscut.core.platform.Address;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.protocol.DecisionProtocol.Promotion;
 import io.crosscut.core.storage.AtomicFiles;
 import io.crosscut.core.storage.FileFormat;
 import io.crosscut.core.system.PortReservation;
 import io.crosscut.core.system.SystemDisk;
+import io.crosscut.standinclient.StandinException;
+import io.crosscut.standinclient.wire.FrameSocket;
+import io.crosscut.standinclient.wire.Handshake;
+import io.crosscut.standinclient.wire.Reply;
 import io.crosscut.testkit.local.ClusterReadiness;
 import io.crosscut.testkit.local.LocalCluster;
 import io.crosscut.testkit.local.LocalNode;
 import io.crosscut.testkit.process.Launcher;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,6 +39,7 @@ final class PromotedDirectory implements Closeable {
   private static final FileFormat OWNER_FORMAT = new FileFormat("XPRO", 1);
   private static final String OWNER_FILE = "promotion";
   private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
+  private static final int HANDSHAKE_TIMEOUT_MS = 180_000;
 
   private final Path directory;
   private final ClusterConfig production;
@@ -89,13 +96,42 @@ final class PromotedDirectory implements Closeable {
         services -> addBackupNodes(services, coordinators));
   }
 
-  /** Starts the services that do not run, and waits until all accept connections. */
+  /** Starts the services that do not run, and waits until all accept requests. */
   void startServices() throws IOException, InterruptedException {
     try (Launcher launcher = new Launcher(Launcher.Lifetime.DETACHED);
         LocalCluster cluster = LocalCluster.open(directory, launcher)) {
       List<LocalNode> services = cluster.listNodes(Role.STANDIN);
       cluster.startNodes(services);
       ClusterReadiness.awaitReady(cluster, services);
+      for (LocalNode service : services) {
+        try {
+          awaitHandshake(cluster.getConfig(), service.name());
+        } catch (IOException | StandinException e) {
+          throw new IOException(
+              service.name()
+                  + " accepts no requests ("
+                  + e.getMessage()
+                  + "); see "
+                  + cluster.getLogFile(service)
+                  + ", and repeat this command",
+              e);
+        }
+      }
+    }
+  }
+
+  /** A service listens before it has opened its store, but answers only afterwards. */
+  private static void awaitHandshake(ClusterConfig config, String service) throws IOException {
+    Address address = config.getStandin(service).address();
+    try (Socket socket = new Socket(address.host(), address.port());
+        FrameSocket frames = new FrameSocket(socket, 0)) {
+      socket.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
+      frames.sendFrames(
+          List.of(new Handshake(config.clusterId(), config.getTimeline(), 1).encode()));
+      StandinException refusal = Reply.decode(frames.readFrame()).failure();
+      if (refusal != null) {
+        throw refusal;
+      }
     }
   }
 
@@ -125,7 +161,8 @@ final class PromotedDirectory implements Closeable {
         standbys,
         services.standins(),
         agents,
-        null);
+        null,
+        production.tls());
   }
 
   private AgentConfig createAgent(String source) {
