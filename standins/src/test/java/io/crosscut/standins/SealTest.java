@@ -124,6 +124,17 @@ final class SealTest {
     assertThat(outcomes).containsOnly(true, false);
   }
 
+  @Test
+  void sealingAndUnsealingAreDurableOnReturn() throws IOException {
+    SimulatedStandin standin = new SimulatedStandin(1);
+    for (int round = 0; round < 10; round++) {
+      boolean isSealed = round % 2 == 0;
+      standin.source.setSealed(isSealed);
+      standin.rebootHost();
+      assertThat(standin.writeBlob()).isNotEqualTo(isSealed);
+    }
+  }
+
   private static boolean sealSource(SimulatedStandin standin) throws IOException {
     standin.source.setSealed(true);
     standin.retainedMarker = standin.placeMarker();

@@ -89,6 +89,28 @@ final class TrimmerTest {
   }
 
   @Test
+  void releasedLogIsKeptUntilTheStateIsDurable() throws IOException {
+    for (int index = 0; index < 20; index++) {
+      standin.source.retainFrom(standin.placeMarker());
+      standin.writeAndTrim(1);
+      standin.rebootHost();
+      assertThat(SnapshotTest.copyState(standin.source).values)
+          .hasSize(3)
+          .containsValue(standin.acknowledgedBlobId);
+    }
+  }
+
+  @Test
+  void powerLossRestoresNoBlobThatTheStateHasStoppedListing() throws IOException {
+    for (int round = 0; round < 5; round++) {
+      writeAndRelease(standin);
+      standin.state.flushState();
+      standin.rebootHost();
+      assertNothingRetained(standin);
+    }
+  }
+
+  @Test
   void backlogPastTheLimitIsTrimmedWhileMarkersContinue() throws IOException {
     SourceCursor cursor = standin.source.openCursor(standin.retainedMarker);
     standin.writeAndTrim(1);
