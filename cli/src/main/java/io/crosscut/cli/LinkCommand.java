@@ -1,5 +1,6 @@
 package io.crosscut.cli;
 
+import io.crosscut.core.config.ConfigWatcher;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.LinkConfig;
@@ -18,7 +19,7 @@ final class LinkCommand extends NodeCommand {
       throw new UsageException(
           "the configuration has no [link] named '" + name + "'; use '" + link.name() + "'");
     }
-    try (LinkEmulator _ = LinkEmulator.start(config)) {
+    try (LinkEmulator emulator = LinkEmulator.start(config); ConfigWatcher _ = new ConfigWatcher(configOption.file, config, emulator::updateConfig)) {
       // The emulator has no fatal failure: an error closes only the connection that it occurred on.
       while (true) {
         Thread.sleep(Long.MAX_VALUE);

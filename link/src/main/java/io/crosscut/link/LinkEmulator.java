@@ -1,5 +1,6 @@
 package io.crosscut.link;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -35,7 +36,7 @@ public final class LinkEmulator implements Closeable {
   private final EventLoopGroup controlGroup =
       NettyTransport.createEventLoopGroup("link-control", 1);
   private final Set<Relay> relays = ConcurrentHashMap.newKeySet();
-  private final TransmitQueue toStandby;
+  private final Map<Address, Address> destinations = new ConcurrentHashMap<>(); private final TransmitQueue toStandby;
   private final TransmitQueue toPrimary;
 
   private LinkEmulator(LinkSettings settings) {
@@ -51,7 +52,7 @@ public final class LinkEmulator implements Closeable {
     }
     LinkEmulator emulator = new LinkEmulator(LinkSettings.fromConfig(link));
     try {
-      config.standbys().forEach(emulator::listenForPrimary);
+      emulator.updateConfig(config);
       listen(
           link.controlAddress(),
           new ServerBootstrap().group(emulator.controlGroup),
@@ -63,7 +64,14 @@ public final class LinkEmulator implements Closeable {
     }
   }
 
-  @Override
+  /** Relays new connections to the standbys' addresses in {@code config}. */
+public void updateConfig(ClusterConfig config) {
+for (StandbyConfig standby : config.standbys()) {
+ if (!destinations.containsKey(standby.getAddressFromPrimary())) { listenForPrimary(standby); }
+ destinations.put(standby.getAddressFromPrimary(), standby.address());
+}}
+
+@Override
   public void close() {
     controlGroup.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     relayGroup.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
@@ -81,7 +89,7 @@ public final class LinkEmulator implements Closeable {
         standby.getAddressFromPrimary(),
         bootstrap,
         channel -> {
-          Relay relay = new Relay(channel, standby.address(), toStandby, toPrimary, relays::remove);
+          Relay relay = new Relay(channel, destinations.getOrDefault(standby.getAddressFromPrimary(), standby.address()), toStandby, toPrimary, relays::remove);
           relays.add(relay);
           relay.start();
         });

@@ -48,7 +48,7 @@ public record Workload(
 
   public TopologySpec getTopology() {
     return requireNonNullElse(
-        topology, new TopologySpec(null, Map.of(), null, null, null, null, null, null, null));
+        topology, new TopologySpec(null, Map.of(), null, null, null, null, null, null, null, null));
   }
 
   public LinkSpec getLink() {
@@ -110,7 +110,7 @@ public record Workload(
       @Nullable Integer minSourceHosts,
       @Nullable Double retentionS,
       @Nullable Double queueRetentionS,
-      @Nullable Double standbyDiskBytes,
+      @Nullable Double standbyDiskBytes, @Nullable Double backlogLimitBytes,
       @Nullable Double backupStartsAtS) {
     public int getDbShards() {
       return requireNonNullElse(dbShards, 1);
@@ -141,7 +141,7 @@ public record Workload(
           minSourceHosts,
           retentionS,
           queueRetentionS,
-          multiply(standbyDiskBytes, factor),
+          multiply(standbyDiskBytes, factor), multiply(backlogLimitBytes, factor),
           backupStartsAtS);
     }
   }

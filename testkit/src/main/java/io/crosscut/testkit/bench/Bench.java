@@ -1,5 +1,6 @@
 package io.crosscut.testkit.bench;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.LinkConfig;
 import io.crosscut.core.config.Role;
@@ -97,7 +98,7 @@ public final class Bench {
     }
     try (Workspace workspace = new Workspace(directory)) {
       LocalCluster cluster = workspace.createCluster(plan, withBackup);
-      cluster.enableAccessTiming();
+      cluster.enableAccessTiming(); if (workload.getTopology().getBackupStartsAtS() > 0) { cluster.setBackupHidden(true); }
       EffectTable effects = HostEmulation.prepareCluster(cluster, workload);
       List<LocalNode> initialNodes =
           listNeededNodes(cluster).filter(node -> !startsLate(node)).toList();
@@ -135,8 +136,7 @@ public final class Bench {
                     new NodeFaults(cluster, generator.getClientProcesses()),
                     effects,
                     observer,
-                    link,
-                    plan.listStreams(),
+                    link, new CopyOnWriteArrayList<>(plan.listStreams()),
                     generator,
                     skipped)));
       }
@@ -264,7 +264,7 @@ public final class Bench {
           "backup-start",
           () -> {
             context.timeline().sleepUntil(workload.getTopology().getBackupStartsAtS());
-            context.nodeFaults().restartNodes(lateNodes);
+            context.cluster().setBackupHidden(false); context.nodeFaults().restartNodes(lateNodes);
           });
     }
   }
@@ -285,8 +285,7 @@ public final class Bench {
 
   private boolean startsLate(LocalNode node) {
     return workload.getTopology().getBackupStartsAtS() > 0
-        && node.role() != Role.STANDIN
-        && node.role() != Role.LINK;
+        && node.isPartOfBackup();
   }
 
   private double getScheduleEndS() {

@@ -113,7 +113,8 @@ public record BenchReport(
    * One restore and what the checker found in it.
    *
    * @param from the standbys that it was limited to; empty for all
-   * @param lostWrites the acknowledged writes that the cut lacks
+   * @param killed whether the command was killed and then run again
+* @param lostWrites the acknowledged writes that the cut lacks
    * @param lossMs the time from the oldest of them to the end of load
    */
   public record RestoreResult(
@@ -122,7 +123,7 @@ public record BenchReport(
       long bytes,
       double durationS,
       String cut,
-      List<String> from,
+      List<String> from, boolean killed,
       long records,
       long lostWrites,
       double lossMs,

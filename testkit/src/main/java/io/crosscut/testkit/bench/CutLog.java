@@ -42,12 +42,10 @@ final class CutLog {
   }
 
   /** Lists the new cuts if two standbys answer. The checker counts cuts that are never listed. */
-  synchronized void refreshCuts() {
+  synchronized RestorableCuts refreshCuts() {
     try {
       RestorableCuts latest = catalog.readRestorableCuts();
-      if (!latest.confirmed()) {
-        return;
-      }
+      if (!latest.confirmed()) { return restorable; }
       IntervalSet vanished =
           restorable.getRestorableEpochs().subtract(latest.getRestorableEpochs());
       if (!vanished.isEmpty()) {
@@ -64,7 +62,7 @@ final class CutLog {
       }
     } catch (IOException | UsageException _) {
       // The next call covers these epochs.
-    }
+    } return restorable;
   }
 
   synchronized RestorableCuts getRestorableCuts() {

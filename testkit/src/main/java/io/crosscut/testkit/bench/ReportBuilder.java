@@ -271,7 +271,7 @@ final class ReportBuilder {
         summary.bytes(),
         summary.durationS(),
         drill.selector(),
-        drill.standbys(),
+        drill.standbys(), drill.wasKilled(),
         result.recordCount(),
         result.lostWriteCount(),
         result.lossMs(),

@@ -1,5 +1,6 @@
 package io.crosscut.testkit.bench;
 
+import io.crosscut.testkit.bench.BenchReport.BandwidthBound;
 import io.crosscut.catalog.ClusterStatus;
 import io.crosscut.testkit.bench.BenchReport.FaultResult;
 import io.crosscut.testkit.bench.BenchReport.FreshnessResult;
@@ -218,7 +219,7 @@ public final class ReportFormatter {
         Locale.ROOT,
         "cut %d (%s): %,.1f MB in %.1f s, digest %s",
         restore.epoch(),
-        restore.cut(),
+        restore.cut() + (restore.killed() ? ", killed and resumed" : ""),
         restore.bytes() / 1e6,
         restore.durationS(),
         restore.digest());

@@ -31,7 +31,7 @@ final class FaultActions {
   private final FaultTargets targets;
   private final HostFaultActions hostActions;
   private final DiskFaultActions diskActions;
-  private final NodeFaults nodeFaults;
+  private final OperatorActions operator; private final NodeFaults nodeFaults;
   private final Timeline timeline;
   private final Random random;
 
@@ -41,7 +41,7 @@ final class FaultActions {
     timeline = context.timeline();
     random = new Random(context.workload().getSeed());
     targets = new FaultTargets(context, random.nextLong());
-    hostActions = new HostFaultActions(context, targets);
+    operator = new OperatorActions(context); hostActions = new HostFaultActions(context, targets);
     diskActions = new DiskFaultActions(context, targets, snapshots, context.workload().getSeed());
   }
 
@@ -70,7 +70,7 @@ final class FaultActions {
       case DELAY_BACKUP_TRAFFIC -> hostActions.delayBackupTraffic(applied);
       case STEP_CLOCK -> hostActions.stepClocks(applied);
       case ADD_PARTITIONS ->
-          throw new FaultNotApplicableException("the runner does not emulate topology changes");
+          operator.addPartitions(applied);
     };
   }
 

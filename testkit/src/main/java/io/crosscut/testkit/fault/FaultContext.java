@@ -38,7 +38,9 @@ public record FaultContext(
         .toList();
   }
 
-  /** Returns the streams of those of {@code hosts} that have a stand-in. */
+  public boolean isLoadRunning() { return System.nanoTime() < generator.getEndNanos(); }
+
+/** Returns the streams of those of {@code hosts} that have a stand-in. */
   public List<String> listStreams(List<String> hosts) {
     return cluster.getConfig().standins().stream()
         .filter(standin -> hosts.contains(standin.name()))

@@ -34,7 +34,7 @@ public record ClusterPlan(
     HostCounts hosts,
     @Nullable Double queueRetentionS,
     @Nullable Double retentionS,
-    @Nullable Long standbyDiskBytes,
+    @Nullable Long standbyDiskBytes, @Nullable Long backlogLimitBytes,
     Workload.LinkSpec link,
     @Nullable Integer epochIntervalMs) {
   private static final int GROUP_SIZE = 3;
@@ -48,7 +48,7 @@ public record ClusterPlan(
         Map.of("settlement", 64),
         8,
         new HostCounts(1, 1, 1),
-        null,
+        null, null,
         null,
         null,
         new Workload.LinkSpec(null, null, null, null, null),
@@ -64,7 +64,7 @@ public record ClusterPlan(
         HostCounts.fromWorkload(workload, Runtime.getRuntime().availableProcessors()),
         topology.queueRetentionS(),
         topology.retentionS(),
-        topology.standbyDiskBytes() == null ? null : Math.round(topology.standbyDiskBytes()),
+        roundBytes(topology.standbyDiskBytes()), roundBytes(topology.backlogLimitBytes()),
         workload.getLink(),
         epochInterval == null ? null : Math.toIntExact(epochInterval.toMillis()));
   }
@@ -150,7 +150,7 @@ public record ClusterPlan(
               ports.allocateAddress(),
               dataRoot.resolve(name),
               hostStreams,
-              service.equals("queue") ? queueRetentionS : null));
+              service.equals("queue") ? queueRetentionS : null, backlogLimitBytes));
     }
     return standins;
   }
@@ -172,4 +172,6 @@ public record ClusterPlan(
   private static List<String> listNames(String prefix, int count) {
     return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
   }
+
+private static @Nullable Long roundBytes(@Nullable Double byteCount) { return byteCount == null ? null : Math.round(byteCount); }
 }

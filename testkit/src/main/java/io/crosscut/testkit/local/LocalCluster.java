@@ -1,5 +1,6 @@
 package io.crosscut.testkit.local;
 
+import io.crosscut.core.config.NodeConfig.StandinConfig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.agent.AgentWatchdog;
@@ -44,7 +45,7 @@ public final class LocalCluster implements Closeable {
   private static final int EXIT_CODE_AFTER_SIGKILL = 137;
 
   private final Path directory;
-  private final ClusterConfig config;
+  private volatile ClusterConfig config;
   private final Launcher launcher;
   private final PortReservation ports;
   private final List<LocalNode> nodes;
@@ -52,13 +53,13 @@ public final class LocalCluster implements Closeable {
   private final Map<LocalNode, Process> children = new ConcurrentHashMap<>();
   private final Map<LocalNode, Long> logStartOffsets = new ConcurrentHashMap<>();
   private boolean isEmulated;
-  private boolean timesAccesses;
+  private boolean timesAccesses; private Path standinConfigFile; private boolean isBackupHidden;
 
   private LocalCluster(Path directory, Launcher launcher, PortReservation ports)
       throws IOException {
     this.directory = directory;
     this.config = ConfigFiles.read(getConfigFile(directory));
-    this.launcher = launcher;
+    this.launcher = launcher; standinConfigFile = getConfigFile(directory);
     this.ports = ports;
     this.nodes = LocalNode.listNodes(config).stream().filter(node -> !isInherited(node)).toList();
     processes.putAll(NodeProcessFinder.findProcesses(getConfigFile(directory), nodes));
@@ -118,7 +119,24 @@ public final class LocalCluster implements Closeable {
     return getEmulationDirectory().resolve("access-times");
   }
 
-  public ClusterConfig getConfig() {
+  /**
+ * Gives the stand-ins a configuration file of their own, which has only their tables while {@code isHidden}.
+ * The first call must precede their start.
+ */
+public synchronized void setBackupHidden(boolean isHidden) throws IOException {
+standinConfigFile = directory.resolve("standins.toml"); isBackupHidden = isHidden;
+ConfigFiles.write(new SystemDisk(), standinConfigFile, deriveConfig(config.standins(), !isHidden)); }
+
+/** Appends {@code stream} to the table of the stand-in {@code name} in the configuration file. */
+public synchronized void addStream(String name, String stream) throws IOException {
+StandinConfig standin = config.getStandin(name);
+List<StandinConfig> standins = new ArrayList<>(config.standins());
+standins.set(standins.indexOf(standin), new StandinConfig(name, standin.service(), standin.address(), standin.dataDirectory(), Stream.concat(standin.streams().stream(), Stream.of(stream)).toList(), standin.retentionS(), standin.backlogLimitBytes()));
+config = deriveConfig(standins, true);
+ConfigFiles.write(new SystemDisk(), getConfigFile(), config);
+if (!standinConfigFile.equals(getConfigFile())) { setBackupHidden(isBackupHidden); } }
+
+public ClusterConfig getConfig() {
     return config;
   }
 
@@ -206,7 +224,7 @@ public final class LocalCluster implements Closeable {
                 List.of(
                     node.role().toString(),
                     "--config",
-                    getConfigFile().toString(),
+                    (node.role() == Role.STANDIN ? standinConfigFile : getConfigFile()).toString(),
                     "--name",
                     node.name()));
         if (isEmulated && node.role() != Role.LINK) {
@@ -322,4 +340,7 @@ public final class LocalCluster implements Closeable {
   public void close() throws IOException {
     ports.close();
   }
+
+private ClusterConfig deriveConfig(List<StandinConfig> standins, boolean withBackup) {
+return new ClusterConfig(config.clusterId(), config.timeline(), config.epochIntervalMs(), config.maxClockErrorMs(), config.retentionS(), config.controlDirectory(), withBackup ? config.coordinators() : List.of(), withBackup ? config.standbys() : List.of(), standins, withBackup ? config.agents() : List.of(), withBackup ? config.link() : null); }
 }

@@ -30,7 +30,7 @@ class TargetResolverTest {
           4,
           Map.of("events", 6),
           2,
-          new HostCounts(2, 3, 1),
+          new HostCounts(2, 3, 1), null,
           null,
           null,
           null,

@@ -105,7 +105,7 @@ final class ChainInstance {
       boolean isRun =
           stepRandom.nextDouble() < spec.getProbability()
               && (sequence + iteration + 1) % spec.getEvery() == 0;
-      long[] sizes = new long[isRun ? step.operationCount() : 0];
+      long[] sizes = new long[isRun ? step.getOperationCount() : 0];
       Arrays.setAll(sizes, _ -> step.payloads().drawSize(stepRandom));
       List<Double> waitMs = spec.waitMs();
       long waitNanos =

@@ -48,7 +48,7 @@ record ChainPlan(
         steps,
         keySpaces,
         effectSlots,
-        500 + steps.stream().mapToLong(step -> 300 + 100L * step.operationCount()).sum());
+        500 + steps.stream().mapToLong(step -> 300 + 100L * step.getOperationCount()).sum());
   }
 
   boolean hasStepWithSameKey(String keySpace) {

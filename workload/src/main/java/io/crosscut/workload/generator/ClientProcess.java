@@ -1,5 +1,6 @@
 package io.crosscut.workload.generator;
 
+import io.crosscut.standinclient.ServiceDirectory;
 import io.crosscut.standinclient.StandinClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,7 +105,9 @@ public final class ClientProcess {
     return incarnation;
   }
 
-  boolean isDown() {
+  synchronized void updateDirectory(ServiceDirectory directory) { incarnation.library.updateDirectory(directory); }
+
+boolean isDown() {
     return isDown;
   }
 

@@ -1,5 +1,6 @@
 package io.crosscut.workload.generator;
 
+import java.util.function.Consumer;
 import io.crosscut.core.UsageException;
 import io.crosscut.standinclient.ServiceDirectory;
 import io.crosscut.standinclient.StandinClient;
@@ -35,11 +36,13 @@ final class Clients implements Closeable {
   private final Map<String, StreamGroup> topics = new TreeMap<>();
 
   /** Only routes keys, so it opens no connection. */
-  private volatile StandinClient router;
+private final StandinClient router;
+
+private volatile ServiceDirectory currentDirectory;
 
   Clients(ServiceDirectory directory, int clientCount) {
-    processes =
-        Stream.generate(() -> new ClientProcess(() -> new StandinClient(directory, OUTAGE_TIMEOUT)))
+    currentDirectory = directory; processes =
+        Stream.generate(() -> new ClientProcess(() -> new StandinClient(currentDirectory, OUTAGE_TIMEOUT)))
             .limit(clientCount)
             .toList();
     router = new StandinClient(directory);
@@ -78,7 +81,13 @@ final class Clients implements Closeable {
     return receiver;
   }
 
-  List<String> getStreamNames() {
+  /** Starts to use the partitions that {@code directory} adds, after passing each to {@code onNewStream}. */
+void addPartitions(ServiceDirectory directory, Consumer<String> onNewStream) {
+currentDirectory = directory;
+processes.forEach(process -> process.updateDirectory(directory));
+topics.forEach((topic, group) -> directory.getTopicStreams(topic).stream().skip(group.getStreamCount()).forEach(onNewStream.andThen(stream -> addStream(group, stream)))); }
+
+List<String> getStreamNames() {
     return streamNames;
   }
 
@@ -133,7 +142,7 @@ final class Clients implements Closeable {
   }
 
   private StreamGroup createGroup(List<String> streams, ToIntFunction<String> keyRouter) {
-    StreamGroup group = new StreamGroup(new CopyOnWriteArrayList<>(), keyRouter);
+    StreamGroup group = new StreamGroup(new CopyOnWriteArrayList<>(), streams.size(), keyRouter);
     streams.forEach(stream -> addStream(group, stream));
     return group;
   }

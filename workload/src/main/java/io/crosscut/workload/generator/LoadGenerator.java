@@ -1,5 +1,7 @@
 package io.crosscut.workload.generator;
 
+import io.crosscut.standinclient.StandinClient;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -43,7 +45,7 @@ public final class LoadGenerator implements Closeable {
   private final @Nullable History history;
   private final LoadContext context;
   private final List<LoadWorker> workers;
-  private final List<PartitionConsumer> consumers = new ArrayList<>();
+  private final List<PartitionConsumer> consumers = new CopyOnWriteArrayList<>(); private final List<ChainPlan> chains; private final int[] consumerCountsByChain; private final SplittableRandom random;
   private final InitialDataLoader initialData;
   private final Thread arrivalThread;
   private boolean isPrepared;
@@ -53,7 +55,7 @@ public final class LoadGenerator implements Closeable {
       Workload workload, ServiceDirectory directory, int runId, @Nullable History history) {
     this.directory = directory;
     this.history = history;
-    SplittableRandom random = new SplittableRandom(workload.getSeed());
+    random = new SplittableRandom(workload.getSeed());
     int clientCount = workload.getTopology().getClientProcesses();
     context =
         new LoadContext(
@@ -67,8 +69,7 @@ public final class LoadGenerator implements Closeable {
         IntStream.range(0, WORKER_COUNT)
             .mapToObj(index -> new LoadWorker(context, index, maxRequestBytes / WORKER_COUNT))
             .toList();
-    List<ChainPlan> chains =
-        IntStream.range(0, workload.chains().size())
+    chains = IntStream.range(0, workload.chains().size())
             .mapToObj(index -> ChainPlan.resolveChain(context, index))
             .toList();
     initialData = new InitialDataLoader(context, workers, random.split());
@@ -77,7 +78,9 @@ public final class LoadGenerator implements Closeable {
             .daemon()
             .name("load-arrivals")
             .unstarted(new ArrivalScheduler(context, workers, chains, random.split()));
-    for (ChainPlan chain : chains) {
+    consumerCountsByChain = new int[chains.size()]; createMissingConsumers(); }
+
+private void createMissingConsumers() { for (ChainPlan chain : chains) {
       ChainSpec.Consume source = chain.spec().consume();
       int partitionCount =
           source == null
@@ -86,10 +89,10 @@ public final class LoadGenerator implements Closeable {
                   .clients
                   .getStreams(Operation.QUEUE_COMMIT_OFFSET, source.topic())
                   .getStreamCount();
-      for (int partition = 0; partition < partitionCount; partition++) {
+      while (consumerCountsByChain[chain.index()] < partitionCount) {
         consumers.add(
             new PartitionConsumer(
-                workers.get(consumers.size() % WORKER_COUNT), chain, partition, random.nextLong()));
+                workers.get(consumers.size() % WORKER_COUNT), chain, consumerCountsByChain[chain.index()]++, random.nextLong()));
       }
     }
   }
@@ -204,7 +207,23 @@ public final class LoadGenerator implements Closeable {
     }
   }
 
-  /** Returns the bytes sent by uploads that were abandoned or have not ended. */
+  /**
+ * Publishes to and consumes from the partitions that {@code extended} adds. Throws, and changes nothing, unless
+ * their servers answer for them within {@code timeout}. One thread may call it at a time.
+ */
+public void addPartitions(ServiceDirectory extended, Duration timeout) throws IOException, InterruptedException {
+try (StandinClient probe = new StandinClient(extended)) {
+ for (String topic : extended.getTopics()) {
+  for (int partition = context.clients.getStreams(Operation.QUEUE_PUBLISH, topic).getStreamCount(); partition < extended.getTopicStreams(topic).size(); partition++) {
+   probe.getQueue().fetchOffset(topic, partition, "probe").get(timeout.toMillis(), MILLISECONDS);
+ }}
+} catch (ExecutionException | TimeoutException e) { throw new IOException("an added partition is not served", e); }
+context.clients.addPartitions(extended, context.recorder::addStream);
+int startedCount = consumers.size();
+createMissingConsumers();
+consumers.stream().skip(startedCount).forEach(PartitionConsumer::start); }
+
+/** Returns the bytes sent by uploads that were abandoned or have not ended. */
   public long getUnfinishedUploadBytes() {
     return context.unfinishedUploadBytes.get();
   }

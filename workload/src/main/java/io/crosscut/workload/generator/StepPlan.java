@@ -20,7 +20,6 @@ import java.util.SplittableRandom;
 record StepPlan(
     StepSpec spec,
     int label,
-    int operationCount,
     String topic,
     StreamGroup streams,
     PayloadSource payloads,
@@ -61,14 +60,10 @@ record StepPlan(
     int label =
         context.recorder.addLabel(
             chain.name() + "." + requireNonNullElse(spec.id(), "steps[" + index + "]"), spec.op());
-    int operationCount =
-        key.form() == KeyForm.EACH_SHARD
-            ? Math.max(spec.getCount(), streams.getStreamCount())
-            : spec.getCount();
+    
     return new StepPlan(
         spec,
         label,
-        operationCount,
         topic,
         streams,
         payloads,
@@ -78,7 +73,9 @@ record StepPlan(
         referenceSlots);
   }
 
-  Operation getOperation() {
+  int getOperationCount() { return key.form() == KeyForm.EACH_SHARD ? Math.max(spec.getCount(), streams.getStreamCount()) : spec.getCount(); }
+
+Operation getOperation() {
     return spec.op();
   }
 
