@@ -1,8 +1,8 @@
 package io.crosscut.cli;
 
-import io.crosscut.core.config.ConfigWatcher;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.ConfigWatcher;
 import io.crosscut.core.config.LinkConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
@@ -19,7 +19,8 @@ final class LinkCommand extends NodeCommand {
       throw new UsageException(
           "the configuration has no [link] named '" + name + "'; use '" + link.name() + "'");
     }
-    try (LinkEmulator emulator = LinkEmulator.start(config); ConfigWatcher _ = new ConfigWatcher(configOption.file, config, emulator::updateConfig)) {
+    try (LinkEmulator emulator = LinkEmulator.start(config);
+        ConfigWatcher _ = new ConfigWatcher(configOption.file, config, emulator::updateConfig)) {
       // The emulator has no fatal failure: an error closes only the connection that it occurred on.
       while (true) {
         Thread.sleep(Long.MAX_VALUE);

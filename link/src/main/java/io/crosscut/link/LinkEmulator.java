@@ -1,6 +1,5 @@
 package io.crosscut.link;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,6 +16,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import java.io.Closeable;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,7 +36,8 @@ public final class LinkEmulator implements Closeable {
   private final EventLoopGroup controlGroup =
       NettyTransport.createEventLoopGroup("link-control", 1);
   private final Set<Relay> relays = ConcurrentHashMap.newKeySet();
-  private final Map<Address, Address> destinations = new ConcurrentHashMap<>(); private final TransmitQueue toStandby;
+  private final Map<Address, Address> destinations = new ConcurrentHashMap<>();
+  private final TransmitQueue toStandby;
   private final TransmitQueue toPrimary;
 
   private LinkEmulator(LinkSettings settings) {
@@ -65,13 +66,16 @@ public final class LinkEmulator implements Closeable {
   }
 
   /** Relays new connections to the standbys' addresses in {@code config}. */
-public void updateConfig(ClusterConfig config) {
-for (StandbyConfig standby : config.standbys()) {
- if (!destinations.containsKey(standby.getAddressFromPrimary())) { listenForPrimary(standby); }
- destinations.put(standby.getAddressFromPrimary(), standby.address());
-}}
+  public void updateConfig(ClusterConfig config) {
+    for (StandbyConfig standby : config.standbys()) {
+      if (!destinations.containsKey(standby.getAddressFromPrimary())) {
+        listenForPrimary(standby);
+      }
+      destinations.put(standby.getAddressFromPrimary(), standby.address());
+    }
+  }
 
-@Override
+  @Override
   public void close() {
     controlGroup.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     relayGroup.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
@@ -89,7 +93,13 @@ for (StandbyConfig standby : config.standbys()) {
         standby.getAddressFromPrimary(),
         bootstrap,
         channel -> {
-          Relay relay = new Relay(channel, destinations.getOrDefault(standby.getAddressFromPrimary(), standby.address()), toStandby, toPrimary, relays::remove);
+          Relay relay =
+              new Relay(
+                  channel,
+                  destinations.getOrDefault(standby.getAddressFromPrimary(), standby.address()),
+                  toStandby,
+                  toPrimary,
+                  relays::remove);
           relays.add(relay);
           relay.start();
         });

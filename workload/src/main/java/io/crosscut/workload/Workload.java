@@ -110,7 +110,8 @@ public record Workload(
       @Nullable Integer minSourceHosts,
       @Nullable Double retentionS,
       @Nullable Double queueRetentionS,
-      @Nullable Double standbyDiskBytes, @Nullable Double backlogLimitBytes,
+      @Nullable Double standbyDiskBytes,
+      @Nullable Double backlogLimitBytes,
       @Nullable Double backupStartsAtS) {
     public int getDbShards() {
       return requireNonNullElse(dbShards, 1);
@@ -141,7 +142,8 @@ public record Workload(
           minSourceHosts,
           retentionS,
           queueRetentionS,
-          multiply(standbyDiskBytes, factor), multiply(backlogLimitBytes, factor),
+          multiply(standbyDiskBytes, factor),
+          multiply(backlogLimitBytes, factor),
           backupStartsAtS);
     }
   }

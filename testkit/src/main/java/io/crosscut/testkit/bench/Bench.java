@@ -1,9 +1,7 @@
 package io.crosscut.testkit.bench;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.LinkConfig;
-import io.crosscut.core.config.Role;
 import io.crosscut.link.LinkClient;
 import io.crosscut.standins.ServiceDirectories;
 import io.crosscut.testkit.emulation.EffectTable;
@@ -27,6 +25,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +97,10 @@ public final class Bench {
     }
     try (Workspace workspace = new Workspace(directory)) {
       LocalCluster cluster = workspace.createCluster(plan, withBackup);
-      cluster.enableAccessTiming(); if (workload.getTopology().getBackupStartsAtS() > 0) { cluster.setBackupHidden(true); }
+      cluster.enableAccessTiming();
+      if (workload.getTopology().getBackupStartsAtS() > 0) {
+        cluster.setBackupHidden(true);
+      }
       EffectTable effects = HostEmulation.prepareCluster(cluster, workload);
       List<LocalNode> initialNodes =
           listNeededNodes(cluster).filter(node -> !startsLate(node)).toList();
@@ -136,7 +138,8 @@ public final class Bench {
                     new NodeFaults(cluster, generator.getClientProcesses()),
                     effects,
                     observer,
-                    link, new CopyOnWriteArrayList<>(plan.listStreams()),
+                    link,
+                    new CopyOnWriteArrayList<>(plan.listStreams()),
                     generator,
                     skipped)));
       }
@@ -264,7 +267,8 @@ public final class Bench {
           "backup-start",
           () -> {
             context.timeline().sleepUntil(workload.getTopology().getBackupStartsAtS());
-            context.cluster().setBackupHidden(false); context.nodeFaults().restartNodes(lateNodes);
+            context.cluster().setBackupHidden(false);
+            context.nodeFaults().restartNodes(lateNodes);
           });
     }
   }
@@ -284,8 +288,7 @@ public final class Bench {
   }
 
   private boolean startsLate(LocalNode node) {
-    return workload.getTopology().getBackupStartsAtS() > 0
-        && node.isPartOfBackup();
+    return workload.getTopology().getBackupStartsAtS() > 0 && node.isPartOfBackup();
   }
 
   private double getScheduleEndS() {

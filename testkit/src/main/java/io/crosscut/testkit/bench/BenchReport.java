@@ -114,7 +114,7 @@ public record BenchReport(
    *
    * @param from the standbys that it was limited to; empty for all
    * @param killed whether the command was killed and then run again
-* @param lostWrites the acknowledged writes that the cut lacks
+   * @param lostWrites the acknowledged writes that the cut lacks
    * @param lossMs the time from the oldest of them to the end of load
    */
   public record RestoreResult(
@@ -123,7 +123,8 @@ public record BenchReport(
       long bytes,
       double durationS,
       String cut,
-      List<String> from, boolean killed,
+      List<String> from,
+      boolean killed,
       long records,
       long lostWrites,
       double lossMs,

@@ -45,7 +45,9 @@ final class CutLog {
   synchronized RestorableCuts refreshCuts() {
     try {
       RestorableCuts latest = catalog.readRestorableCuts();
-      if (!latest.confirmed()) { return restorable; }
+      if (!latest.confirmed()) {
+        return restorable;
+      }
       IntervalSet vanished =
           restorable.getRestorableEpochs().subtract(latest.getRestorableEpochs());
       if (!vanished.isEmpty()) {
@@ -62,7 +64,8 @@ final class CutLog {
       }
     } catch (IOException | UsageException _) {
       // The next call covers these epochs.
-    } return restorable;
+    }
+    return restorable;
   }
 
   synchronized RestorableCuts getRestorableCuts() {

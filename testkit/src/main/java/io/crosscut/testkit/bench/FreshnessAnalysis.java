@@ -69,7 +69,14 @@ final class FreshnessAnalysis {
         lossWindow.getWindowMs(interval.fromNanos()), measureIntervals(List.of(interval)).max());
   }
 
-  Percentiles measureIntervals(List<Interval> intervals) {
+  /** Returns null unless the measured time had both compaction and none. */
+BenchReport.@Nullable Compaction measureCompaction(StatusLog statuses) {
+Interval measured = new Interval(run.getMeasuredFromNanos(), run.loadEndNanos());
+List<Interval> during = statuses.findIntervals(measured, StatusLog.Entry::isCompacting);
+List<Interval> outside = statuses.findIntervals(measured, status -> !status.isCompacting());
+return during.isEmpty() || outside.isEmpty() ? null : new BenchReport.Compaction(during.stream().mapToLong(Interval::getLengthNanos).sum() / 1e9, measureIntervals(during), measureIntervals(outside)); }
+
+private Percentiles measureIntervals(List<Interval> intervals) {
     return lossWindow.measureLoss(intervals).windowMs();
   }
 

@@ -189,7 +189,7 @@ final class ReportBuilder {
     RunRequirements requirements = new RunRequirements(run);
     requirements.checkBurst(link, boundMs, freshness.listMaximaBySecond());
     requirements.checkGaps(observer.getCuts().listGaps());
-    requirements.checkResourceBounds();
+    requirements.checkResourceBounds(); requirements.checkSeeding(observer); BenchReport.Compaction compaction = freshness.measureCompaction(observer.getStatuses()); if (compaction != null) { requirements.checkCompaction(compaction); }
     return new BackupFigures(
         summary.windowMs(),
         summarizeAges(observations.ages()),
@@ -197,8 +197,7 @@ final class ReportBuilder {
         new BandwidthBound(boundMs),
         link,
         run.faults().stream().map(new FaultAnalysis(run, freshness, epochs)::measureFault).toList(),
-        requirements.listRequirements(),
-        null,
+        requirements.listRequirements(), compaction,
         run.context().workload().getSchedule().freshness().stream()
             .flatMap(window -> freshness.measureWindow(window).stream())
             .toList(),
@@ -271,7 +270,8 @@ final class ReportBuilder {
         summary.bytes(),
         summary.durationS(),
         drill.selector(),
-        drill.standbys(), drill.wasKilled(),
+        drill.standbys(),
+        drill.wasKilled(),
         result.recordCount(),
         result.lostWriteCount(),
         result.lossMs(),

@@ -1,6 +1,7 @@
 package io.crosscut.testkit.bench;
 
 import io.crosscut.testkit.bench.BenchReport.BandwidthBound;
+import java.util.Collections;
 import io.crosscut.catalog.ClusterStatus;
 import io.crosscut.testkit.bench.BenchReport.FaultResult;
 import io.crosscut.testkit.bench.BenchReport.FreshnessResult;
@@ -56,7 +57,7 @@ public final class ReportFormatter {
         formatRow(
             "Peak RSS, MB",
             formatByKey(report.peakRssBytes(), bytes -> Long.toString(bytes / 1_000_000))));
-    for (FaultResult fault : report.faults()) {
+    text.append(formatRow("Peak disk, MB", formatByKey(report.diskBytesBySecond(), series -> Long.toString(Collections.max(series) / 1_000_000)))); for (FaultResult fault : report.faults()) {
       text.append(formatRow("Fault", formatFault(fault)));
       fault
           .requirements()
@@ -67,7 +68,7 @@ public final class ReportFormatter {
         .requirements()
         .forEach(
             requirement -> text.append(formatRow("Requirement", formatRequirement(requirement))));
-    if (report.leaderChanges() > 0) {
+    if (report.compaction() != null) { text.append(formatRow("Compaction", String.format(Locale.ROOT, "%.1f s; loss window p99 %.1f ms during it, %.1f ms outside it", report.compaction().seconds(), report.compaction().lossWindowDuringMs().p99(), report.compaction().lossWindowOutsideMs().p99()))); } if (report.leaderChanges() > 0) {
       text.append(formatRow("Leader changes", Integer.toString(report.leaderChanges())));
     }
     report

@@ -1,9 +1,9 @@
 package io.crosscut.testkit.bench;
 
-import io.crosscut.testkit.local.Directories;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.core.codec.Json;
+import io.crosscut.testkit.local.Directories;
 import io.crosscut.testkit.process.Launcher;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,7 +21,7 @@ final class RestoreCommandRunner {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
-/** What a successful restore prints. */
+  /** What a successful restore prints. */
   record Summary(long epoch, String digest, long bytes, double durationS) {}
 
   /** How one run of the command ended. {@code summary} is null if it failed. */
@@ -43,20 +43,32 @@ final class RestoreCommandRunner {
    */
   Outcome runRestore(long epoch, List<String> standbys, Path outputDirectory)
       throws IOException, InterruptedException {
-return awaitOutcome(startRestore(epoch, standbys, outputDirectory), outputDirectory); }
+    return awaitOutcome(startRestore(epoch, standbys, outputDirectory), outputDirectory);
+  }
 
-/** Starts a restore and kills it at {@code outputBytes}. Returns false if it reported a result first. */
-boolean interruptRestore(long epoch, List<String> standbys, Path outputDirectory, long outputBytes) throws IOException, InterruptedException {
-Process process = startRestore(epoch, standbys, outputDirectory);
-long startNanos = System.nanoTime();
-while (process.isAlive() && Directories.measureBytes(outputDirectory) < outputBytes && System.nanoTime() - startNanos < TIMEOUT.toNanos()) { Thread.sleep(POLL_INTERVAL); }
-boolean wasRunning = process.isAlive();
-process.destroyForcibly().waitFor();
-boolean isInterrupted = wasRunning && Files.size(getOutputFile(outputDirectory)) == 0;
-Files.delete(getOutputFile(outputDirectory));
-return isInterrupted; }
+  /**
+   * Starts a restore and kills it at {@code outputBytes}. Returns false if it reported a result
+   * first.
+   */
+  boolean interruptRestore(
+      long epoch, List<String> standbys, Path outputDirectory, long outputBytes)
+      throws IOException, InterruptedException {
+    Process process = startRestore(epoch, standbys, outputDirectory);
+    long startNanos = System.nanoTime();
+    while (process.isAlive()
+        && Directories.measureBytes(outputDirectory) < outputBytes
+        && System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+    boolean wasRunning = process.isAlive();
+    process.destroyForcibly().waitFor();
+    boolean isInterrupted = wasRunning && Files.size(getOutputFile(outputDirectory)) == 0;
+    Files.delete(getOutputFile(outputDirectory));
+    return isInterrupted;
+  }
 
-private Process startRestore(long epoch, List<String> standbys, Path outputDirectory) throws IOException {
+  private Process startRestore(long epoch, List<String> standbys, Path outputDirectory)
+      throws IOException {
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -71,13 +83,20 @@ private Process startRestore(long epoch, List<String> standbys, Path outputDirec
     if (!standbys.isEmpty()) {
       arguments.addAll(List.of("--from", String.join(",", standbys)));
     }
-    return launcher.startCommand(arguments, getOutputFile(outputDirectory), getErrorFile(outputDirectory)); }
+    return launcher.startCommand(
+        arguments, getOutputFile(outputDirectory), getErrorFile(outputDirectory));
+  }
 
-private static Path getOutputFile(Path outputDirectory) { return outputDirectory.resolveSibling("stdout"); }
+  private static Path getOutputFile(Path outputDirectory) {
+    return outputDirectory.resolveSibling("stdout");
+  }
 
-private static Path getErrorFile(Path outputDirectory) { return outputDirectory.resolveSibling("stderr"); }
+  private static Path getErrorFile(Path outputDirectory) {
+    return outputDirectory.resolveSibling("stderr");
+  }
 
-private static Outcome awaitOutcome(Process process, Path outputDirectory) throws IOException, InterruptedException {
+  private static Outcome awaitOutcome(Process process, Path outputDirectory)
+      throws IOException, InterruptedException {
     if (!process.waitFor(TIMEOUT)) {
       return new Outcome(
           process.destroyForcibly().waitFor(),
@@ -85,7 +104,9 @@ private static Outcome awaitOutcome(Process process, Path outputDirectory) throw
           "it did not finish within " + TIMEOUT.toMinutes() + " minutes");
     }
     Summary summary =
-        process.exitValue() == 0 ? Json.MAPPER.readValue(getOutputFile(outputDirectory), Summary.class) : null;
+        process.exitValue() == 0
+            ? Json.MAPPER.readValue(getOutputFile(outputDirectory), Summary.class)
+            : null;
     String errorText =
         new String(Files.readAllBytes(getErrorFile(outputDirectory)), UTF_8)
             .lines()

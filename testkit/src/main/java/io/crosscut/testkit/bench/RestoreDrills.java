@@ -1,9 +1,9 @@
 package io.crosscut.testkit.bench;
 
-import io.crosscut.catalog.ClusterStatus.NodeStatus;
-import io.crosscut.catalog.RestorableCuts;
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.catalog.ClusterStatus.NodeStatus;
+import io.crosscut.catalog.RestorableCuts;
 import io.crosscut.core.config.Role;
 import io.crosscut.standins.ServiceDirectories;
 import io.crosscut.testkit.fault.FaultContext;
@@ -33,9 +33,10 @@ final class RestoreDrills {
   /** Far enough ahead that a running cluster cannot save the cut while the command starts. */
   private static final long UNSAVED_EPOCH_MARGIN = 1_000_000;
 
-  private static final double REPAIR_TIMEOUT_S = 10; private static final int MAX_EXPIRED_ATTEMPTS = 10;
+  private static final double REPAIR_TIMEOUT_S = 10;
+  private static final int MAX_EXPIRED_ATTEMPTS = 10;
 
-/**
+  /**
    * One successful restore, to be checked once the history is final.
    *
    * @param selector the entry of {@code cuts} that chose it
@@ -43,7 +44,10 @@ final class RestoreDrills {
    */
   record Drill(
       String selector,
-      List<String> standbys, boolean wasKilled, long outputBytes, RestoreCommandRunner.Summary summary,
+      List<String> standbys,
+      boolean wasKilled,
+      long outputBytes,
+      RestoreCommandRunner.Summary summary,
       RestoredCut content,
       @Nullable CutMarkers markers) {}
 
@@ -80,17 +84,29 @@ final class RestoreDrills {
   void runRestores(Schedule.Restore restore) throws IOException, InterruptedException {
     String label = " of the restore at " + restore.atS() + " s";
     for (String selector : restore.getCuts()) {
- if (context.listWorkingStandbys().size() < 2) { context.skipped().addItem("cut " + selector + label, "fewer than two standbys were running"); continue; }
- // A cut near the floor can expire while the command starts; another is selected then.
- int missingCount = selectEpochs(selector).size();
- boolean hasCuts = missingCount > 0;
- for (int attempt = 0; missingCount > 0 && attempt < MAX_EXPIRED_ATTEMPTS; attempt++) {
-  for (long epoch : selectEpochs(selector).stream().limit(missingCount).sorted().toList()) { missingCount -= restoreCut(restore, selector, epoch) ? 1 : 0; }
- }
- if (!hasCuts || missingCount > 0) { context.skipped().addItem("cut " + selector + label, "no such cut was saved by then, or it had expired"); }
-}}
+      if (context.listWorkingStandbys().size() < 2) {
+        context
+            .skipped()
+            .addItem("cut " + selector + label, "fewer than two standbys were running");
+        continue;
+      }
+      // A cut near the floor can expire while the command starts; another is selected then.
+      int missingCount = selectEpochs(selector).size();
+      boolean hasCuts = missingCount > 0;
+      for (int attempt = 0; missingCount > 0 && attempt < MAX_EXPIRED_ATTEMPTS; attempt++) {
+        for (long epoch : selectEpochs(selector).stream().limit(missingCount).sorted().toList()) {
+          missingCount -= restoreCut(restore, selector, epoch) ? 1 : 0;
+        }
+      }
+      if (!hasCuts || missingCount > 0) {
+        context
+            .skipped()
+            .addItem("cut " + selector + label, "no such cut was saved by then, or it had expired");
+      }
+    }
+  }
 
-/** Asks for a cut that is not saved, which must be refused without any output. */
+  /** Asks for a cut that is not saved, which must be refused without any output. */
   void requestUnsavedCut() throws IOException, InterruptedException {
     if (context.listWorkingStandbys().size() < 2) {
       context
@@ -129,43 +145,92 @@ final class RestoreDrills {
   }
 
   private List<Long> selectEpochs(String selector) {
-long newestEpoch = observer.getSavedEpoch();
-RestorableCuts cuts = observer.getCuts().refreshCuts();
-String[] parts = selector.split(":", 2);
-LongStream epochs = switch (parts[0]) {
- case "newest" -> LongStream.of(Math.max(newestEpoch, cuts.savedEpochs().getLast()));
- case "oldest" -> streamEpochs(cuts).limit(1);
- case "at" -> LongStream.of(observer.getSavedEpochAt(context.timeline().toNanos(Double.parseDouble(parts[1]))));
- default -> {
-  long firstEpoch = observer.getSavedEpochAt(context.timeline().startNanos());
-  long[] candidates = streamEpochs(cuts).filter(epoch -> epoch >= firstEpoch).toArray();
-  yield random.ints(0, Math.max(1, candidates.length)).distinct().limit(Math.min(Long.parseLong(parts[1]), candidates.length)).mapToLong(index -> candidates[index]);
- }
-};
-return epochs.filter(epoch -> epoch > 0 && epoch >= cuts.retention().floorEpoch()).boxed().toList(); }
+    long newestEpoch = observer.getSavedEpoch();
+    RestorableCuts cuts = observer.getCuts().refreshCuts();
+    String[] parts = selector.split(":", 2);
+    LongStream epochs =
+        switch (parts[0]) {
+          case "newest" -> LongStream.of(Math.max(newestEpoch, cuts.savedEpochs().getLast()));
+          case "oldest" -> streamEpochs(cuts).limit(1);
+          case "at" ->
+              LongStream.of(
+                  observer.getSavedEpochAt(
+                      context.timeline().toNanos(Double.parseDouble(parts[1]))));
+          default -> {
+            long firstEpoch = observer.getSavedEpochAt(context.timeline().startNanos());
+            long[] candidates = streamEpochs(cuts).filter(epoch -> epoch >= firstEpoch).toArray();
+            yield random
+                .ints(0, Math.max(1, candidates.length))
+                .distinct()
+                .limit(Math.min(Long.parseLong(parts[1]), candidates.length))
+                .mapToLong(index -> candidates[index]);
+          }
+        };
+    return epochs
+        .filter(epoch -> epoch > 0 && epoch >= cuts.retention().floorEpoch())
+        .boxed()
+        .toList();
+  }
 
-private static LongStream streamEpochs(RestorableCuts cuts) { return cuts.getRestorableEpochs().listRanges().stream().flatMapToLong(range -> LongStream.rangeClosed(range.first(), range.last())); }
+  private static LongStream streamEpochs(RestorableCuts cuts) {
+    return cuts.getRestorableEpochs().listRanges().stream()
+        .flatMapToLong(range -> LongStream.rangeClosed(range.first(), range.last()));
+  }
 
-/**
- * Returns false if the cut expired first. The run's first cut is restored again from other standbys,
- * and so is a cut whose restore is to be killed, because the first restore gives its size.
- */
-private boolean restoreCut(Schedule.Restore restore, String selector, long epoch) throws IOException, InterruptedException {
-Double killFraction = restore.killRestoreAtFraction();
-boolean isRepeated = drills.isEmpty() || killFraction != null;
-List<String> standbys = context.listWorkingStandbys();
-// During load, a later fault may hit either node of a pair.
-boolean usesPairs = isRepeated && standbys.size() >= 2 && context.timeline().getElapsedS() >= context.workload().getSchedule().faults().stream().mapToDouble(Schedule.Fault::atS).max().orElse(0) && awaitRepair(standbys);
-int drillCount = drills.size();
-if (!runDrill(restore, selector, epoch, usesPairs ? standbys.subList(0, 2) : List.of(), null)) { return false; }
-if (isRepeated && drills.size() > drillCount) {
- if (!usesPairs || standbys.size() == 2) { context.skipped().addItem("immutability check across pairs of standbys", "a standby was down or catching up, or faults were still to come"); }
- var _ = runDrill(restore, selector, epoch, usesPairs ? standbys.subList(standbys.size() - 2, standbys.size()) : List.of(), killFraction == null ? null : Math.round(killFraction * drills.getLast().outputBytes()));
-}
-return true; }
+  /**
+   * Returns false if the cut expired first. The run's first cut is restored again from other
+   * standbys, and so is a cut whose restore is to be killed, because the first restore gives its
+   * size.
+   */
+  private boolean restoreCut(Schedule.Restore restore, String selector, long epoch)
+      throws IOException, InterruptedException {
+    Double killFraction = restore.killRestoreAtFraction();
+    boolean isRepeated = drills.isEmpty() || killFraction != null;
+    List<String> standbys = context.listWorkingStandbys();
+    // During load, a later fault may hit either node of a pair.
+    boolean usesPairs =
+        isRepeated
+            && standbys.size() >= 2
+            && context.timeline().getElapsedS()
+                >= context.workload().getSchedule().faults().stream()
+                    .mapToDouble(Schedule.Fault::atS)
+                    .max()
+                    .orElse(0)
+            && awaitRepair(standbys);
+    int drillCount = drills.size();
+    if (!runDrill(restore, selector, epoch, usesPairs ? standbys.subList(0, 2) : List.of(), null)) {
+      return false;
+    }
+    if (isRepeated && drills.size() > drillCount) {
+      if (!usesPairs || standbys.size() == 2) {
+        context
+            .skipped()
+            .addItem(
+                "immutability check across pairs of standbys",
+                "a standby was down or catching up, or faults were still to come");
+      }
+      var _ =
+          runDrill(
+              restore,
+              selector,
+              epoch,
+              usesPairs ? standbys.subList(standbys.size() - 2, standbys.size()) : List.of(),
+              killFraction == null
+                  ? null
+                  : Math.round(killFraction * drills.getLast().outputBytes()));
+    }
+    return true;
+  }
 
-/** Returns false if the cut expired before the command started. */
-private boolean runDrill(Schedule.Restore restore, String selector, long epoch, List<String> standbys, @Nullable Long killAtBytes) throws IOException, InterruptedException { boolean isRepeated = drills.stream().anyMatch(drill -> drill.summary().epoch() == epoch);
+  /** Returns false if the cut expired before the command started. */
+  private boolean runDrill(
+      Schedule.Restore restore,
+      String selector,
+      long epoch,
+      List<String> standbys,
+      @Nullable Long killAtBytes)
+      throws IOException, InterruptedException {
+    boolean isRepeated = drills.stream().anyMatch(drill -> drill.summary().epoch() == epoch);
     listener.onStage(
         "Restoring cut "
             + epoch
@@ -173,11 +238,23 @@ private boolean runDrill(Schedule.Restore restore, String selector, long epoch, 
             + (standbys.isEmpty() ? "" : " from " + String.join(" and ", standbys)));
     Path directory = workspace.createRestoreDirectory();
     Path outputDirectory = directory.resolve("output");
-    boolean wasKilled = killAtBytes != null && command.interruptRestore(epoch, standbys, outputDirectory, killAtBytes);
-if (killAtBytes != null && !wasKilled) { context.skipped().addItem("kill_restore_at_fraction for cut " + epoch, "the restore ended first"); Directories.deleteRecursively(outputDirectory); }
-RestoreCommandRunner.Outcome outcome = command.runRestore(epoch, standbys, outputDirectory);
+    boolean wasKilled =
+        killAtBytes != null
+            && command.interruptRestore(epoch, standbys, outputDirectory, killAtBytes);
+    if (killAtBytes != null && !wasKilled) {
+      context
+          .skipped()
+          .addItem("kill_restore_at_fraction for cut " + epoch, "the restore ended first");
+      Directories.deleteRecursively(outputDirectory);
+    }
+    RestoreCommandRunner.Outcome outcome = command.runRestore(epoch, standbys, outputDirectory);
     RestoreCommandRunner.Summary summary = outcome.summary();
-    if (outcome.exitCode() == RestoreCommandRunner.EXIT_USAGE && epoch < observer.getCuts().refreshCuts().retention().floorEpoch()) { Directories.deleteRecursively(directory); return false; } if (summary == null) {
+    if (outcome.exitCode() == RestoreCommandRunner.EXIT_USAGE
+        && epoch < observer.getCuts().refreshCuts().retention().floorEpoch()) {
+      Directories.deleteRecursively(directory);
+      return false;
+    }
+    if (summary == null) {
       findings.addViolation(
           Findings.DURABILITY,
           "the restore of the saved cut "
@@ -188,17 +265,23 @@ RestoreCommandRunner.Outcome outcome = command.runRestore(epoch, standbys, outpu
               + outcome.errorText());
     } else {
       listener.onStage("Starting the services on cut " + epoch + " and reading everything back");
-      long outputBytes = Directories.measureBytes(outputDirectory); LocalCluster restored = workspace.openRestoredCluster(outputDirectory);
+      long outputBytes = Directories.measureBytes(outputDirectory);
+      LocalCluster restored = workspace.openRestoredCluster(outputDirectory);
       try {
         ClusterReadiness.startAndAwait(restored);
         RestoredCut content =
             RestoredCutReader.readCut(
                 history,
                 epoch,
-                ServiceDirectories.fromConfig(restored.getConfig()), restore.isResumeConsumers());
+                ServiceDirectories.fromConfig(restored.getConfig()),
+                restore.isResumeConsumers());
         drills.add(
             new Drill(
-                selector, standbys, wasKilled, outputBytes, summary,
+                selector,
+                standbys,
+                wasKilled,
+                outputBytes,
+                summary,
                 content,
                 observer.getCuts().findMarkers(epoch).orElse(null)));
       } catch (IOException e) {
@@ -209,15 +292,26 @@ RestoreCommandRunner.Outcome outcome = command.runRestore(epoch, standbys, outpu
         workspace.discardCluster(restored);
       }
     }
-    Directories.deleteRecursively(directory); return true;
+    Directories.deleteRecursively(directory);
+    return true;
   }
 
-/** Returns whether status shows all of {@code standbys} as up within {@link #REPAIR_TIMEOUT_S}. */
-private boolean awaitRepair(List<String> standbys) throws InterruptedException {
-double endS = context.timeline().getElapsedS() + REPAIR_TIMEOUT_S;
-while (context.timeline().getElapsedS() < endS) {
- if (observer.findLatestStatus().stream().flatMap(status -> status.nodes().stream()).filter(node -> node.state().equals("up")).map(NodeStatus::name).toList().containsAll(standbys)) { return true; }
- Thread.sleep(10);
-}
-return false; }
+  /**
+   * Returns whether status shows all of {@code standbys} as up within {@link #REPAIR_TIMEOUT_S}.
+   */
+  private boolean awaitRepair(List<String> standbys) throws InterruptedException {
+    double endS = context.timeline().getElapsedS() + REPAIR_TIMEOUT_S;
+    while (context.timeline().getElapsedS() < endS) {
+      if (observer.findLatestStatus().stream()
+          .flatMap(status -> status.nodes().stream())
+          .filter(node -> node.state().equals("up"))
+          .map(NodeStatus::name)
+          .toList()
+          .containsAll(standbys)) {
+        return true;
+      }
+      Thread.sleep(10);
+    }
+    return false;
+  }
 }

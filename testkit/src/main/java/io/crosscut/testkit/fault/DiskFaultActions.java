@@ -170,7 +170,10 @@ final class DiskFaultActions {
         applied.scheduleRestart(timeline, () -> nodeFaults.restartNodes(applied.listNodes()));
     return () -> {
       change.run();
-      restart.run(); for (String source : sources) { new OperatorActions(context).reseedAfterDivergence(source); }
+      restart.run();
+      for (String source : sources) {
+        new OperatorActions(context).reseedAfterDivergence(source);
+      }
     };
   }
 

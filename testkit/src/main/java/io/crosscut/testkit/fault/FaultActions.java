@@ -31,7 +31,8 @@ final class FaultActions {
   private final FaultTargets targets;
   private final HostFaultActions hostActions;
   private final DiskFaultActions diskActions;
-  private final OperatorActions operator; private final NodeFaults nodeFaults;
+  private final OperatorActions operator;
+  private final NodeFaults nodeFaults;
   private final Timeline timeline;
   private final Random random;
 
@@ -41,7 +42,8 @@ final class FaultActions {
     timeline = context.timeline();
     random = new Random(context.workload().getSeed());
     targets = new FaultTargets(context, random.nextLong());
-    operator = new OperatorActions(context); hostActions = new HostFaultActions(context, targets);
+    operator = new OperatorActions(context);
+    hostActions = new HostFaultActions(context, targets);
     diskActions = new DiskFaultActions(context, targets, snapshots, context.workload().getSeed());
   }
 
@@ -69,8 +71,7 @@ final class FaultActions {
       case PARTITION -> hostActions.partitionHosts(applied);
       case DELAY_BACKUP_TRAFFIC -> hostActions.delayBackupTraffic(applied);
       case STEP_CLOCK -> hostActions.stepClocks(applied);
-      case ADD_PARTITIONS ->
-          operator.addPartitions(applied);
+      case ADD_PARTITIONS -> operator.addPartitions(applied);
     };
   }
 

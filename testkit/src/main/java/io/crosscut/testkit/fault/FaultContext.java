@@ -38,9 +38,11 @@ public record FaultContext(
         .toList();
   }
 
-  public boolean isLoadRunning() { return System.nanoTime() < generator.getEndNanos(); }
+  public boolean isLoadRunning() {
+    return System.nanoTime() < generator.getEndNanos();
+  }
 
-/** Returns the streams of those of {@code hosts} that have a stand-in. */
+  /** Returns the streams of those of {@code hosts} that have a stand-in. */
   public List<String> listStreams(List<String> hosts) {
     return cluster.getConfig().standins().stream()
         .filter(standin -> hosts.contains(standin.name()))

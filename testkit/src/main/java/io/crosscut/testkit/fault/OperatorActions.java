@@ -1,71 +1,122 @@
 package io.crosscut.testkit.fault;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.crosscut.catalog.ClusterStatus;
+import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.epoch.TopologyClient;
+import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.core.topology.TopologyChange;
+import io.crosscut.standinclient.ServiceDirectory;
+import io.crosscut.standins.ServiceDirectories;
+import io.crosscut.testkit.bench.BackgroundTasks.Task;
+import io.crosscut.testkit.bench.BackupObserver;
+import io.crosscut.testkit.local.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
-import io.crosscut.testkit.bench.BackgroundTasks.Task;
-import io.crosscut.standins.ServiceDirectories;
-import io.crosscut.core.topology.SourceHistory;
-import io.crosscut.testkit.local.LocalCluster;
-import io.crosscut.core.config.ClusterConfig;
-import io.crosscut.testkit.bench.BackupObserver;
-import io.crosscut.core.topology.TopologyChange;
-import static java.util.Objects.requireNonNullElse;
-import io.crosscut.catalog.ClusterStatus;
 import java.util.Comparator;
-import io.crosscut.standinclient.ServiceDirectory;
-/** The topology changes for which the runner acts as the operator. Each is tried until the load ends. */
+
+/**
+ * The topology changes for which the runner acts as the operator. Each is tried until the load
+ * ends.
+ */
 final class OperatorActions {
-private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
-private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
-@FunctionalInterface private interface Attempt { boolean runAttempt() throws IOException, InterruptedException; }
+  @FunctionalInterface
+  private interface Attempt {
+    boolean runAttempt() throws IOException, InterruptedException;
+  }
 
-private final FaultContext context;
+  private final FaultContext context;
 
-OperatorActions(FaultContext context) { this.context = context; }
+  OperatorActions(FaultContext context) {
+    this.context = context;
+  }
 
-/** Gives each new partition to the queue server with the fewest streams. */
-Task addPartitions(AppliedFault applied) throws IOException {
-LocalCluster cluster = context.cluster();
-String prefix = "queue/" + applied.getFault().topic() + "/";
-for (int index = 0; index < requireNonNullElse(applied.getFault().count(), 1); index++) {
- String stream = ServiceDirectory.formatAddedStream(prefix, (int) context.streams().stream().filter(name -> name.startsWith(prefix)).count());
- StandinConfig server = cluster.getConfig().standins().stream().filter(standin -> standin.service().equals("queue")).min(Comparator.comparingInt(standin -> standin.streams().size())).orElseThrow();
- cluster.addStream(server.name(), stream);
- context.streams().add(stream);
-}
-return () -> {
-if (repeatAttempt(this::applyConfig)) { applied.markUndone(); } else { context.skipped().addItem("traffic of " + FaultScheduler.describeFault(applied.getFault()), "the partitions were not served by the end of load"); }
-};
-}
+  /** Gives each new partition to the queue server with the fewest streams. */
+  Task addPartitions(AppliedFault applied) throws IOException {
+    LocalCluster cluster = context.cluster();
+    String prefix = "queue/" + applied.getFault().topic() + "/";
+    for (int index = 0; index < requireNonNullElse(applied.getFault().count(), 1); index++) {
+      String stream =
+          ServiceDirectory.formatAddedStream(
+              prefix,
+              (int) context.streams().stream().filter(name -> name.startsWith(prefix)).count());
+      StandinConfig server =
+          cluster.getConfig().standins().stream()
+              .filter(standin -> standin.service().equals("queue"))
+              .min(Comparator.comparingInt(standin -> standin.streams().size()))
+              .orElseThrow();
+      cluster.addStream(server.name(), stream);
+      context.streams().add(stream);
+    }
+    return () -> {
+      if (repeatAttempt(this::applyConfig)) {
+        applied.markUndone();
+      } else {
+        context
+            .skipped()
+            .addItem(
+                "traffic of " + FaultScheduler.describeFault(applied.getFault()),
+                "the partitions were not served by the end of load");
+      }
+    };
+  }
 
-/** Requests a new base of {@code source} once the backup has reported it as diverged. */
-void reseedAfterDivergence(String source) throws InterruptedException {
-BackupObserver observer = context.observer();
-if (observer != null) {
- repeatAttempt(() -> observer.findLatestStatus().filter(status -> status.state() == ClusterStatus.State.DIVERGED).isPresent() && requestReseed(source));
-}}
+  /** Requests a new base of {@code source} once the backup has reported it as diverged. */
+  void reseedAfterDivergence(String source) throws InterruptedException {
+    BackupObserver observer = context.observer();
+    if (observer != null) {
+      repeatAttempt(
+          () ->
+              observer
+                      .findLatestStatus()
+                      .filter(status -> status.state() == ClusterStatus.State.DIVERGED)
+                      .isPresent()
+                  && requestReseed(source));
+    }
+  }
 
-private synchronized boolean applyConfig() throws IOException, InterruptedException {
-ClusterConfig config = context.cluster().getConfig();
-if (context.observer() != null) { var _ = TopologyClient.applyConfig(config, REQUEST_TIMEOUT); }
-context.generator().addPartitions(ServiceDirectories.fromConfig(config), REQUEST_TIMEOUT);
-return true; }
+  private synchronized boolean applyConfig() throws IOException, InterruptedException {
+    ClusterConfig config = context.cluster().getConfig();
+    if (context.observer() != null) {
+      var _ = TopologyClient.applyConfig(config, REQUEST_TIMEOUT);
+    }
+    context.generator().addPartitions(ServiceDirectories.fromConfig(config), REQUEST_TIMEOUT);
+    return true;
+  }
 
-private boolean requestReseed(String source) throws IOException {
-TopologyClient.Result result = TopologyClient.commitChange(context.cluster().getConfig(), REQUEST_TIMEOUT,
- topology -> topology.findSource(topology.timeline(), source).filter(history -> history.state() == SourceHistory.State.DIVERGED).map(history -> new TopologyChange.RequestReseed(source, history.generations().getLast().firstEpoch())));
-return !result.after().equals(result.before()); }
+  private boolean requestReseed(String source) throws IOException {
+    TopologyClient.Result result =
+        TopologyClient.commitChange(
+            context.cluster().getConfig(),
+            REQUEST_TIMEOUT,
+            topology ->
+                topology
+                    .findSource(topology.timeline(), source)
+                    .filter(history -> history.state() == SourceHistory.State.DIVERGED)
+                    .map(
+                        history ->
+                            new TopologyChange.RequestReseed(
+                                source, history.generations().getLast().firstEpoch())));
+    return !result.after().equals(result.before());
+  }
 
-/** Returns whether {@code attempt} succeeded. */
-private boolean repeatAttempt(Attempt attempt) throws InterruptedException {
-while (context.isLoadRunning()) {
- try { if (attempt.runAttempt()) { return true; } } catch (IOException _) {
- // A fault has stopped a node that the change needs.
- }
- Thread.sleep(RETRY_INTERVAL);
-}
-return false; }
+  /** Returns whether {@code attempt} succeeded. */
+  private boolean repeatAttempt(Attempt attempt) throws InterruptedException {
+    while (context.isLoadRunning()) {
+      try {
+        if (attempt.runAttempt()) {
+          return true;
+        }
+      } catch (IOException _) {
+        // A fault has stopped a node that the change needs.
+      }
+      Thread.sleep(RETRY_INTERVAL);
+    }
+    return false;
+  }
 }

@@ -34,7 +34,8 @@ public record ClusterPlan(
     HostCounts hosts,
     @Nullable Double queueRetentionS,
     @Nullable Double retentionS,
-    @Nullable Long standbyDiskBytes, @Nullable Long backlogLimitBytes,
+    @Nullable Long standbyDiskBytes,
+    @Nullable Long backlogLimitBytes,
     Workload.LinkSpec link,
     @Nullable Integer epochIntervalMs) {
   private static final int GROUP_SIZE = 3;
@@ -48,7 +49,8 @@ public record ClusterPlan(
         Map.of("settlement", 64),
         8,
         new HostCounts(1, 1, 1),
-        null, null,
+        null,
+        null,
         null,
         null,
         new Workload.LinkSpec(null, null, null, null, null),
@@ -64,7 +66,8 @@ public record ClusterPlan(
         HostCounts.fromWorkload(workload, Runtime.getRuntime().availableProcessors()),
         topology.queueRetentionS(),
         topology.retentionS(),
-        roundBytes(topology.standbyDiskBytes()), roundBytes(topology.backlogLimitBytes()),
+        roundBytes(topology.standbyDiskBytes()),
+        roundBytes(topology.backlogLimitBytes()),
         workload.getLink(),
         epochInterval == null ? null : Math.toIntExact(epochInterval.toMillis()));
   }
@@ -150,7 +153,8 @@ public record ClusterPlan(
               ports.allocateAddress(),
               dataRoot.resolve(name),
               hostStreams,
-              service.equals("queue") ? queueRetentionS : null, backlogLimitBytes));
+              service.equals("queue") ? queueRetentionS : null,
+              backlogLimitBytes));
     }
     return standins;
   }
@@ -173,5 +177,7 @@ public record ClusterPlan(
     return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
   }
 
-private static @Nullable Long roundBytes(@Nullable Double byteCount) { return byteCount == null ? null : Math.round(byteCount); }
+  private static @Nullable Long roundBytes(@Nullable Double byteCount) {
+    return byteCount == null ? null : Math.round(byteCount);
+  }
 }

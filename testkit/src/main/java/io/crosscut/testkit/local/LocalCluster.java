@@ -1,12 +1,12 @@
 package io.crosscut.testkit.local;
 
-import io.crosscut.core.config.NodeConfig.StandinConfig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.agent.AgentWatchdog;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigFiles;
 import io.crosscut.core.config.NodeConfig;
+import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.config.Role;
 import io.crosscut.core.storage.DataDirectory;
 import io.crosscut.core.system.PortReservation;
@@ -53,13 +53,16 @@ public final class LocalCluster implements Closeable {
   private final Map<LocalNode, Process> children = new ConcurrentHashMap<>();
   private final Map<LocalNode, Long> logStartOffsets = new ConcurrentHashMap<>();
   private boolean isEmulated;
-  private boolean timesAccesses; private Path standinConfigFile; private boolean isBackupHidden;
+  private boolean timesAccesses;
+  private Path standinConfigFile;
+  private boolean isBackupHidden;
 
   private LocalCluster(Path directory, Launcher launcher, PortReservation ports)
       throws IOException {
     this.directory = directory;
     this.config = ConfigFiles.read(getConfigFile(directory));
-    this.launcher = launcher; standinConfigFile = getConfigFile(directory);
+    this.launcher = launcher;
+    standinConfigFile = getConfigFile(directory);
     this.ports = ports;
     this.nodes = LocalNode.listNodes(config).stream().filter(node -> !isInherited(node)).toList();
     processes.putAll(NodeProcessFinder.findProcesses(getConfigFile(directory), nodes));
@@ -120,23 +123,38 @@ public final class LocalCluster implements Closeable {
   }
 
   /**
- * Gives the stand-ins a configuration file of their own, which has only their tables while {@code isHidden}.
- * The first call must precede their start.
- */
-public synchronized void setBackupHidden(boolean isHidden) throws IOException {
-standinConfigFile = directory.resolve("standins.toml"); isBackupHidden = isHidden;
-ConfigFiles.write(new SystemDisk(), standinConfigFile, deriveConfig(config.standins(), !isHidden)); }
+   * Gives the stand-ins a configuration file of their own, which has only their tables while {@code
+   * isHidden}. The first call must precede their start.
+   */
+  public synchronized void setBackupHidden(boolean isHidden) throws IOException {
+    standinConfigFile = directory.resolve("standins.toml");
+    isBackupHidden = isHidden;
+    ConfigFiles.write(
+        new SystemDisk(), standinConfigFile, deriveConfig(config.standins(), !isHidden));
+  }
 
-/** Appends {@code stream} to the table of the stand-in {@code name} in the configuration file. */
-public synchronized void addStream(String name, String stream) throws IOException {
-StandinConfig standin = config.getStandin(name);
-List<StandinConfig> standins = new ArrayList<>(config.standins());
-standins.set(standins.indexOf(standin), new StandinConfig(name, standin.service(), standin.address(), standin.dataDirectory(), Stream.concat(standin.streams().stream(), Stream.of(stream)).toList(), standin.retentionS(), standin.backlogLimitBytes()));
-config = deriveConfig(standins, true);
-ConfigFiles.write(new SystemDisk(), getConfigFile(), config);
-if (!standinConfigFile.equals(getConfigFile())) { setBackupHidden(isBackupHidden); } }
+  /** Appends {@code stream} to the table of the stand-in {@code name} in the configuration file. */
+  public synchronized void addStream(String name, String stream) throws IOException {
+    StandinConfig standin = config.getStandin(name);
+    List<StandinConfig> standins = new ArrayList<>(config.standins());
+    standins.set(
+        standins.indexOf(standin),
+        new StandinConfig(
+            name,
+            standin.service(),
+            standin.address(),
+            standin.dataDirectory(),
+            Stream.concat(standin.streams().stream(), Stream.of(stream)).toList(),
+            standin.retentionS(),
+            standin.backlogLimitBytes()));
+    config = deriveConfig(standins, true);
+    ConfigFiles.write(new SystemDisk(), getConfigFile(), config);
+    if (!standinConfigFile.equals(getConfigFile())) {
+      setBackupHidden(isBackupHidden);
+    }
+  }
 
-public ClusterConfig getConfig() {
+  public ClusterConfig getConfig() {
     return config;
   }
 
@@ -341,6 +359,18 @@ public ClusterConfig getConfig() {
     ports.close();
   }
 
-private ClusterConfig deriveConfig(List<StandinConfig> standins, boolean withBackup) {
-return new ClusterConfig(config.clusterId(), config.timeline(), config.epochIntervalMs(), config.maxClockErrorMs(), config.retentionS(), config.controlDirectory(), withBackup ? config.coordinators() : List.of(), withBackup ? config.standbys() : List.of(), standins, withBackup ? config.agents() : List.of(), withBackup ? config.link() : null); }
+  private ClusterConfig deriveConfig(List<StandinConfig> standins, boolean withBackup) {
+    return new ClusterConfig(
+        config.clusterId(),
+        config.timeline(),
+        config.epochIntervalMs(),
+        config.maxClockErrorMs(),
+        config.retentionS(),
+        config.controlDirectory(),
+        withBackup ? config.coordinators() : List.of(),
+        withBackup ? config.standbys() : List.of(),
+        standins,
+        withBackup ? config.agents() : List.of(),
+        withBackup ? config.link() : null);
+  }
 }

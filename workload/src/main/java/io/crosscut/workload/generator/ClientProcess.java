@@ -105,9 +105,11 @@ public final class ClientProcess {
     return incarnation;
   }
 
-  synchronized void updateDirectory(ServiceDirectory directory) { incarnation.library.updateDirectory(directory); }
+  synchronized void updateDirectory(ServiceDirectory directory) {
+    incarnation.library.updateDirectory(directory);
+  }
 
-boolean isDown() {
+  boolean isDown() {
     return isDown;
   }
 

@@ -1,6 +1,5 @@
 package io.crosscut.workload.generator;
 
-import java.util.function.Consumer;
 import io.crosscut.core.UsageException;
 import io.crosscut.standinclient.ServiceDirectory;
 import io.crosscut.standinclient.StandinClient;
@@ -19,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -36,13 +36,15 @@ final class Clients implements Closeable {
   private final Map<String, StreamGroup> topics = new TreeMap<>();
 
   /** Only routes keys, so it opens no connection. */
-private final StandinClient router;
+  private final StandinClient router;
 
-private volatile ServiceDirectory currentDirectory;
+  private volatile ServiceDirectory currentDirectory;
 
   Clients(ServiceDirectory directory, int clientCount) {
-    currentDirectory = directory; processes =
-        Stream.generate(() -> new ClientProcess(() -> new StandinClient(currentDirectory, OUTAGE_TIMEOUT)))
+    currentDirectory = directory;
+    processes =
+        Stream.generate(
+                () -> new ClientProcess(() -> new StandinClient(currentDirectory, OUTAGE_TIMEOUT)))
             .limit(clientCount)
             .toList();
     router = new StandinClient(directory);
@@ -81,13 +83,21 @@ private volatile ServiceDirectory currentDirectory;
     return receiver;
   }
 
-  /** Starts to use the partitions that {@code directory} adds, after passing each to {@code onNewStream}. */
-void addPartitions(ServiceDirectory directory, Consumer<String> onNewStream) {
-currentDirectory = directory;
-processes.forEach(process -> process.updateDirectory(directory));
-topics.forEach((topic, group) -> directory.getTopicStreams(topic).stream().skip(group.getStreamCount()).forEach(onNewStream.andThen(stream -> addStream(group, stream)))); }
+  /**
+   * Starts to use the partitions that {@code directory} adds, after passing each to {@code
+   * onNewStream}.
+   */
+  void addPartitions(ServiceDirectory directory, Consumer<String> onNewStream) {
+    currentDirectory = directory;
+    processes.forEach(process -> process.updateDirectory(directory));
+    topics.forEach(
+        (topic, group) ->
+            directory.getTopicStreams(topic).stream()
+                .skip(group.getStreamCount())
+                .forEach(onNewStream.andThen(stream -> addStream(group, stream))));
+  }
 
-List<String> getStreamNames() {
+  List<String> getStreamNames() {
     return streamNames;
   }
 

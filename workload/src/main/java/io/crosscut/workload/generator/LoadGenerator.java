@@ -1,12 +1,11 @@
 package io.crosscut.workload.generator;
 
-import io.crosscut.standinclient.StandinClient;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.crosscut.standinclient.ServiceDirectory;
+import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.wire.Limits;
 import io.crosscut.workload.ChainSpec;
 import io.crosscut.workload.Operation;
@@ -16,12 +15,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -45,7 +44,10 @@ public final class LoadGenerator implements Closeable {
   private final @Nullable History history;
   private final LoadContext context;
   private final List<LoadWorker> workers;
-  private final List<PartitionConsumer> consumers = new CopyOnWriteArrayList<>(); private final List<ChainPlan> chains; private final int[] consumerCountsByChain; private final SplittableRandom random;
+  private final List<PartitionConsumer> consumers = new CopyOnWriteArrayList<>();
+  private final List<ChainPlan> chains;
+  private final int[] consumerCountsByChain;
+  private final SplittableRandom random;
   private final InitialDataLoader initialData;
   private final Thread arrivalThread;
   private boolean isPrepared;
@@ -69,7 +71,8 @@ public final class LoadGenerator implements Closeable {
         IntStream.range(0, WORKER_COUNT)
             .mapToObj(index -> new LoadWorker(context, index, maxRequestBytes / WORKER_COUNT))
             .toList();
-    chains = IntStream.range(0, workload.chains().size())
+    chains =
+        IntStream.range(0, workload.chains().size())
             .mapToObj(index -> ChainPlan.resolveChain(context, index))
             .toList();
     initialData = new InitialDataLoader(context, workers, random.split());
@@ -78,9 +81,12 @@ public final class LoadGenerator implements Closeable {
             .daemon()
             .name("load-arrivals")
             .unstarted(new ArrivalScheduler(context, workers, chains, random.split()));
-    consumerCountsByChain = new int[chains.size()]; createMissingConsumers(); }
+    consumerCountsByChain = new int[chains.size()];
+    createMissingConsumers();
+  }
 
-private void createMissingConsumers() { for (ChainPlan chain : chains) {
+  private void createMissingConsumers() {
+    for (ChainPlan chain : chains) {
       ChainSpec.Consume source = chain.spec().consume();
       int partitionCount =
           source == null
@@ -92,7 +98,10 @@ private void createMissingConsumers() { for (ChainPlan chain : chains) {
       while (consumerCountsByChain[chain.index()] < partitionCount) {
         consumers.add(
             new PartitionConsumer(
-                workers.get(consumers.size() % WORKER_COUNT), chain, consumerCountsByChain[chain.index()]++, random.nextLong()));
+                workers.get(consumers.size() % WORKER_COUNT),
+                chain,
+                consumerCountsByChain[chain.index()]++,
+                random.nextLong()));
       }
     }
   }
@@ -208,22 +217,34 @@ private void createMissingConsumers() { for (ChainPlan chain : chains) {
   }
 
   /**
- * Publishes to and consumes from the partitions that {@code extended} adds. Throws, and changes nothing, unless
- * their servers answer for them within {@code timeout}. One thread may call it at a time.
- */
-public void addPartitions(ServiceDirectory extended, Duration timeout) throws IOException, InterruptedException {
-try (StandinClient probe = new StandinClient(extended)) {
- for (String topic : extended.getTopics()) {
-  for (int partition = context.clients.getStreams(Operation.QUEUE_PUBLISH, topic).getStreamCount(); partition < extended.getTopicStreams(topic).size(); partition++) {
-   probe.getQueue().fetchOffset(topic, partition, "probe").get(timeout.toMillis(), MILLISECONDS);
- }}
-} catch (ExecutionException | TimeoutException e) { throw new IOException("an added partition is not served", e); }
-context.clients.addPartitions(extended, context.recorder::addStream);
-int startedCount = consumers.size();
-createMissingConsumers();
-consumers.stream().skip(startedCount).forEach(PartitionConsumer::start); }
+   * Publishes to and consumes from the partitions that {@code extended} adds. Throws, and changes
+   * nothing, unless their servers answer for them within {@code timeout}. One thread may call it at
+   * a time.
+   */
+  public void addPartitions(ServiceDirectory extended, Duration timeout)
+      throws IOException, InterruptedException {
+    try (StandinClient probe = new StandinClient(extended)) {
+      for (String topic : extended.getTopics()) {
+        for (int partition =
+                context.clients.getStreams(Operation.QUEUE_PUBLISH, topic).getStreamCount();
+            partition < extended.getTopicStreams(topic).size();
+            partition++) {
+          probe
+              .getQueue()
+              .fetchOffset(topic, partition, "probe")
+              .get(timeout.toMillis(), MILLISECONDS);
+        }
+      }
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("an added partition is not served", e);
+    }
+    context.clients.addPartitions(extended, context.recorder::addStream);
+    int startedCount = consumers.size();
+    createMissingConsumers();
+    consumers.stream().skip(startedCount).forEach(PartitionConsumer::start);
+  }
 
-/** Returns the bytes sent by uploads that were abandoned or have not ended. */
+  /** Returns the bytes sent by uploads that were abandoned or have not ended. */
   public long getUnfinishedUploadBytes() {
     return context.unfinishedUploadBytes.get();
   }

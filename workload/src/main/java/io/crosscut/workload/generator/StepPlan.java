@@ -60,7 +60,7 @@ record StepPlan(
     int label =
         context.recorder.addLabel(
             chain.name() + "." + requireNonNullElse(spec.id(), "steps[" + index + "]"), spec.op());
-    
+
     return new StepPlan(
         spec,
         label,
@@ -73,9 +73,13 @@ record StepPlan(
         referenceSlots);
   }
 
-  int getOperationCount() { return key.form() == KeyForm.EACH_SHARD ? Math.max(spec.getCount(), streams.getStreamCount()) : spec.getCount(); }
+  int getOperationCount() {
+    return key.form() == KeyForm.EACH_SHARD
+        ? Math.max(spec.getCount(), streams.getStreamCount())
+        : spec.getCount();
+  }
 
-Operation getOperation() {
+  Operation getOperation() {
     return spec.op();
   }
 

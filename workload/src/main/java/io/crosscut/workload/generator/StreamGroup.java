@@ -1,7 +1,7 @@
 package io.crosscut.workload.generator;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
-import it.unimi.dsi.fastutil.HashCommon; import java.util.List;
 import java.util.function.ToIntFunction;
 
 /**
@@ -37,6 +37,9 @@ record StreamGroup(List<Member> members, int routedCount, ToIntFunction<String> 
     return isIndex ? Integer.parseInt(prefix) % getStreamCount() : hashKey(prefix);
   }
 
-/** The library routes no key to an appended partition, so this gives each its share. */
-private int hashKey(String key) { int partition = Math.floorMod(HashCommon.mix(key.hashCode()), getStreamCount()); return partition >= routedCount ? partition : router.applyAsInt(key); }
+  /** The library routes no key to an appended partition, so this gives each its share. */
+  private int hashKey(String key) {
+    int partition = Math.floorMod(HashCommon.mix(key.hashCode()), getStreamCount());
+    return partition >= routedCount ? partition : router.applyAsInt(key);
+  }
 }
