@@ -70,13 +70,19 @@ final class FreshnessAnalysis {
   }
 
   /** Returns null unless the measured time had both compaction and none. */
-BenchReport.@Nullable Compaction measureCompaction(StatusLog statuses) {
-Interval measured = new Interval(run.getMeasuredFromNanos(), run.loadEndNanos());
-List<Interval> during = statuses.findIntervals(measured, StatusLog.Entry::isCompacting);
-List<Interval> outside = statuses.findIntervals(measured, status -> !status.isCompacting());
-return during.isEmpty() || outside.isEmpty() ? null : new BenchReport.Compaction(during.stream().mapToLong(Interval::getLengthNanos).sum() / 1e9, measureIntervals(during), measureIntervals(outside)); }
+  BenchReport.@Nullable Compaction measureCompaction(StatusLog statuses) {
+    Interval measured = new Interval(run.getMeasuredFromNanos(), run.loadEndNanos());
+    List<Interval> during = statuses.findIntervals(measured, StatusLog.Entry::isCompacting);
+    List<Interval> outside = statuses.findIntervals(measured, status -> !status.isCompacting());
+    return during.isEmpty() || outside.isEmpty()
+        ? null
+        : new BenchReport.Compaction(
+            during.stream().mapToLong(Interval::getLengthNanos).sum() / 1e9,
+            measureIntervals(during),
+            measureIntervals(outside));
+  }
 
-private Percentiles measureIntervals(List<Interval> intervals) {
+  private Percentiles measureIntervals(List<Interval> intervals) {
     return lossWindow.measureLoss(intervals).windowMs();
   }
 

@@ -189,7 +189,12 @@ final class ReportBuilder {
     RunRequirements requirements = new RunRequirements(run);
     requirements.checkBurst(link, boundMs, freshness.listMaximaBySecond());
     requirements.checkGaps(observer.getCuts().listGaps());
-    requirements.checkResourceBounds(); requirements.checkSeeding(observer); BenchReport.Compaction compaction = freshness.measureCompaction(observer.getStatuses()); if (compaction != null) { requirements.checkCompaction(compaction); }
+    requirements.checkResourceBounds();
+    requirements.checkSeeding(observer);
+    BenchReport.Compaction compaction = freshness.measureCompaction(observer.getStatuses());
+    if (compaction != null) {
+      requirements.checkCompaction(compaction);
+    }
     return new BackupFigures(
         summary.windowMs(),
         summarizeAges(observations.ages()),
@@ -197,7 +202,8 @@ final class ReportBuilder {
         new BandwidthBound(boundMs),
         link,
         run.faults().stream().map(new FaultAnalysis(run, freshness, epochs)::measureFault).toList(),
-        requirements.listRequirements(), compaction,
+        requirements.listRequirements(),
+        compaction,
         run.context().workload().getSchedule().freshness().stream()
             .flatMap(window -> freshness.measureWindow(window).stream())
             .toList(),

@@ -1,7 +1,5 @@
 package io.crosscut.testkit.bench;
 
-import io.crosscut.testkit.bench.BenchReport.BandwidthBound;
-import java.util.Collections;
 import io.crosscut.catalog.ClusterStatus;
 import io.crosscut.testkit.bench.BenchReport.FaultResult;
 import io.crosscut.testkit.bench.BenchReport.FreshnessResult;
@@ -10,6 +8,7 @@ import io.crosscut.testkit.bench.BenchReport.RestoreResult;
 import io.crosscut.workload.check.Percentiles;
 import io.crosscut.workload.generator.LoadCounters;
 import io.crosscut.workload.generator.LoadReport.Rates;
+import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
@@ -57,7 +56,13 @@ public final class ReportFormatter {
         formatRow(
             "Peak RSS, MB",
             formatByKey(report.peakRssBytes(), bytes -> Long.toString(bytes / 1_000_000))));
-    text.append(formatRow("Peak disk, MB", formatByKey(report.diskBytesBySecond(), series -> Long.toString(Collections.max(series) / 1_000_000)))); for (FaultResult fault : report.faults()) {
+    text.append(
+        formatRow(
+            "Peak disk, MB",
+            formatByKey(
+                report.diskBytesBySecond(),
+                series -> Long.toString(Collections.max(series) / 1_000_000))));
+    for (FaultResult fault : report.faults()) {
       text.append(formatRow("Fault", formatFault(fault)));
       fault
           .requirements()
@@ -68,7 +73,18 @@ public final class ReportFormatter {
         .requirements()
         .forEach(
             requirement -> text.append(formatRow("Requirement", formatRequirement(requirement))));
-    if (report.compaction() != null) { text.append(formatRow("Compaction", String.format(Locale.ROOT, "%.1f s; loss window p99 %.1f ms during it, %.1f ms outside it", report.compaction().seconds(), report.compaction().lossWindowDuringMs().p99(), report.compaction().lossWindowOutsideMs().p99()))); } if (report.leaderChanges() > 0) {
+    if (report.compaction() != null) {
+      text.append(
+          formatRow(
+              "Compaction",
+              String.format(
+                  Locale.ROOT,
+                  "%.1f s; loss window p99 %.1f ms during it, %.1f ms outside it",
+                  report.compaction().seconds(),
+                  report.compaction().lossWindowDuringMs().p99(),
+                  report.compaction().lossWindowOutsideMs().p99())));
+    }
+    if (report.leaderChanges() > 0) {
       text.append(formatRow("Leader changes", Integer.toString(report.leaderChanges())));
     }
     report

@@ -1,12 +1,12 @@
 package io.crosscut.testkit.bench;
 
-import io.crosscut.workload.check.Interval;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.core.config.Role;
 import io.crosscut.testkit.fault.AppliedFault;
 import io.crosscut.workload.Schedule;
 import io.crosscut.workload.Workload;
+import io.crosscut.workload.check.Interval;
 import io.crosscut.workload.check.Observations;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -119,19 +119,41 @@ final class RunRequirements {
     }
   }
 
-  /** A backup that starts late must show its progress before its first cut, and save that during load. */
-void checkSeeding(BackupObserver observer) {
-double startS = run.context().workload().getTopology().getBackupStartsAtS();
-if (startS > 0) {
-Timeline timeline = run.context().timeline();
-List<Interval> seeding = observer.getStatuses().findIntervals(new Interval(timeline.toNanos(startS), run.loadEndNanos()), StatusLog.Entry::isSeeding);
-boolean isSeeded = !seeding.isEmpty() && observer.getSavedEpochAt(seeding.getFirst().fromNanos()) == 0 && observer.getSavedEpochAt(run.loadEndNanos()) > 0;
-requirements.add(Requirement.requireAtMost("seeding_s", isSeeded ? timeline.toSeconds(seeding.getLast().toNanos()) - startS : null, getLoadS() - startS));
-}}
+  /**
+   * A backup that starts late must show its progress before its first cut, and save that during
+   * load.
+   */
+  void checkSeeding(BackupObserver observer) {
+    double startS = run.context().workload().getTopology().getBackupStartsAtS();
+    if (startS > 0) {
+      Timeline timeline = run.context().timeline();
+      List<Interval> seeding =
+          observer
+              .getStatuses()
+              .findIntervals(
+                  new Interval(timeline.toNanos(startS), run.loadEndNanos()),
+                  StatusLog.Entry::isSeeding);
+      boolean isSeeded =
+          !seeding.isEmpty()
+              && observer.getSavedEpochAt(seeding.getFirst().fromNanos()) == 0
+              && observer.getSavedEpochAt(run.loadEndNanos()) > 0;
+      requirements.add(
+          Requirement.requireAtMost(
+              "seeding_s",
+              isSeeded ? timeline.toSeconds(seeding.getLast().toNanos()) - startS : null,
+              getLoadS() - startS));
+    }
+  }
 
-/** Applies without faults, which would decide both percentiles. */
-void checkCompaction(BenchReport.Compaction compaction) { if (faults.isEmpty()) {
-requirements.add(Requirement.requireAtMost("p99_during_compaction_ms", compaction.lossWindowDuringMs().p99(), MAX_GROWTH * compaction.lossWindowOutsideMs().p99())); }
+  /** Applies without faults, which would decide both percentiles. */
+  void checkCompaction(BenchReport.Compaction compaction) {
+    if (faults.isEmpty()) {
+      requirements.add(
+          Requirement.requireAtMost(
+              "p99_during_compaction_ms",
+              compaction.lossWindowDuringMs().p99(),
+              MAX_GROWTH * compaction.lossWindowOutsideMs().p99()));
+    }
   }
 
   private void checkGrowth(

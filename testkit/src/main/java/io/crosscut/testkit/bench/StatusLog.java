@@ -1,6 +1,5 @@
 package io.crosscut.testkit.bench;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.catalog.ClusterStatus;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -24,7 +24,11 @@ final class StatusLog {
    *
    * @param blockingStreams those that came with a reason
    */
-  record Entry(Set<String> blockingStreams, Map<String, String> statesByNode, boolean isCompacting, boolean isSeeding) {}
+  record Entry(
+      Set<String> blockingStreams,
+      Map<String, String> statesByNode,
+      boolean isCompacting,
+      boolean isSeeding) {}
 
   private final NavigableMap<Long, Entry> entries = new TreeMap<>();
   private final NavigableMap<Long, Map<String, Long>> heldEpochsByTime = new TreeMap<>();
@@ -39,7 +43,9 @@ final class StatusLog {
                 .filter(stream -> !stream.reason().isBlank())
                 .map(ClusterStatus.BlockingStream::stream)
                 .collect(Collectors.toSet()),
-            status.nodes().stream().collect(Collectors.toMap(NodeStatus::name, NodeStatus::state)), status.nodes().stream().anyMatch(node -> Objects.equals(node.compacting(), true)), !status.seeding().isEmpty());
+            status.nodes().stream().collect(Collectors.toMap(NodeStatus::name, NodeStatus::state)),
+            status.nodes().stream().anyMatch(node -> Objects.equals(node.compacting(), true)),
+            !status.seeding().isEmpty());
     if (entries.isEmpty() || !entries.lastEntry().getValue().equals(entry)) {
       entries.put(nanos, entry);
     }
