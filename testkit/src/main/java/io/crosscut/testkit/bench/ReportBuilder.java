@@ -218,7 +218,7 @@ final class ReportBuilder {
         "agents journaled different records for the epochs " + epochs.stream().limit(10).toList());
   }
 
-  /** Pairs each wipe and rollback of a service with the next break that was reported for it. */
+  /** Pairs each wipe and rollback of a service with the break of its generation. */
   private List<DataLoss> listDataLosses(BackupObserver observer) {
     RestorableCuts restorable = observer.getCuts().getRestorableCuts();
     List<HistoryBreak> breaks = new ArrayList<>(restorable.breaks());
@@ -228,9 +228,9 @@ final class ReportBuilder {
       if (lostTime == null) {
         continue;
       }
-      for (String source : applied.listNames(Role.STANDIN)) {
+      long savedEpoch = observer.getSavedEpochAt(applied.getAppliedNanos()); for (String source : applied.listNames(Role.STANDIN)) {
         Optional<HistoryBreak> reported =
-            breaks.stream().filter(candidate -> candidate.source().equals(source)).findFirst();
+            breaks.stream().filter(candidate -> candidate.source().equals(source)).reduce((earlier, later) -> later.generation() <= savedEpoch ? later : earlier);
         reported.ifPresent(breaks::remove);
         losses.add(
             new DataLoss(
@@ -246,7 +246,7 @@ final class ReportBuilder {
                     .orElse(null),
                 observer
                     .getCuts()
-                    .findMarkers(observer.getSavedEpochAt(applied.getAppliedNanos()))
+                    .findMarkers(savedEpoch)
                     .orElse(null)));
       }
     }

@@ -171,8 +171,7 @@ final class DiskFaultActions {
     return () -> {
       change.run();
       restart.run();
-      for (String source : sources) {
-        new OperatorActions(context).reseedAfterDivergence(source);
+      for (String agent : applied.listNames(Role.AGENT)) { new OperatorActions(context).reseedAfterDivergence(context.cluster().getConfig().getAgent(agent).source());
       }
     };
   }

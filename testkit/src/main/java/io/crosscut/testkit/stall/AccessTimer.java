@@ -1,5 +1,9 @@
 package io.crosscut.testkit.stall;
 
+import java.lang.management.ThreadInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -16,7 +20,7 @@ import java.util.concurrent.locks.LockSupport;
  * tell a wait from preemption; journal/write-stall.md has the alternatives.
  */
 final class AccessTimer {
-  private static final long IDLE = 0;
+  private static final Logger LOGGER = LoggerFactory.getLogger(AccessTimer.class); private static final long IDLE = 0;
   private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(5);
   private static final long OBSERVATION_INTERVAL_NANOS = 200_000;
 
@@ -109,7 +113,9 @@ final class AccessTimer {
     try {
       String stat = Files.readString(statFile);
       char state = stat.charAt(stat.lastIndexOf(')') + 2);
-      return state == 'S' || state == 'D';
+      ThreadInfo info = THREADS.getThreadInfo(thread.threadId());
+// A thread that sleeps on one of the JVM's own locks is runnable to Java, and not in native code.
+return state == 'D' || (state == 'S' && info != null && (info.getThreadState() != Thread.State.RUNNABLE || info.isInNative()));
     } catch (IOException threadExited) {
       return false;
     }
@@ -119,7 +125,7 @@ final class AccessTimer {
     maxWaitNanos = Math.max(maxWaitNanos, elapsedNanos);
     if (elapsedNanos > MAX_WAIT_NANOS && lastStallStartNanos != startNanos) {
       lastStallStartNanos = startNanos;
-      stallCount++;
+      stallCount++; LOGGER.warn("a control-block access has waited {} ms at {}", elapsedNanos / 1e6, List.of(thread.getStackTrace()));
     }
   }
 }

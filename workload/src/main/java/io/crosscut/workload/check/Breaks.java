@@ -70,7 +70,9 @@ final class Breaks {
     return new CutMarkers(markers.epoch(), positions, markers.endedNanos());
   }
 
-  private long computePositionOffset(int write) {
+  private History hideAcknowledgements(BitSet writes) { return breaks.isEmpty() ? history : new History(history, writes::get, this::computePositionOffset); }
+
+private long computePositionOffset(int write) {
     long offset = 0;
     for (Break earlier : breaks) {
       offset += earlier.laterWrites().get(write) ? POSITIONS_PER_BREAK : 0;
@@ -91,7 +93,7 @@ final class Breaks {
     BitSet laterWrites = new BitSet();
     boolean isLostWriteSaved = false;
     for (int write = 0; write < history.getWriteCount(); write++) {
-      if (!history.isAcknowledged(write)) {
+      if (history.getStream(write) < 0) {
         continue;
       }
       long issuedNanos = history.getIssuedNanos(write);
@@ -105,7 +107,7 @@ final class Breaks {
             firstWrite + (isTransfer ? history.getStepWriteCount(history.getStep(write)) : 1));
       }
       String positionStream = streams.get(history.getPositionStream(write));
-      if (loss.streams().contains(positionStream)) {
+      if (history.isAcknowledged(write) && loss.streams().contains(positionStream)) {
         laterWrites.set(write, acknowledgedNanos >= lostTime.toNanos());
         isLostWriteSaved |=
             lostTime.contains(issuedNanos)

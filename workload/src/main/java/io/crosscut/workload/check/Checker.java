@@ -1,5 +1,6 @@
 package io.crosscut.workload.check;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -54,7 +55,7 @@ public final class Checker {
   private final Workload workload;
   private final History history;
   private final Breaks breaks;
-  private final Map<Integer, HistoryIndex> indexesByBreakCount = new HashMap<>();
+  private final Map<Integer, HistoryIndex> indexesByBreakCount = new ConcurrentHashMap<>(); private final HistoryIndex markerIndex;
   private final NavigableMap<Long, Presence> checkedCuts = new TreeMap<>();
 
   /** Indexes {@code history}, whose generator must have stopped. Any thread may run checks. */
@@ -67,22 +68,13 @@ public final class Checker {
     this.workload = workload;
     this.history = history;
     breaks = new Breaks(history, losses);
-    Stream.concat(
-            Stream.of(0L),
-            losses.stream()
-                .flatMap(loss -> Stream.ofNullable(loss.lastEpochBefore()))
-                .map(epoch -> epoch + 1))
-        .forEach(
-            epoch ->
-                indexesByBreakCount.computeIfAbsent(
-                    breaks.countBreaksBefore(epoch),
-                    _ -> new HistoryIndex(breaks.adaptHistory(epoch))));
+    markerIndex = new HistoryIndex(breaks.adaptForMarkers()); if (losses.isEmpty()) { indexesByBreakCount.put(0, markerIndex); }
   }
 
   /** Checks ordering, closure and reported ages for every cut, and derives the loss window. */
   public AnnouncedCutsResult checkAnnouncedCuts(Observations observations) {
     double oneWayDelayMs = requireNonNullElse(workload.getLink().rttMs(), 0.0) / 2;
-    return new AnnouncedCutsCheck(getIndex(0), observations, breaks::adaptMarkers)
+    return new AnnouncedCutsCheck(markerIndex, observations, breaks::adaptMarkers)
         .checkCuts(Math.round(oneWayDelayMs * 1e6));
   }
 
@@ -143,7 +135,7 @@ public final class Checker {
   }
 
   private HistoryIndex getIndex(long epoch) {
-    return requireNonNull(indexesByBreakCount.get(breaks.countBreaksBefore(epoch)));
+    return indexesByBreakCount.computeIfAbsent(breaks.countBreaksBefore(epoch), _ -> new HistoryIndex(breaks.adaptForContent(epoch)));
   }
 
   private static void compareWithMarkers(

@@ -1,5 +1,7 @@
 package io.crosscut.workload.check;
 
+import io.crosscut.workload.Operation;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
@@ -39,7 +41,15 @@ class BreaksTest {
         .containsOnly(entry(ViolationType.DANGLING_REFERENCE, 1L));
   }
 
-  @Test
+  @Test void cutAfterBreakMayLackUnacknowledgedWriteOfEarlierCut() {
+int unacknowledged = run.issueWrite(Operation.OBJECT_PUT, ScriptedRun.OBJECTS, "unacknowledged");
+run.wipeObjects(1L, firstCut);
+Checker checker = run.createChecker();
+
+for (RestoredCut cut : List.of(run.restoreWrites(1, lostReceipt, unacknowledged, oldRow), run.restoreWrites(5, oldRow))) {
+assertThat(checker.checkRestoredCut(cut, null, run.nowNanos).violations().getExamples()).isEmpty(); } }
+
+@Test
   void lossOfSavedWritesWithoutReportedBreakIsNotExcused() {
     run.wipeObjects(null, firstCut);
 
