@@ -198,9 +198,7 @@ public final class Bench {
       samplers.requireNoFailure();
       appliedFaults = faults.listAppliedFaults();
     }
-    for (LocalNode node : context.cluster().listCrashedNodes()) {
-      findings.addError(context.cluster().describeCrash(node));
-    }
+    context.nodeFaults().listCrashes().forEach(findings::addError);
     listener.onStage("Checking the history");
     return new RunRecord(
         context,

@@ -228,9 +228,12 @@ final class ReportBuilder {
       if (lostTime == null) {
         continue;
       }
-      long savedEpoch = observer.getSavedEpochAt(applied.getAppliedNanos()); for (String source : applied.listNames(Role.STANDIN)) {
+      long savedEpoch = observer.getSavedEpochAt(applied.getAppliedNanos());
+      for (String source : applied.listNames(Role.STANDIN)) {
         Optional<HistoryBreak> reported =
-            breaks.stream().filter(candidate -> candidate.source().equals(source)).reduce((earlier, later) -> later.generation() <= savedEpoch ? later : earlier);
+            breaks.stream()
+                .filter(candidate -> candidate.source().equals(source))
+                .reduce((earlier, later) -> later.generation() <= savedEpoch ? later : earlier);
         reported.ifPresent(breaks::remove);
         losses.add(
             new DataLoss(
@@ -244,10 +247,7 @@ final class ReportBuilder {
                                     .findFirstAbsent(Math.max(1, found.lastClosedEpoch()))
                                 - 1)
                     .orElse(null),
-                observer
-                    .getCuts()
-                    .findMarkers(savedEpoch)
-                    .orElse(null)));
+                observer.getCuts().findMarkers(savedEpoch).orElse(null)));
       }
     }
     return losses;

@@ -63,7 +63,9 @@ public final class LimitedDisk extends ForwardingDisk {
     super.syncDirectory(directory);
   }
 
-  private boolean isFull() {
+  @Override public long getFreeBytes(Path directory) throws IOException { return isFull() ? 0 : super.getFreeBytes(directory); }
+
+private boolean isFull() {
     return !table.listEffects(host, HostEffect.DiskFull.class).isEmpty();
   }
 

@@ -171,7 +171,9 @@ final class DiskFaultActions {
     return () -> {
       change.run();
       restart.run();
-      for (String agent : applied.listNames(Role.AGENT)) { new OperatorActions(context).reseedAfterDivergence(context.cluster().getConfig().getAgent(agent).source());
+      for (String agent : applied.listNames(Role.AGENT)) {
+        new OperatorActions(context)
+            .reseedAfterDivergence(context.cluster().getConfig().getAgent(agent).source());
       }
     };
   }

@@ -1,5 +1,6 @@
 package io.crosscut.testkit.fault;
 
+import io.crosscut.testkit.emulation.LimitedDisk;
 import io.crosscut.core.config.Role;
 import io.crosscut.testkit.local.LocalCluster;
 import io.crosscut.testkit.local.LocalNode;
@@ -20,7 +21,7 @@ public final class NodeFaults {
   private final List<LocalNode> stoppedNodes = new ArrayList<>();
   private final List<LocalNode> pausedNodes = new ArrayList<>();
 
-  private final List<ClientProcess> clients;
+  private final List<ClientProcess> clients; private final List<String> earlierCrashes = new ArrayList<>();
   private final List<Interval> quorumOutages = new ArrayList<>();
 
   public NodeFaults(LocalCluster cluster, List<ClientProcess> clients) {
@@ -30,7 +31,8 @@ public final class NodeFaults {
 
   public synchronized void killNodes(List<LocalNode> nodes)
       throws IOException, InterruptedException {
-    stoppedNodes.addAll(nodes);
+    // fill_disk kills the nodes that exit on its error.
+describeCrashes(nodes).stream().filter(crash -> !crash.contains(LimitedDisk.NO_SPACE_MESSAGE)).forEach(earlierCrashes::add); stoppedNodes.addAll(nodes);
     selectClients(nodes).forEach(ClientProcess::killProcess);
     cluster.killNodes(nodes);
     trackQuorum();
@@ -60,7 +62,10 @@ public final class NodeFaults {
     selectClients(releasedNodes).forEach(client -> client.setPaused(false));
   }
 
-  /** Returns when faults held all standbys but at most one. */
+  /** Describes each exit that no fault caused, even if a later fault has restarted the node. */
+public synchronized List<String> listCrashes() throws IOException { return Stream.concat(earlierCrashes.stream(), describeCrashes(cluster.listNodes()).stream()).toList(); }
+
+/** Returns when faults held all standbys but at most one. */
   public synchronized List<Interval> listQuorumOutages() {
     return List.copyOf(quorumOutages);
   }
@@ -93,4 +98,7 @@ public final class NodeFaults {
               : new Interval(System.nanoTime(), Long.MAX_VALUE));
     }
   }
+
+private List<String> describeCrashes(List<LocalNode> nodes) throws IOException { List<String> crashes = new ArrayList<>();
+for (LocalNode node : nodes) { if (cluster.hasCrashed(node)) { crashes.add(cluster.describeCrash(node)); } } return crashes; }
 }

@@ -1,26 +1,27 @@
 package io.crosscut.testkit.stall;
 
-import java.lang.management.ThreadInfo;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Times the accesses of one thread. A second thread inspects an access that is still running, to
  * tell a wait from preemption; journal/write-stall.md has the alternatives.
  */
 final class AccessTimer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(AccessTimer.class); private static final long IDLE = 0;
+  private static final Logger LOGGER = LoggerFactory.getLogger(AccessTimer.class);
+  private static final long IDLE = 0;
   private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(5);
   private static final long OBSERVATION_INTERVAL_NANOS = 200_000;
 
@@ -114,8 +115,12 @@ final class AccessTimer {
       String stat = Files.readString(statFile);
       char state = stat.charAt(stat.lastIndexOf(')') + 2);
       ThreadInfo info = THREADS.getThreadInfo(thread.threadId());
-// A thread that sleeps on one of the JVM's own locks is runnable to Java, and not in native code.
-return state == 'D' || (state == 'S' && info != null && (info.getThreadState() != Thread.State.RUNNABLE || info.isInNative()));
+      // A thread that sleeps on one of the JVM's own locks is runnable to Java, and not in native
+      // code.
+      return state == 'D'
+          || (state == 'S'
+              && info != null
+              && (info.getThreadState() != Thread.State.RUNNABLE || info.isInNative()));
     } catch (IOException threadExited) {
       return false;
     }
@@ -125,7 +130,11 @@ return state == 'D' || (state == 'S' && info != null && (info.getThreadState() !
     maxWaitNanos = Math.max(maxWaitNanos, elapsedNanos);
     if (elapsedNanos > MAX_WAIT_NANOS && lastStallStartNanos != startNanos) {
       lastStallStartNanos = startNanos;
-      stallCount++; LOGGER.warn("a control-block access has waited {} ms at {}", elapsedNanos / 1e6, List.of(thread.getStackTrace()));
+      stallCount++;
+      LOGGER.warn(
+          "a control-block access has waited {} ms at {}",
+          elapsedNanos / 1e6,
+          List.of(thread.getStackTrace()));
     }
   }
 }

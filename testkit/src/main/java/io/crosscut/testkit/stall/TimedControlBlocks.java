@@ -25,7 +25,8 @@ public final class TimedControlBlocks implements ControlBlockDirectory, Closeabl
   public static final String OPTION = "--access-times-dir";
 
   private static final long INSPECTION_INTERVAL_MS = 2;
-  private static final int WARM_UP_ACCESS_COUNT = 1000; private static final long OUTPUT_INTERVAL_MS = 100;
+  private static final int WARM_UP_ACCESS_COUNT = 1000;
+  private static final long OUTPUT_INTERVAL_MS = 100;
 
   private final ControlBlockDirectory blocks;
   private final FileChannel outputFile;
@@ -101,7 +102,9 @@ public final class TimedControlBlocks implements ControlBlockDirectory, Closeabl
     TimedBlock(ControlBlock block) {
       this.block = block;
       // The JVM generates classes during its first accesses, which takes milliseconds.
-for (int count = 0; count < WARM_UP_ACCESS_COUNT; count++) { block.store(Field.READY, block.load(Field.READY)); }
+      for (int count = 0; count < WARM_UP_ACCESS_COUNT; count++) {
+        block.store(Field.READY, block.load(Field.READY));
+      }
     }
 
     @Override

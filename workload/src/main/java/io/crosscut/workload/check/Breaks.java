@@ -45,14 +45,14 @@ final class Breaks {
     return lostWrites;
   }
 
-  /**
-   * Returns the history in which the {@link #findLostWrites} of {@code epoch} are unacknowledged.
-   */
-  History adaptHistory(long epoch) {
-    return breaks.isEmpty()
-        ? history
-        : new History(history, findLostWrites(epoch)::get, this::computePositionOffset);
-  }
+  /** Returns the history against which markers are checked. */
+History adaptForMarkers() { return hideAcknowledgements(findLostWrites(0)); }
+
+/** Returns the history of cut {@code epoch}, where each offset belongs to one acknowledged write. */
+History adaptForContent(long epoch) {
+BitSet hiddenWrites = findLostWrites(epoch);
+breaks.stream().filter(later -> later.lastEpoch() >= epoch).forEach(later -> hiddenWrites.or(later.laterWrites()));
+return hideAcknowledgements(hiddenWrites); }
 
   CutMarkers adaptMarkers(CutMarkers markers) {
     if (breaks.isEmpty()) {
@@ -70,9 +70,13 @@ final class Breaks {
     return new CutMarkers(markers.epoch(), positions, markers.endedNanos());
   }
 
-  private History hideAcknowledgements(BitSet writes) { return breaks.isEmpty() ? history : new History(history, writes::get, this::computePositionOffset); }
+  private History hideAcknowledgements(BitSet writes) {
+    return breaks.isEmpty()
+        ? history
+        : new History(history, writes::get, this::computePositionOffset);
+  }
 
-private long computePositionOffset(int write) {
+  private long computePositionOffset(int write) {
     long offset = 0;
     for (Break earlier : breaks) {
       offset += earlier.laterWrites().get(write) ? POSITIONS_PER_BREAK : 0;

@@ -1,19 +1,16 @@
 package io.crosscut.workload.check;
 
-import java.util.concurrent.ConcurrentHashMap;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.workload.Workload;
 import io.crosscut.workload.check.Observations.CutMarkers;
 import io.crosscut.workload.history.History;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +52,8 @@ public final class Checker {
   private final Workload workload;
   private final History history;
   private final Breaks breaks;
-  private final Map<Integer, HistoryIndex> indexesByBreakCount = new ConcurrentHashMap<>(); private final HistoryIndex markerIndex;
+  private final Map<Integer, HistoryIndex> indexesByBreakCount = new ConcurrentHashMap<>();
+  private final HistoryIndex markerIndex;
   private final NavigableMap<Long, Presence> checkedCuts = new TreeMap<>();
 
   /** Indexes {@code history}, whose generator must have stopped. Any thread may run checks. */
@@ -68,7 +66,10 @@ public final class Checker {
     this.workload = workload;
     this.history = history;
     breaks = new Breaks(history, losses);
-    markerIndex = new HistoryIndex(breaks.adaptForMarkers()); if (losses.isEmpty()) { indexesByBreakCount.put(0, markerIndex); }
+    markerIndex = new HistoryIndex(breaks.adaptForMarkers());
+    if (losses.isEmpty()) {
+      indexesByBreakCount.put(0, markerIndex);
+    }
   }
 
   /** Checks ordering, closure and reported ages for every cut, and derives the loss window. */
@@ -135,7 +136,8 @@ public final class Checker {
   }
 
   private HistoryIndex getIndex(long epoch) {
-    return indexesByBreakCount.computeIfAbsent(breaks.countBreaksBefore(epoch), _ -> new HistoryIndex(breaks.adaptForContent(epoch)));
+    return indexesByBreakCount.computeIfAbsent(
+        breaks.countBreaksBefore(epoch), _ -> new HistoryIndex(breaks.adaptForContent(epoch)));
   }
 
   private static void compareWithMarkers(

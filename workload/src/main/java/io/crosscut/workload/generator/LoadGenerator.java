@@ -241,7 +241,10 @@ public final class LoadGenerator implements Closeable {
     context.clients.addPartitions(extended, context.recorder::addStream);
     int startedCount = consumers.size();
     createMissingConsumers();
-    for (PartitionConsumer consumer : consumers.subList(startedCount, consumers.size())) { consumer.setStartOffset(0); consumer.start(); }
+    for (PartitionConsumer consumer : consumers.subList(startedCount, consumers.size())) {
+      consumer.setStartOffset(0);
+      consumer.start();
+    }
   }
 
   /** Returns the bytes sent by uploads that were abandoned or have not ended. */

@@ -112,10 +112,16 @@ final class PartitionConsumer {
   CompletableFuture<Void> fetchStartOffset() {
     return getQueue()
         .fetchOffset(source.topic(), partition, source.group())
-        .thenAccept(offset -> setStartOffset(offset.orElse(0))); }
+        .thenAccept(offset -> setStartOffset(offset.orElse(0)));
+  }
 
-void setStartOffset(long offset) { fetchOffset = offset; finishedOffset = offset; committedOffset = offset;
-context.recorder.addConsumerStart(new History.ConsumerStart(source.topic(), source.group(), partition, stream, offset)); }
+  void setStartOffset(long offset) {
+    fetchOffset = offset;
+    finishedOffset = offset;
+    committedOffset = offset;
+    context.recorder.addConsumerStart(
+        new History.ConsumerStart(source.topic(), source.group(), partition, stream, offset));
+  }
 
   void start() {
     client.runAfterKill(() -> worker.executeTask(this::startSuccessor));

@@ -1,11 +1,11 @@
 package io.crosscut.workload.check;
 
-import io.crosscut.workload.Operation;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
+import io.crosscut.workload.Operation;
 import io.crosscut.workload.check.Observations.CutMarkers;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BreaksTest {
@@ -41,15 +41,23 @@ class BreaksTest {
         .containsOnly(entry(ViolationType.DANGLING_REFERENCE, 1L));
   }
 
-  @Test void cutAfterBreakMayLackUnacknowledgedWriteOfEarlierCut() {
-int unacknowledged = run.issueWrite(Operation.OBJECT_PUT, ScriptedRun.OBJECTS, "unacknowledged");
-run.wipeObjects(1L, firstCut);
-Checker checker = run.createChecker();
+  @Test
+  void cutAfterBreakMayLackUnacknowledgedWriteOfEarlierCut() {
+    int unacknowledged =
+        run.issueWrite(Operation.OBJECT_PUT, ScriptedRun.OBJECTS, "unacknowledged");
+    run.wipeObjects(1L, firstCut);
+    Checker checker = run.createChecker();
 
-for (RestoredCut cut : List.of(run.restoreWrites(1, lostReceipt, unacknowledged, oldRow), run.restoreWrites(5, oldRow))) {
-assertThat(checker.checkRestoredCut(cut, null, run.nowNanos).violations().getExamples()).isEmpty(); } }
+    for (RestoredCut cut :
+        List.of(
+            run.restoreWrites(1, lostReceipt, unacknowledged, oldRow),
+            run.restoreWrites(5, oldRow))) {
+      assertThat(checker.checkRestoredCut(cut, null, run.nowNanos).violations().getExamples())
+          .isEmpty();
+    }
+  }
 
-@Test
+  @Test
   void lossOfSavedWritesWithoutReportedBreakIsNotExcused() {
     run.wipeObjects(null, firstCut);
 
