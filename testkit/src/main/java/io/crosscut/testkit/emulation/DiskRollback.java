@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the disk of a stopped node from its {@link UndoJournal}. */
@@ -40,14 +39,7 @@ public final class DiskRollback implements Closeable {
 
   /** Deletes {@code directory} with its content. */
   public void deleteDirectory(Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path file : paths.filter(Files::isRegularFile).toList()) {
-          disk.delete(file);
-        }
-      }
-    }
-    Directories.deleteRecursively(directory);
+    disk.deleteRecursively(directory);
   }
 
   @Override

@@ -63,9 +63,12 @@ public final class LimitedDisk extends ForwardingDisk {
     super.syncDirectory(directory);
   }
 
-  @Override public long getFreeBytes(Path directory) throws IOException { return isFull() ? 0 : super.getFreeBytes(directory); }
+  @Override
+  public long getFreeBytes(Path directory) throws IOException {
+    return isFull() ? 0 : super.getFreeBytes(directory);
+  }
 
-private boolean isFull() {
+  private boolean isFull() {
     return !table.listEffects(host, HostEffect.DiskFull.class).isEmpty();
   }
 

@@ -49,7 +49,10 @@ final class UndoJournal implements Closeable {
   }
 
   /** Returns a new hard link to {@code file}; null if that does not exist or is a directory. */
-  @Nullable String retainFile(Path file) throws IOException { if (Files.isDirectory(file)) { return null; }
+  @Nullable String retainFile(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      return null;
+    }
     try {
       return Files.createLink(
               linkDirectory.resolve(Long.toString(linkCount.incrementAndGet())), file)

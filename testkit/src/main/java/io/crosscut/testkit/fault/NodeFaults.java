@@ -1,7 +1,7 @@
 package io.crosscut.testkit.fault;
 
-import io.crosscut.testkit.emulation.LimitedDisk;
 import io.crosscut.core.config.Role;
+import io.crosscut.testkit.emulation.LimitedDisk;
 import io.crosscut.testkit.local.LocalCluster;
 import io.crosscut.testkit.local.LocalNode;
 import io.crosscut.testkit.process.Signal;
@@ -21,7 +21,8 @@ public final class NodeFaults {
   private final List<LocalNode> stoppedNodes = new ArrayList<>();
   private final List<LocalNode> pausedNodes = new ArrayList<>();
 
-  private final List<ClientProcess> clients; private final List<String> earlierCrashes = new ArrayList<>();
+  private final List<ClientProcess> clients;
+  private final List<String> earlierCrashes = new ArrayList<>();
   private final List<Interval> quorumOutages = new ArrayList<>();
 
   public NodeFaults(LocalCluster cluster, List<ClientProcess> clients) {
@@ -32,7 +33,10 @@ public final class NodeFaults {
   public synchronized void killNodes(List<LocalNode> nodes)
       throws IOException, InterruptedException {
     // fill_disk kills the nodes that exit on its error.
-describeCrashes(nodes).stream().filter(crash -> !crash.contains(LimitedDisk.NO_SPACE_MESSAGE)).forEach(earlierCrashes::add); stoppedNodes.addAll(nodes);
+    describeCrashes(nodes).stream()
+        .filter(crash -> !crash.contains(LimitedDisk.NO_SPACE_MESSAGE))
+        .forEach(earlierCrashes::add);
+    stoppedNodes.addAll(nodes);
     selectClients(nodes).forEach(ClientProcess::killProcess);
     cluster.killNodes(nodes);
     trackQuorum();
@@ -63,9 +67,12 @@ describeCrashes(nodes).stream().filter(crash -> !crash.contains(LimitedDisk.NO_S
   }
 
   /** Describes each exit that no fault caused, even if a later fault has restarted the node. */
-public synchronized List<String> listCrashes() throws IOException { return Stream.concat(earlierCrashes.stream(), describeCrashes(cluster.listNodes()).stream()).toList(); }
+  public synchronized List<String> listCrashes() throws IOException {
+    return Stream.concat(earlierCrashes.stream(), describeCrashes(cluster.listNodes()).stream())
+        .toList();
+  }
 
-/** Returns when faults held all standbys but at most one. */
+  /** Returns when faults held all standbys but at most one. */
   public synchronized List<Interval> listQuorumOutages() {
     return List.copyOf(quorumOutages);
   }
@@ -99,6 +106,13 @@ public synchronized List<String> listCrashes() throws IOException { return Strea
     }
   }
 
-private List<String> describeCrashes(List<LocalNode> nodes) throws IOException { List<String> crashes = new ArrayList<>();
-for (LocalNode node : nodes) { if (cluster.hasCrashed(node)) { crashes.add(cluster.describeCrash(node)); } } return crashes; }
+  private List<String> describeCrashes(List<LocalNode> nodes) throws IOException {
+    List<String> crashes = new ArrayList<>();
+    for (LocalNode node : nodes) {
+      if (cluster.hasCrashed(node)) {
+        crashes.add(cluster.describeCrash(node));
+      }
+    }
+    return crashes;
+  }
 }

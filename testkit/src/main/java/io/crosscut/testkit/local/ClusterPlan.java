@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The shape of a new local cluster.
  *
  * @param topics the partition count by topic name
+ * @param limits supplies the retention times and byte limits; null for the defaults
  * @param epochIntervalMs null for the default
  */
 public record ClusterPlan(
@@ -32,10 +34,7 @@ public record ClusterPlan(
     Map<String, Integer> topics,
     int objectPartitionCount,
     HostCounts hosts,
-    @Nullable Double queueRetentionS,
-    @Nullable Double retentionS,
-    @Nullable Long standbyDiskBytes,
-    @Nullable Long backlogLimitBytes,
+    Workload.@Nullable TopologySpec limits,
     Workload.LinkSpec link,
     @Nullable Integer epochIntervalMs) {
   private static final int GROUP_SIZE = 3;
@@ -50,9 +49,6 @@ public record ClusterPlan(
         8,
         new HostCounts(1, 1, 1),
         null,
-        null,
-        null,
-        null,
         new Workload.LinkSpec(null, null, null, null, null),
         null);
   }
@@ -64,10 +60,7 @@ public record ClusterPlan(
         topology.topics(),
         topology.getObjectPartitions(),
         HostCounts.fromWorkload(workload, Runtime.getRuntime().availableProcessors()),
-        topology.queueRetentionS(),
-        topology.retentionS(),
-        roundBytes(topology.standbyDiskBytes()),
-        roundBytes(topology.backlogLimitBytes()),
+        topology,
         workload.getLink(),
         epochInterval == null ? null : Math.toIntExact(epochInterval.toMillis()));
   }
@@ -107,7 +100,7 @@ public record ClusterPlan(
                 ports.allocateAddress(),
                 ports.allocateAddress(),
                 dataRoot.resolve(standby),
-                standbyDiskBytes));
+                roundBytes(getLimit(Workload.TopologySpec::standbyDiskBytes))));
       }
       for (StandinConfig standin : standins) {
         String agent = "agent-" + standin.name();
@@ -126,7 +119,7 @@ public record ClusterPlan(
         null,
         epochIntervalMs,
         null,
-        retentionS,
+        getLimit(Workload.TopologySpec::retentionS),
         null,
         coordinators,
         standbys,
@@ -153,8 +146,8 @@ public record ClusterPlan(
               ports.allocateAddress(),
               dataRoot.resolve(name),
               hostStreams,
-              service.equals("queue") ? queueRetentionS : null,
-              backlogLimitBytes));
+              service.equals("queue") ? getLimit(Workload.TopologySpec::queueRetentionS) : null,
+              roundBytes(getLimit(Workload.TopologySpec::backlogLimitBytes))));
     }
     return standins;
   }
@@ -179,5 +172,9 @@ public record ClusterPlan(
 
   private static @Nullable Long roundBytes(@Nullable Double byteCount) {
     return byteCount == null ? null : Math.round(byteCount);
+  }
+
+  private @Nullable Double getLimit(Function<Workload.TopologySpec, @Nullable Double> accessor) {
+    return limits == null ? null : accessor.apply(limits);
   }
 }

@@ -2,10 +2,10 @@ package io.crosscut.testkit.local;
 
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ConfigFiles;
+import io.crosscut.core.system.SystemDisk;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
@@ -21,14 +21,7 @@ public final class Directories {
 
   /** Deletes {@code root} if it exists, without following symbolic links. */
   public static void deleteRecursively(Path root) throws IOException {
-    if (Files.isDirectory(root, LinkOption.NOFOLLOW_LINKS)) {
-      try (Stream<Path> entries = Files.list(root)) {
-        for (Path entry : (Iterable<Path>) entries::iterator) {
-          deleteRecursively(entry);
-        }
-      }
-    }
-    Files.deleteIfExists(root);
+    new SystemDisk().deleteRecursively(root);
   }
 
   /**

@@ -221,9 +221,12 @@ public final class LocalCluster implements Closeable {
 
   /** Returns the nodes that have exited although this object has not killed them. */
   public synchronized List<LocalNode> listCrashedNodes() {
-    return nodes.stream().filter(this::hasCrashed).toList(); }
+    return nodes.stream().filter(this::hasCrashed).toList();
+  }
 
-public synchronized boolean hasCrashed(LocalNode node) { return processes.containsKey(node) && findProcess(node).isEmpty() && !isReplacedAgent(node); }
+  public synchronized boolean hasCrashed(LocalNode node) {
+    return processes.containsKey(node) && findProcess(node).isEmpty() && !isReplacedAgent(node);
+  }
 
   /** Starts those of {@code selectedNodes} that do not run, without waiting for them. */
   public synchronized void startNodes(List<LocalNode> selectedNodes) throws IOException {
@@ -366,6 +369,7 @@ public synchronized boolean hasCrashed(LocalNode node) { return processes.contai
         withBackup ? config.standbys() : List.of(),
         standins,
         withBackup ? config.agents() : List.of(),
-        withBackup ? config.link() : null, config.tls());
+        withBackup ? config.link() : null,
+        config.tls());
   }
 }

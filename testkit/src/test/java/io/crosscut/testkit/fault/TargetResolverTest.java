@@ -34,7 +34,6 @@ class TargetResolverTest {
           null,
           null,
           null,
-          null,
           new Workload.LinkSpec(null, null, null, null, null),
           null);
 

@@ -46,13 +46,20 @@ final class Breaks {
   }
 
   /** Returns the history against which markers are checked. */
-History adaptForMarkers() { return hideAcknowledgements(findLostWrites(0)); }
+  History adaptForMarkers() {
+    return hideAcknowledgements(findLostWrites(0));
+  }
 
-/** Returns the history of cut {@code epoch}, where each offset belongs to one acknowledged write. */
-History adaptForContent(long epoch) {
-BitSet hiddenWrites = findLostWrites(epoch);
-breaks.stream().filter(later -> later.lastEpoch() >= epoch).forEach(later -> hiddenWrites.or(later.laterWrites()));
-return hideAcknowledgements(hiddenWrites); }
+  /**
+   * Returns the history of cut {@code epoch}, where each offset belongs to one acknowledged write.
+   */
+  History adaptForContent(long epoch) {
+    BitSet hiddenWrites = findLostWrites(epoch);
+    breaks.stream()
+        .filter(later -> later.lastEpoch() >= epoch)
+        .forEach(later -> hiddenWrites.or(later.laterWrites()));
+    return hideAcknowledgements(hiddenWrites);
+  }
 
   CutMarkers adaptMarkers(CutMarkers markers) {
     if (breaks.isEmpty()) {

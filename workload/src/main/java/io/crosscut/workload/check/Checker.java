@@ -66,7 +66,7 @@ public final class Checker {
     this.workload = workload;
     this.history = history;
     breaks = new Breaks(history, losses);
-    markerIndex = new HistoryIndex(breaks.adaptForMarkers());
+    markerIndex = new HistoryIndex(breaks.adaptForMarkers(), breaks.findLostWrites(Long.MAX_VALUE));
     if (losses.isEmpty()) {
       indexesByBreakCount.put(0, markerIndex);
     }
@@ -137,7 +137,9 @@ public final class Checker {
 
   private HistoryIndex getIndex(long epoch) {
     return indexesByBreakCount.computeIfAbsent(
-        breaks.countBreaksBefore(epoch), _ -> new HistoryIndex(breaks.adaptForContent(epoch)));
+        breaks.countBreaksBefore(epoch),
+        _ ->
+            new HistoryIndex(breaks.adaptForContent(epoch), breaks.findLostWrites(Long.MAX_VALUE)));
   }
 
   private static void compareWithMarkers(

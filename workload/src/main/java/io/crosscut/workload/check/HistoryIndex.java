@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 final class HistoryIndex {
   private final History history;
   private final List<StreamWrites> streams;
+  private final BitSet lostWrites;
 
   /**
    * The writes of one stream.
@@ -25,7 +27,9 @@ final class HistoryIndex {
    */
   record StreamWrites(int[] all, int[] byPosition, int[] byKey) {}
 
-  HistoryIndex(History history) {
+  /** Production may have lost {@code lostWrites}, so their absence implies no delete. */
+  HistoryIndex(History history, BitSet lostWrites) {
+    this.lostWrites = lostWrites;
     this.history = history;
     List<IntArrayList> writesByStream =
         history.getStreamNames().stream().map(_ -> new IntArrayList()).toList();
@@ -79,7 +83,7 @@ final class HistoryIndex {
                 end,
                 index -> history.getAcknowledgedNanos(byKey[index]) >= absence.issuedNanos())
             - 1;
-    if (seen < start) {
+    if (seen < start || lostWrites.get(byKey[seen])) {
       return -1;
     }
     if (history.getOperation(byKey[seen]).isDelete()) {
