@@ -32,8 +32,6 @@ class TargetResolverTest {
           2,
           new HostCounts(2, 3, 1),
           null,
-          null,
-          null,
           new Workload.LinkSpec(null, null, null, null, null),
           null);
 
