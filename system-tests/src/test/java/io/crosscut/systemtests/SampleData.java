@@ -32,7 +32,8 @@ final class SampleData {
           PARTITION_COUNT,
           Map.of(TOPIC, PARTITION_COUNT),
           PARTITION_COUNT,
-          new HostCounts(1, 1, 1), null,
+          new HostCounts(1, 1, 1),
+          null,
           ClusterPlan.createDefault().link(),
           null);
 
