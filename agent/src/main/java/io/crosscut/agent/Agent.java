@@ -60,6 +60,7 @@ public final class Agent {
   public static Agent start(Platform platform, ClusterConfig config, String name, Source source) {
     Agent agent = new Agent(platform, config, config.getAgent(name), source);
     platform.loop().scheduleRepeatedly(REPORT_INTERVAL_NANOS, agent::sendReport);
+    platform.loop().scheduleRepeatedly(REPORT_INTERVAL_NANOS, agent.group::warmUpConnections);
     agent.awaitOwnership(true);
     return agent;
   }

@@ -64,6 +64,11 @@ final class ReplicaGroup {
     return links.stream().flatMap(link -> link.getAcknowledgement().stream()).toList();
   }
 
+  /** See {@link StripeSelector#warmUpConnections}. A spare calls it too. */
+  void warmUpConnections() {
+    routeSelector.warmUpConnections();
+  }
+
   List<StandbyLink> getLinks() {
     return links;
   }

@@ -13,6 +13,7 @@ import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.SessionProtocol.Heartbeat;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
+import io.crosscut.core.protocol.SessionProtocol.Padding;
 import io.crosscut.core.protocol.SessionProtocol.Ping;
 import io.crosscut.core.protocol.SessionProtocol.Refusal;
 import java.util.LinkedHashMap;
@@ -134,7 +135,7 @@ public final class Acceptor {
         state.lastReceivedAtNanos = clock.getMonotonicNanos();
         if (message instanceof Ping) {
           connection.send(message);
-        } else {
+        } else if (!(message instanceof Padding)) {
           state.session.onMessage(message);
         }
       } else if (!state.identified && message instanceof Hello peer) {

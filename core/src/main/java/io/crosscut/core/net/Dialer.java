@@ -7,6 +7,7 @@ import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.ConnectionHandler;
 import io.crosscut.core.platform.PeerIdentity;
 import io.crosscut.core.platform.Platform;
+import io.crosscut.core.platform.TcpState;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.SessionProtocol.Heartbeat;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
@@ -105,9 +106,8 @@ public final class Dialer {
     return connection == null ? 0 : connection.getQueuedBytes();
   }
 
-  /** See {@link Connection#getFreeWindowBytes}. */
-  public long getFreeWindowBytes() {
-    return connection == null ? 0 : connection.getFreeWindowBytes();
+  Optional<TcpState> readTcpState() {
+    return connection == null ? Optional.empty() : connection.readTcpState();
   }
 
   /** Returns the latest round-trip time including queues, or 0 before the first measurement. */

@@ -11,9 +11,9 @@ public interface Connection {
   /** Returns the bytes that the operating system has not yet accepted. Senders must bound it. */
   long getQueuedBytes();
 
-  /** Returns the unused part of the congestion window; unlimited if the transport shows none. */
-  default long getFreeWindowBytes() {
-    return Long.MAX_VALUE;
+  /** Returns the sending side's TCP state, if the transport exposes it. */
+  default Optional<TcpState> readTcpState() {
+    return Optional.empty();
   }
 
   /** Returns the identity in the peer's certificate. Only a simulated network has none. */

@@ -33,4 +33,7 @@ public sealed interface SessionProtocol extends Message {
 
   /** Measures the round trip. The accepting side returns it unchanged. */
   record Ping(long sentAtNanos) implements SessionProtocol {}
+
+  /** Sent by a dialer only to open the connection's TCP windows. The acceptor discards it. */
+  record Padding(byte[] bytes) implements SessionProtocol {}
 }

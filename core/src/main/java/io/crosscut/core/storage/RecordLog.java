@@ -35,6 +35,9 @@ public final class RecordLog implements Closeable {
 
   private static final long EVICTION_STEP_BYTES = 4 << 20;
 
+  /** A larger batch is synced in parts, so that the page cache does not grow with it. */
+  private static final long MAX_UNSYNCED_BYTES = 8 << 20;
+
   private final Disk disk;
   private final Path directory;
   private final long segmentBytes;
@@ -127,7 +130,9 @@ public final class RecordLog implements Closeable {
         .writeLong(fingerprint)
         .writeInt(LogFormat.computeEntryChecksum(position, bodyChecksum, fingerprint));
     endPosition += LogFormat.getEntryBytes(length);
-    if (unwritten.getSize() >= WRITE_BUFFER_BYTES) {
+    if (endPosition - syncedPosition >= MAX_UNSYNCED_BYTES) {
+      sync();
+    } else if (unwritten.getSize() >= WRITE_BUFFER_BYTES) {
       writeBufferedEntries();
     }
     return position;
@@ -183,6 +188,7 @@ public final class RecordLog implements Closeable {
   /** Syncs the log, and appends to a new file from now on. */
   public void startSegment() throws IOException {
     sync();
+    segment.evictCache(getFileOffset(endPosition));
     segment.close();
     LogFormat.createSegment(disk, directory, endPosition, fingerprint);
     segment = disk.openForWriting(LogFormat.getSegmentPath(directory, endPosition));

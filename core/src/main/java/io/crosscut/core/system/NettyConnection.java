@@ -7,6 +7,7 @@ import io.crosscut.core.codec.WireCodec;
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.ConnectionHandler;
 import io.crosscut.core.platform.PeerIdentity;
+import io.crosscut.core.platform.TcpState;
 import io.crosscut.core.protocol.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -105,8 +106,8 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   }
 
   @Override
-  public long getFreeWindowBytes() {
-    return NettyTransport.getFreeWindowBytes(channel);
+  public Optional<TcpState> readTcpState() {
+    return Optional.ofNullable(channel).flatMap(TcpInfo::readState);
   }
 
   @Override

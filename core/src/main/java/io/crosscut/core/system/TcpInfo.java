@@ -1,0 +1,50 @@
+package io.crosscut.core.system;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.crosscut.core.platform.TcpState;
+import io.netty.channel.Channel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Optional;
+
+/** Reads Linux's {@code struct tcp_info}, of which Netty decodes only the oldest fields. */
+final class TcpInfo {
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_INFO = 11;
+  private static final int SND_MSS_OFFSET = 16;
+  private static final int UNACKED_OFFSET = 24;
+  private static final int MIN_RTT_OFFSET = 148;
+  private static final int SND_CWND_OFFSET = 80;
+  private static final int PACING_RATE_OFFSET = 104;
+  private static final int BYTES_ACKED_OFFSET = 120;
+  private static final int NOTSENT_BYTES_OFFSET = 144;
+  private static final int SND_WND_OFFSET = 228;
+  private static final RawUnixChannelOption OPTION =
+      new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, TCP_INFO, SND_WND_OFFSET + Integer.BYTES);
+
+  private TcpInfo() {}
+
+  /** Empty if {@code channel} is closed, does not use epoll, or its kernel lacks the fields. */
+  static Optional<TcpState> readState(Channel channel) {
+    return Optional.ofNullable(channel.isActive() ? channel.config().getOption(OPTION) : null)
+        .map(info -> info.order(ByteOrder.nativeOrder()))
+        .filter(info -> info.getLong(BYTES_ACKED_OFFSET) > 0)
+        .map(TcpInfo::decodeState);
+  }
+
+  private static TcpState decodeState(ByteBuffer info) {
+    long segmentBytes = info.getInt(SND_MSS_OFFSET);
+    long windowBytes =
+        Math.min(segmentBytes * info.getInt(SND_CWND_OFFSET), info.getInt(SND_WND_OFFSET));
+    long pacingRate = info.getLong(PACING_RATE_OFFSET);
+    return new TcpState(
+        Math.max(windowBytes, segmentBytes),
+        segmentBytes * info.getInt(UNACKED_OFFSET),
+        info.getInt(NOTSENT_BYTES_OFFSET),
+        info.getLong(BYTES_ACKED_OFFSET),
+        pacingRate > 0 ? (double) pacingRate : Double.POSITIVE_INFINITY,
+        MICROSECONDS.toNanos(info.getInt(MIN_RTT_OFFSET)));
+  }
+}
