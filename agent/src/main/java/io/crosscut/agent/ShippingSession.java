@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
  * nothing else is waiting. It reads only what the window can take, so the backlog stays on disk.
  */
 final class ShippingSession {
+  private static final int MAX_TRANSFERS_BEFORE_READ_AHEAD = 4;
+
   private final SourceAccess access;
   private final Worker.Task<TransferBatch> recordReader;
   private final BlobReader blobReader;
@@ -71,6 +73,10 @@ final class ShippingSession {
     while (!closed && window.hasCapacity(windowLimit.applyAsLong(getSendingEpoch()))) {
       Transfer next = transfers.peekFirst();
       if (next instanceof FrameTransfer(long epoch, Frame frame)) {
+        // The source thread compresses the next batch while this thread encrypts and sends.
+        if (!reading && recordsDue && transfers.size() <= MAX_TRANSFERS_BEFORE_READ_AHEAD) {
+          readRecords();
+        }
         transfers.removeFirst();
         window.addFrame(epoch, frame);
         contentBytes += frame.contentBytes();

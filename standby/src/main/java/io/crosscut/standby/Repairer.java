@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.crosscut.core.frame.Frames;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Clock;
+import io.crosscut.core.platform.EventLoop;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairReply;
@@ -28,13 +29,20 @@ import org.jspecify.annotations.Nullable;
  * Fetches from peers the frames that forwarding did not deliver. A delta is overdue when some node
  * had its manifest longer ago than forwarding takes, and this node still lacks part of it. Each
  * sequence has one request outstanding, and the next follows when the reply is durable, so the
- * local disk sets the pace.
+ * local disk sets the pace. While cuts are saved without this node, repair also yields to
+ * forwarding.
  */
 final class Repairer {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(25);
   private static final long MIN_OVERDUE_NANOS = MILLISECONDS.toNanos(50);
   private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long PEER_SILENCE_NANOS = MILLISECONDS.toNanos(200);
+
+  /** If no cut was saved for this long, the next one may be waiting for this node's repair. */
+  private static final long STALLED_SAVING_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Forwarding that takes longer shows a saturated network. */
+  private static final long TARGET_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(40);
 
   private record PeerProgress(Peer peer, PeerState state, long receivedAtNanos) {}
 
@@ -51,14 +59,19 @@ final class Repairer {
   }
 
   private final Clock clock;
+  private final EventLoop loop;
   private final StoreWriter writer;
   private final DiskBudget budget;
   private final Map<String, PeerProgress> peers = new TreeMap<>();
   private final Map<SequenceId, SequenceRepair> repairs = new LinkedHashMap<>();
   private long repairedBytes;
+  private long forwardingDelayNanos;
+  private long savedEpoch;
+  private long savedAtNanos;
 
   Repairer(Platform platform, StoreWriter writer, DiskBudget budget) {
     this.clock = platform.clock();
+    loop = platform.loop();
     this.writer = writer;
     this.budget = budget;
     platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::checkSequences);
@@ -96,11 +109,21 @@ final class Repairer {
       writer.storeFrames(
           reply.sequence(),
           frames,
-          () -> {
-            repair.storing = false;
-            requestFrames(reply.sequence(), repair, peer);
-          });
+          () ->
+              loop.schedule(
+                  computePauseNanos(),
+                  () -> {
+                    repair.storing = false;
+                    requestFrames(reply.sequence(), repair, peer);
+                  }));
     }
+  }
+
+  /** Bounds the share of repair on a saturated network (rule 8), unless a cut may wait for it. */
+  private long computePauseNanos() {
+    return peers.size() < 2 || clock.getMonotonicNanos() - savedAtNanos > STALLED_SAVING_NANOS
+        ? 0
+        : Math.clamp(forwardingDelayNanos - TARGET_FORWARDING_DELAY_NANOS, 0, STALLED_SAVING_NANOS);
   }
 
   private void checkSequences() {
@@ -114,12 +137,15 @@ final class Repairer {
             peers.values().stream().flatMap(peer -> peer.state().sequences().stream()),
             holdings.listSequenceEnds().stream())
         .forEach(end -> newestEpochs.merge(end.sequence(), end.newestEpoch(), Math::max));
-    long overdueNanos =
-        MIN_OVERDUE_NANOS
-            + 2
-                * peers.values().stream()
-                    .mapToLong(peer -> peer.state().forwardingDelayNanos())
-                    .reduce(0, Math::max);
+    if (holdings.getWatermark().epoch() != savedEpoch) {
+      savedEpoch = holdings.getWatermark().epoch();
+      savedAtNanos = nowNanos;
+    }
+    forwardingDelayNanos =
+        peers.values().stream()
+            .mapToLong(peer -> peer.state().forwardingDelayNanos())
+            .reduce(0, Math::max);
+    long overdueNanos = MIN_OVERDUE_NANOS + forwardingDelayNanos * 5 / 4;
     repairs.keySet().retainAll(newestEpochs.keySet());
     newestEpochs.forEach(
         (sequence, newestEpoch) -> {
