@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The frames that two standbys do not have yet. Each crosses the link once, unless its node goes
- * silent, its connection closes, or frames sent much later are acknowledged first. There is no
- * plain timeout, because a congested link would then carry everything twice. Overload also reorders
- * frames, so early retransmissions have a budget.
+ * silent or stops forwarding, its connection closes, or frames sent much later are acknowledged
+ * first. There is no plain timeout, because a congested link would then carry everything twice.
+ * Overload also reorders frames, so that last cause has a budget.
  */
 final class SendWindow {
   static final long MAX_BYTES = 64 << 20;
@@ -124,23 +124,7 @@ final class SendWindow {
 
   /** Removes the frames that two nodes have. */
   void releaseReplicatedFrames() {
-    frames
-        .values()
-        .removeIf(
-            pending -> {
-              if (countCopies(pending) < ReplicaGroup.QUORUM) {
-                return false;
-              }
-              byteCount -= pending.frame.payload().length;
-              group.getLinks().forEach(link -> link.awaitFrame(pending::isStoredBy));
-              if (pending.route == null) {
-                unsentFrames.remove(pending);
-              } else if (pending.sendCount == 1
-                  && pending.sentAtNanos - deliveredSendTimeNanos > 0) {
-                deliveredSendTimeNanos = pending.sentAtNanos;
-              }
-              return true;
-            });
+    frames.values().removeIf(this::tryReleaseFrame);
   }
 
   /** Queues again the frames that were sent on a connection that has closed. */
@@ -154,34 +138,11 @@ final class SendWindow {
   void requeueLostFrames(long elapsedNanos) {
     // A congested node has the frame in its write queue, where a second one would not help.
     boolean secondCopyDue = group.hasUncongestedQuorum();
-    group.getLinks().forEach(link -> link.setForwardingDelayNanos(0));
+    group.getLinks().forEach(StandbyLink::resetForwardingDelay);
     for (PendingFrame pending : frames.values()) {
-      Route route = pending.route;
-      if (route == null) {
-        continue;
-      }
-      StandbyLink link = route.link();
-      boolean stored = pending.isStoredBy(link);
-      pending.singleCopyNanos += countCopies(pending) > 0 && secondCopyDue ? elapsedNanos : 0;
-      link.setForwardingDelayNanos(
-          Math.max(link.getForwardingDelayNanos(), stored ? pending.singleCopyNanos : 0));
-      // A frame that its node has stored has left its connection's queue, so any later frame can
-      // overtake it.
-      long overtakenNanos =
-          deliveredSendTimeNanos
-              - pending.sentAtNanos
-              - (stored ? 0 : 2 * route.dialer().getRoundTripNanos());
-      long delayNanos = stored ? pending.singleCopyNanos : overtakenNanos;
-      link.recordDelay(delayNanos);
-      if (ReplicaGroup.isSilent(link)
-          || Math.max(delayNanos, pending.singleCopyNanos)
-              > LOSS_TIMEOUT_NANOS << Math.min(pending.sendCount - 1, MAX_BACKOFF_SHIFT)) {
-        requeueFrame(pending);
-      } else if (budgetBytes > 0
-          && overtakenNanos > 0
-          && delayNanos > (stored ? FORWARDING_MARGIN_NANOS : REORDERING_MARGIN_NANOS)) {
-        budgetBytes -= pending.frame.payload().length;
-        requeueFrame(pending);
+      if (pending.route != null) {
+        pending.singleCopyNanos += countCopies(pending) > 0 && secondCopyDue ? elapsedNanos : 0;
+        checkFrame(pending, pending.route);
       }
     }
   }
@@ -201,6 +162,53 @@ final class SendWindow {
       pending.sentAtNanos = clock.getMonotonicNanos();
       pending.singleCopyNanos = 0;
       route.get().dialer().send(pending.frame);
+    }
+  }
+
+  private boolean tryReleaseFrame(PendingFrame pending) {
+    if (countCopies(pending) < ReplicaGroup.QUORUM) {
+      return false;
+    }
+    byteCount -= pending.frame.payload().length;
+    group.getLinks().forEach(link -> link.awaitFrame(pending::isStoredBy));
+    if (pending.route == null) {
+      unsentFrames.remove(pending);
+    } else if (pending.sendCount == 1) {
+      pending.route.link().recordDelivery();
+      if (pending.sentAtNanos - deliveredSendTimeNanos > 0) {
+        deliveredSendTimeNanos = pending.sentAtNanos;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Attributes the delay of {@code pending} to its node, and requeues it if it is probably lost.
+   */
+  private void checkFrame(PendingFrame pending, Route route) {
+    StandbyLink link = route.link();
+    long overtakenNanos = deliveredSendTimeNanos - pending.sentAtNanos;
+    boolean forwardingStalled = false;
+    if (pending.isStoredBy(link)) {
+      link.recordForwardingDelay(pending.singleCopyNanos);
+      forwardingStalled =
+          overtakenNanos > 0
+              && pending.singleCopyNanos > FORWARDING_MARGIN_NANOS
+              && !link.hasDeliveredWithin(FORWARDING_MARGIN_NANOS);
+      overtakenNanos = Math.min(overtakenNanos, pending.singleCopyNanos);
+    } else {
+      // The frame may still be in its connection's queue.
+      overtakenNanos -= 2 * route.dialer().getRoundTripNanos();
+    }
+    link.recordDelay(forwardingStalled ? LOSS_TIMEOUT_NANOS : overtakenNanos);
+    long timeoutNanos = LOSS_TIMEOUT_NANOS << Math.min(pending.sendCount - 1, MAX_BACKOFF_SHIFT);
+    if (ReplicaGroup.isSilent(link)
+        || forwardingStalled
+        || Math.max(overtakenNanos, pending.singleCopyNanos) > timeoutNanos) {
+      requeueFrame(pending);
+    } else if (overtakenNanos > REORDERING_MARGIN_NANOS && budgetBytes > 0) {
+      budgetBytes -= pending.frame.payload().length;
+      requeueFrame(pending);
     }
   }
 

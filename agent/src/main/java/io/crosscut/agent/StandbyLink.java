@@ -54,6 +54,7 @@ final class StandbyLink {
   private Listener listener = new Listener() {};
   private @Nullable SequenceId sequence;
   private long acknowledgedAtNanos;
+  private long deliveredAtNanos;
   private long silenceNanos;
   private long forwardingDelayNanos;
   private long receivingDelayNanos;
@@ -62,6 +63,7 @@ final class StandbyLink {
 
   StandbyLink(Platform platform, Endpoint standby, Hello hello) {
     this.clock = platform.clock();
+    deliveredAtNanos = clock.getMonotonicNanos();
     controlDialer = new Dialer(platform, standby, hello, new ControlListener());
     for (int index = 0; index < DATA_CONNECTION_COUNT; index++) {
       dataDialers.add(new Dialer(platform, standby, hello, new DataListener(index)));
@@ -138,8 +140,21 @@ final class StandbyLink {
     return forwardingDelayNanos;
   }
 
-  void setForwardingDelayNanos(long nanos) {
-    forwardingDelayNanos = nanos;
+  void resetForwardingDelay() {
+    forwardingDelayNanos = 0;
+  }
+
+  void recordForwardingDelay(long nanos) {
+    forwardingDelayNanos = Math.max(forwardingDelayNanos, nanos);
+  }
+
+  /** Records that a frame that was sent only to this node has reached two nodes. */
+  void recordDelivery() {
+    deliveredAtNanos = clock.getMonotonicNanos();
+  }
+
+  boolean hasDeliveredWithin(long nanos) {
+    return clock.getMonotonicNanos() - deliveredAtNanos < nanos;
   }
 
   /** Times the arrival of a frame that the other nodes have, unless one is being timed already. */

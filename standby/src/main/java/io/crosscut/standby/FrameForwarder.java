@@ -61,14 +61,17 @@ final class FrameForwarder {
     }
   }
 
+  /** Returns how long the oldest frame has been waiting for a connection. */
+  long getQueueingNanos() {
+    return queue.isEmpty()
+        ? 0
+        : platform.clock().getMonotonicNanos() - queue.getFirst().queuedAtNanos();
+  }
+
   /** Estimates how long a forwarded frame currently takes to reach the peer. */
   long getDelayNanos() {
-    long queueingNanos =
-        queue.isEmpty()
-            ? 0
-            : platform.clock().getMonotonicNanos() - queue.getFirst().queuedAtNanos();
     long roundTripNanos = dialers.stream().mapToLong(Dialer::getRoundTripNanos).max().orElseThrow();
-    return Math.min(queueingNanos + roundTripNanos, MAX_REPORTED_DELAY_NANOS);
+    return Math.min(getQueueingNanos() + roundTripNanos, MAX_REPORTED_DELAY_NANOS);
   }
 
   private void sendQueuedFrames() {

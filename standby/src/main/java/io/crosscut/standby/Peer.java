@@ -15,6 +15,7 @@ import io.crosscut.core.protocol.TopologyProtocol.TopologyUpdate;
 import io.crosscut.core.topology.Topology;
 import io.crosscut.standby.store.Holdings;
 import io.crosscut.standby.store.NodeState;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -29,6 +30,7 @@ final class Peer {
   private final FrameForwarder forwarder;
   private final Dialer repairDialer;
   private Topology sentTopology = Topology.NONE;
+  private boolean catchingUp;
 
   Peer(
       Platform platform,
@@ -57,7 +59,7 @@ final class Peer {
     return name;
   }
 
-  void sendState(Holdings holdings, List<HeldRange> claims) {
+  void sendState(Holdings holdings, List<HeldRange> claims, boolean selfCatchingUp) {
     if (stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES) {
       NodeState state = holdings.getState();
       Topology topology = holdings.getTopology();
@@ -74,12 +76,27 @@ final class Peer {
               state.peerWatermarks().getOrDefault(name, 0L),
               holdings.listSequenceEnds(),
               holdings.getRetention(),
-              forwarder.getDelayNanos()));
+              forwarder.getDelayNanos(),
+              selfCatchingUp));
     }
   }
 
-  void forwardFrame(Frame frame) {
-    forwarder.forwardFrame(frame);
+  void acceptState(PeerState state) {
+    catchingUp = state.catchingUp();
+  }
+
+  /**
+   * Forwards {@code frame} to {@code peers}. While frames queue for a peer that cuts wait for, one
+   * that is catching up is left to fetch it later.
+   */
+  static void forwardFrame(Frame frame, Collection<Peer> peers) {
+    boolean saturated =
+        peers.stream().anyMatch(peer -> !peer.catchingUp && peer.forwarder.getQueueingNanos() > 0);
+    for (Peer peer : peers) {
+      if (!peer.catchingUp || !saturated) {
+        peer.forwarder.forwardFrame(frame);
+      }
+    }
   }
 
   void requestRepair(RepairRequest request) {

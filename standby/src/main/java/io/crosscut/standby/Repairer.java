@@ -82,6 +82,20 @@ final class Repairer {
     return repairedBytes;
   }
 
+  /** Returns whether this node lacks overdue deltas of a cut that is already saved. */
+  boolean isCatchingUp() {
+    return repairs.entrySet().stream()
+        .anyMatch(
+            entry ->
+                !entry.getKey().isBase()
+                    && writer
+                            .getHoldings()
+                            .getSequence(entry.getKey())
+                            .inventory()
+                            .getCompleteThrough()
+                        < Math.min(entry.getValue().overdueThroughEpoch, savedEpoch));
+  }
+
   void updatePeer(Peer peer, PeerState state) {
     peers.put(peer.getName(), new PeerProgress(peer, state, clock.getMonotonicNanos()));
   }

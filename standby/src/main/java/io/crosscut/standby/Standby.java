@@ -127,7 +127,10 @@ public final class Standby {
   private void shareState() {
     sharedWatermark = writer.getHoldings().getWatermark();
     sharedClaims = writer.getClaims();
-    peers.values().forEach(peer -> peer.sendState(writer.getHoldings(), sharedClaims));
+    peers
+        .values()
+        .forEach(
+            peer -> peer.sendState(writer.getHoldings(), sharedClaims, repairer.isCatchingUp()));
   }
 
   private Optional<Acceptor.Session> openSession(Hello remote, Connection connection)
@@ -172,7 +175,7 @@ public final class Standby {
 
   private void acceptAgentFrame(Frame frame) {
     if (acceptFrame(frame)) {
-      peers.values().forEach(peer -> peer.forwardFrame(frame));
+      Peer.forwardFrame(frame, peers.values());
     }
   }
 
@@ -215,6 +218,7 @@ public final class Standby {
           carriesState = true;
           gate.acceptPeerState(peer.getName(), state);
           repairer.updatePeer(peer, state);
+          peer.acceptState(state);
         }
         case RepairRequest request -> readService.readRepairFrames(request, connection::send);
         default -> connection.close();

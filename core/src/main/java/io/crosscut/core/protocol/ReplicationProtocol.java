@@ -14,6 +14,7 @@ public sealed interface ReplicationProtocol extends Message {
    * @param claims the cuts above the watermark that the node holds
    * @param recipientWatermark the highest watermark that the recipient is known to have persisted
    * @param forwardingDelayNanos an estimate of how long a forwarded frame takes to the recipient
+   * @param catchingUp the node is repairing cuts that were saved without it
    */
   record PeerState(
       int timeline,
@@ -22,7 +23,8 @@ public sealed interface ReplicationProtocol extends Message {
       long recipientWatermark,
       List<SequenceEnd> sequences,
       Retention retention,
-      long forwardingDelayNanos)
+      long forwardingDelayNanos,
+      boolean catchingUp)
       implements ReplicationProtocol {}
 
   /** Consecutive held cuts of the same generations, with a hash of all chains at the last one. */
