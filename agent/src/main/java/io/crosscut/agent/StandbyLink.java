@@ -40,6 +40,7 @@ final class StandbyLink {
   }
 
   private static final int DATA_CONNECTION_COUNT = 4;
+  private static final long MAX_QUEUED_CONTROL_BYTES = 1024;
   private static final long ROUND_TRIP_MAX_AGE_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(1000);
 
@@ -92,7 +93,7 @@ final class StandbyLink {
   }
 
   void sendControlMessage(Message message) {
-    if (controlDialer.getQueuedBytes() == 0) {
+    if (controlDialer.getQueuedBytes() < MAX_QUEUED_CONTROL_BYTES) {
       controlDialer.send(message);
     }
   }

@@ -76,7 +76,7 @@ final class DurableView implements Disk {
     throw new ReadOnlyFileSystemException();
   }
 
-  private @Nullable DiskNode findNode(Path path) {
+  @Nullable DiskNode findNode(Path path) {
     DiskNode node = root.get();
     for (Path name : path) {
       node =

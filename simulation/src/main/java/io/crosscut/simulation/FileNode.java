@@ -88,6 +88,11 @@ final class FileNode implements DiskNode {
     }
   }
 
+  void flipBit(long offset) {
+    visible.bytes[(int) offset] ^= 1;
+    durable.bytes[(int) offset] ^= 1;
+  }
+
   void sync() {
     unsyncedChanges.forEach(durable::apply);
     unsyncedChanges.clear();

@@ -1,5 +1,7 @@
 package io.crosscut.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.core.platform.Disk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -97,6 +99,11 @@ public final class SimulatedDisk {
 
   long getFreeBytes() {
     return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  /** Damages one byte of a synced file. */
+  public void flipDurableBit(Path file, long offset) {
+    ((FileNode) requireNonNull(new DurableView(() -> root).findNode(file))).flipBit(offset);
   }
 
   public long getSyncCount() {

@@ -199,7 +199,17 @@ final class DeltaAssembler {
     manifests.keySet().retainAll(openSets.keySet());
   }
 
-  /** Forgets the frames of incomplete deltas and uploads before {@code position}. */
+  /** Returns the position of the oldest frame that is known to belong to an incomplete delta. */
+  long findOldestNeededPosition() {
+    return mapSetsToEpochs().entrySet().stream()
+        .filter(set -> set.getValue() > 0)
+        .flatMap(set -> requireNonNull(openSets.get(set.getKey())).frames.values().stream())
+        .mapToLong(FrameLocation::position)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Forgets the chunks of uploads before {@code position}. The agent resends them if need be. */
   void discardFramesBefore(long position) {
     List<SavedSet> sets = saveSets();
     openSets.clear();
@@ -209,6 +219,29 @@ final class DeltaAssembler {
 
   /** Locates the frames that {@code request} asks for. */
   RepairPlan planRepair(RepairRequest request) {
+    Map<FrameSetId, IntervalSet> present = request.inventory().indexPartialSets();
+    NavigableMap<Long, List<Long>> positionsByEpoch = new TreeMap<>();
+    mapSetsToEpochs()
+        .forEach(
+            (set, epoch) -> {
+              if (epoch > 0
+                  && epoch <= request.throughEpoch()
+                  && !request.inventory().completeEpochs().contains(epoch)) {
+                IntervalSet indexes = present.getOrDefault(set, IntervalSet.EMPTY);
+                requireNonNull(openSets.get(set)).frames.values().stream()
+                    .filter(frame -> !indexes.contains(frame.index()))
+                    .forEach(
+                        frame ->
+                            positionsByEpoch
+                                .computeIfAbsent(epoch, _ -> new ArrayList<>())
+                                .add(frame.position()));
+              }
+            });
+    return new RepairPlan(request, createSnapshot().getStoredEpochs(), positionsByEpoch);
+  }
+
+  /** Returns the epoch of each open set; 0 for a blob that no manifest names. */
+  private Map<FrameSetId, Long> mapSetsToEpochs() {
     Map<FrameSetId, Long> epochsBySet = new LinkedHashMap<>();
     openSets.keySet().forEach(set -> epochsBySet.put(set, set.getEpoch()));
     for (DeltaManifest manifest : manifests.values()) {
@@ -216,24 +249,7 @@ final class DeltaAssembler {
           .blobs()
           .forEach(blob -> epochsBySet.replace(blob.getFrameSet(), manifest.getEpoch()));
     }
-    Map<FrameSetId, IntervalSet> present = request.inventory().indexPartialSets();
-    NavigableMap<Long, List<Long>> positionsByEpoch = new TreeMap<>();
-    epochsBySet.forEach(
-        (set, epoch) -> {
-          if (epoch > 0
-              && epoch <= request.throughEpoch()
-              && !request.inventory().completeEpochs().contains(epoch)) {
-            IntervalSet indexes = present.getOrDefault(set, IntervalSet.EMPTY);
-            requireNonNull(openSets.get(set)).frames.values().stream()
-                .filter(frame -> !indexes.contains(frame.index()))
-                .forEach(
-                    frame ->
-                        positionsByEpoch
-                            .computeIfAbsent(epoch, _ -> new ArrayList<>())
-                            .add(frame.position()));
-          }
-        });
-    return new RepairPlan(request, createSnapshot().getStoredEpochs(), positionsByEpoch);
+    return epochsBySet;
   }
 
   private List<SavedSet> saveSets() {

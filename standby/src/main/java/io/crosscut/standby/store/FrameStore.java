@@ -178,12 +178,15 @@ public final class FrameStore implements Closeable {
             getAssembler(sequence).expireThrough(epoch);
           }
         });
+    long expiredEpoch =
+        assemblers.values().stream()
+            .mapToLong(assembler -> assembler.createSnapshot().expiredThrough())
+            .min()
+            .orElse(0);
     long position =
-        regions.findTrimPosition(
-            assemblers.values().stream()
-                .mapToLong(assembler -> assembler.createSnapshot().expiredThrough())
-                .min()
-                .orElse(0));
+        assemblers.values().stream()
+            .mapToLong(DeltaAssembler::findOldestNeededPosition)
+            .reduce(regions.findTrimPosition(expiredEpoch), Math::min);
     regions.trimBefore(position);
     assemblers.values().forEach(assembler -> assembler.discardFramesBefore(position));
     changedSequences.addAll(assemblers.keySet());

@@ -22,10 +22,12 @@ import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.protocol.Watermark;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.MarkerEntry;
+import io.crosscut.core.source.MutationWriter;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.topology.Topology;
 import io.crosscut.core.topology.TopologyChange.DefineSources;
 import io.crosscut.core.topology.TopologyChange.SourceDefinition;
+import io.crosscut.simulation.ModelState;
 import io.crosscut.standby.store.BaseStores;
 import io.crosscut.standby.store.FrameStore;
 import io.crosscut.standby.store.Holdings;
@@ -63,7 +65,7 @@ class CompactionTest {
   private static final SequenceId SEQUENCE = TOPOLOGY.sources().getFirst().getCurrentSequence();
 
   private final Disk disk = new SystemDisk();
-  private final Map<Long, List<String>> expectedStates = new HashMap<>();
+  private final Map<Long, List<ModelState.Element>> expectedStates = new HashMap<>();
   private StoreLayout layout;
   private FrameStore deltas;
   private BaseStores bases;
@@ -153,14 +155,14 @@ class CompactionTest {
     return frames;
   }
 
-  private static List<String> readRecords(List<Frame> frames) throws IOException {
-    List<String> records = new ArrayList<>();
+  private static List<ModelState.Element> readRecords(List<Frame> frames) throws IOException {
+    List<ModelState.Element> records = new ArrayList<>();
     for (Frame frame : frames) {
       if (frame.set().kind() == FrameSetId.Kind.RECORDS) {
         RecordBatch.readRecords(
             Frames.decode(frame),
             (streamIndex, bytes, offset, length) ->
-                records.add(ModelState.formatRecord(streamIndex, bytes, offset, length)));
+                records.add(ModelState.Element.copyRecord(streamIndex, bytes, offset, length)));
       }
     }
     return records;
@@ -168,7 +170,8 @@ class CompactionTest {
 
   private void writeRandomDeltas(long seed) throws IOException {
     RandomGenerator random = new SplittableRandom(seed);
-    ModelState state = new ModelState(random);
+    ModelState state = new ModelState();
+    RandomMutations mutations = new RandomMutations(random);
     DeltaEncoder encoder = new DeltaEncoder(SEQUENCE, 1, null);
     deltas.appendMetadata(deltas.createSnapshot().state(), TOPOLOGY, Retention.NONE);
     for (long epoch = 1; epoch <= EPOCH_COUNT; epoch++) {
@@ -176,7 +179,8 @@ class CompactionTest {
         int streamIndex = random.nextInt(STREAM_COUNT);
         ByteWriter record = new ByteWriter();
         IntStream.range(0, random.nextInt(1, 4))
-            .forEach(_ -> state.addRandomMutation(streamIndex, record));
+            .forEach(_ -> mutations.writeMutation(streamIndex, new MutationWriter(record)));
+        state.acceptRecord(streamIndex, record.getArray(), 0, record.getSize());
         encoder.acceptRecord(streamIndex, record.getArray(), 0, record.getSize());
       }
       encoder.finishDelta(
@@ -184,7 +188,7 @@ class CompactionTest {
               1, new Marker(epoch, new long[STREAM_COUNT], new long[STREAM_COUNT]), null, 0),
           DeltaManifest.Context.NONE,
           null);
-      expectedStates.put(epoch, state.listRecords());
+      expectedStates.put(epoch, state.listElements());
     }
     for (Transfer transfer : encoder.takeTransfers()) {
       switch (transfer) {

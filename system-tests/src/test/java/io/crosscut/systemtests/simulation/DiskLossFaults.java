@@ -1,7 +1,6 @@
 package io.crosscut.systemtests.simulation;
 
-import static io.crosscut.simulation.SimulatedClusters.COORDINATORS;
-
+import io.crosscut.coordinator.Coordinator;
 import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
 import io.crosscut.core.source.MarkerJournal;
 import io.crosscut.simulation.SimulatedDisk;
@@ -11,6 +10,8 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Wipes or rolls back disks within the failure model: one standby at a time, and one or all
@@ -27,10 +28,12 @@ final class DiskLossFaults {
    */
   DiskLossFaults(SimulatedSystem system) {
     this.system = system;
-    system.nodes.forEach(
-        node ->
-            snapshots.computeIfAbsent(
-                node.host.getName(), _ -> node.host.getDisk().takeSnapshot()));
+    system
+        .listNodes()
+        .forEach(
+            node ->
+                snapshots.computeIfAbsent(
+                    node.host.getName(), _ -> node.host.getDisk().takeSnapshot()));
   }
 
   /** Returns false without a change if a standby is still being repaired. */
@@ -59,33 +62,44 @@ final class DiskLossFaults {
       return false;
     }
     recordCoordinatorDiskLoss();
-    COORDINATORS.forEach(name -> system.simulation.getHost(name).wipeDisk());
+    system
+        .getPrimary()
+        .coordinatorHosts
+        .forEach(name -> system.simulation.getHost(name).wipeDisk());
     return true;
   }
 
   private void recordCoordinatorDiskLoss() {
-    long openEpoch =
-        COORDINATORS.stream().mapToLong(name -> getReport(name).openEpoch()).max().orElseThrow();
+    long openEpoch = listReports().mapToLong(CoordinatorReport::openEpoch).max().orElseThrow();
     coordinatorRepaired =
         () ->
-            COORDINATORS.stream()
-                .map(this::getReport)
+            listReports()
                 .allMatch(
                     report ->
                         report.openEpoch() > openEpoch + 2 && !report.state().equals("recovering"));
   }
 
-  /** Returns false without a change if a source has already lost its disk. */
-  boolean tryLoseSourceDisk(SourceHistory history) {
-    if (system.histories.stream().anyMatch(SourceHistory::isBroken)) {
+  /**
+   * Returns false without a change after a break or a promotion, or if no cut has the source yet.
+   */
+  boolean tryLoseSourceDisk(ExpectedSource source) {
+    if (system.promoting
+        || system.findBrokenSource().isPresent()
+        || system
+            .checker
+            .expected
+            .getTopology()
+            .listSourcesAt(system.checker.getSavedEpoch())
+            .stream()
+            .noneMatch(saved -> saved.getName().equals(source.name))) {
       return false;
     }
-    SimulatedHost host = system.simulation.getHost(history.topology.name());
+    SimulatedHost host = system.getPrimary().getHost(source);
     try {
-      history.recordBreak(
+      source.firstLineage.lastEpoch =
           MarkerJournal.readLastEpoch(
               host.getDisk().openDirectly(),
-              system.config.findAgentOf(host.getName()).orElseThrow().dataDirectory()));
+              system.getPrimary().config.findAgentOf(source.name).orElseThrow().dataDirectory());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -93,8 +107,23 @@ final class DiskLossFaults {
     return true;
   }
 
-  private CoordinatorReport getReport(String coordinator) {
-    return system.coordinators.get(coordinator).createReport();
+  /** Flips a bit of a checkpointed frame, unless a standby is still being repaired. */
+  boolean tryDamageFrame(SimulatedHost host) {
+    if (!system.checker.areStandbysRepaired()) {
+      return false;
+    }
+    RandomGenerator random = system.simulation.getRandom();
+    DurableImage image = system.checker.getImage(host.getName());
+    LogImage log = image.listLogs().get(random.nextInt(image.listLogs().size()));
+    try {
+      return log.damageCheckpointedFrame(host.getDisk(), random);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Stream<CoordinatorReport> listReports() {
+    return system.getPrimary().coordinators.values().stream().map(Coordinator::createReport);
   }
 
   private void replaceDisk(SimulatedHost host) {

@@ -1,150 +1,157 @@
 package io.crosscut.systemtests.simulation;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.crosscut.core.codec.Cbor;
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.FrameSetId;
-import io.crosscut.core.protocol.EpochRecord;
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.platform.Disk;
+import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.protocol.Watermark;
-import io.crosscut.core.storage.LogReader;
+import io.crosscut.core.topology.Generation;
+import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.core.topology.Topology;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.standby.store.NodeState;
+import io.crosscut.standby.store.StoreEntry;
+import io.crosscut.standby.store.StoreEntry.FrameEntry;
+import io.crosscut.standby.store.StoreEntry.RetentionEntry;
+import io.crosscut.standby.store.StoreEntry.StateEntry;
+import io.crosscut.standby.store.StoreEntry.TopologyEntry;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/**
- * What the synced part of one standby's log contains, assembled from its frames without the
- * standby's code.
- */
-final class DurableImage {
-  /**
-   * The stored form of the log's entries. A {@code DeltaEntry} is the node's own claim, so it is
-   * ignored.
-   */
-  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
-  sealed interface LogEntry {}
-
-  record FrameEntry(Frame frame) implements LogEntry {}
-
-  record StateEntry(NodeState state) implements LogEntry {}
-
-  record DeltaEntry() implements LogEntry {}
-
-  record TopologyEntry() implements LogEntry {}
-
-  record RetentionEntry() implements LogEntry {}
-
-  private record FrameKey(String source, FrameSetId set, int index) {}
-
-  private record DeltaKey(String source, long epoch) {}
-
+/** The cuts and the watermark that the synced part of one standby's disk contains. */
+final class DurableImage implements LogImage.Listener {
   private final SimulatedDisk disk;
-  private final LogReader reader;
-  private final Map<String, DeltaVerifier> verifiers = new LinkedHashMap<>();
-  private final Map<FrameKey, Frame> frames = new HashMap<>();
-  private final Map<DeltaKey, List<DeltaManifest>> manifests = new HashMap<>();
-  private final Consumer<EpochRecord> epochListener;
+  private final Disk durableView;
+  private final Path basesDirectory;
+  private final ExpectedBackup expected;
+  private final LogImage deltas;
+  private final Map<String, BaseImage> bases = new TreeMap<>();
   private NodeState state = new NodeState(0, Watermark.NONE, true, Map.of());
-  private long scannedPosition;
   private long scannedSyncCount = -1;
+  private Topology heldCutsTopology;
+  private IntervalSet heldCuts;
 
-  DurableImage(
-      SimulatedDisk disk,
-      Path dataDirectory,
-      List<SourceHistory> histories,
-      Consumer<EpochRecord> epochListener) {
+  DurableImage(SimulatedDisk disk, Path dataDirectory, ExpectedBackup expected) {
     this.disk = disk;
-    this.epochListener = epochListener;
-    reader = new LogReader(disk.openDurableView(), dataDirectory.resolve("log"));
-    histories.forEach(
-        history -> verifiers.put(history.topology.name(), new DeltaVerifier(history)));
+    this.expected = expected;
+    durableView = disk.openDurableView();
+    basesDirectory = dataDirectory.resolve("bases");
+    deltas = new LogImage(durableView, dataDirectory.resolve("log"), this);
   }
 
-  /** Returns the newest cut of which the disk has every frame. */
-  long getHeldEpoch() {
-    return verifiers.values().stream()
-        .mapToLong(DeltaVerifier::getVerifiedEpoch)
-        .min()
-        .orElseThrow();
+  NodeState getState() {
+    return state;
   }
 
-  long getWatermarkEpoch() {
-    return state.watermark().epoch();
+  List<LogImage> listLogs() {
+    return Stream.concat(Stream.of(deltas), bases.values().stream().map(base -> base.log)).toList();
   }
 
-  boolean needsBothPeers() {
-    return state.needsBothPeers();
+  /** Returns the cuts for which the disk has, of every source, a base and all deltas after it. */
+  @SuppressWarnings("ReferenceEquality") // A topology is replaced whenever it changes.
+  IntervalSet getHeldCuts() {
+    Topology topology = expected.getTopology();
+    if (heldCuts == null || topology != heldCutsTopology) {
+      heldCutsTopology = topology;
+      heldCuts = IntervalSet.ofRange(1, topology.sources().isEmpty() ? 0 : Topology.MAX_EPOCH);
+      for (SourceHistory source : topology.sources()) {
+        for (Generation generation : source.generations()) {
+          SequenceId sequence = source.getSequence(generation);
+          heldCuts =
+              heldCuts.subtract(
+                  topology.getEpochsOf(sequence).subtract(findHeldEpochs(sequence, generation)));
+        }
+      }
+    }
+    return heldCuts;
   }
 
-  /** Reads and verifies what was synced since the last call. */
-  void scanLog() {
+  /** Reads and verifies what was synced since the last call, and returns whether anything was. */
+  boolean scanDisk() throws IOException {
     if (scannedSyncCount == disk.getSyncCount()) {
-      return;
+      return false;
     }
     scannedSyncCount = disk.getSyncCount();
-    try {
-      scannedPosition =
-          reader.scanEntries(
-              scannedPosition, entry -> addEntry(Cbor.decode(entry.body(), LogEntry.class)));
-      for (Map.Entry<String, DeltaVerifier> source : verifiers.entrySet()) {
-        verifyCompleteDeltas(source.getKey(), source.getValue());
-      }
-    } catch (IOException e) {
-      throw new AssertionError("P1: a stored delta cannot be restored: " + e.getMessage(), e);
+    List<String> baseNames = durableView.listNames(basesDirectory);
+    boolean lostDeltas = deltas.scanLog();
+    if (bases.keySet().retainAll(baseNames) || lostDeltas) {
+      heldCuts = null;
+    }
+    for (String name : baseNames) {
+      bases.computeIfAbsent(name, BaseImage::new).log.scanLog();
+    }
+    return true;
+  }
+
+  @Override
+  public void acceptEntry(StoreEntry entry) throws IOException {
+    switch (entry) {
+      case StateEntry(NodeState stored) -> state = stored;
+      case TopologyEntry(Topology topology) -> expected.acceptTopology(topology);
+      case RetentionEntry(Retention retention) -> expected.acceptRetention(retention);
+      case FrameEntry(Frame frame) when frame.set().kind() == FrameSetId.Kind.MANIFEST ->
+          Optional.ofNullable(DeltaManifest.decode(frame).markerEntry().nextEpoch())
+              .ifPresent(record -> expected.checkEpochRecord(frame.sequence().timeline(), record));
+      default -> {}
     }
   }
 
-  private void addEntry(LogEntry entry) throws IOException {
-    if (entry instanceof StateEntry(NodeState stored)) {
-      state = stored;
-    } else if (entry instanceof FrameEntry(Frame frame)) {
-      frames.put(new FrameKey(frame.sequence().source(), frame.set(), frame.index()), frame);
-      if (frame.set().kind() == FrameSetId.Kind.MANIFEST) {
-        DeltaManifest manifest = DeltaManifest.decode(frame);
-        manifests
-            .computeIfAbsent(
-                new DeltaKey(frame.sequence().source(), manifest.getEpoch()),
-                _ -> new ArrayList<>())
-            .add(manifest);
-        Optional.ofNullable(manifest.markerEntry().nextEpoch()).ifPresent(epochListener);
-      }
-    }
+  @Override
+  public void acceptDelta(SequenceId sequence, StoredDelta delta) throws IOException {
+    heldCuts = null;
+    expected.checkDelta(sequence, delta);
   }
 
-  private void verifyCompleteDeltas(String source, DeltaVerifier verifier) throws IOException {
-    while (true) {
-      Optional<DeltaManifest> complete =
-          manifests
-              .getOrDefault(new DeltaKey(source, verifier.getVerifiedEpoch() + 1), List.of())
-              .stream()
-              .filter(manifest -> !listFrames(source, manifest).contains(null))
-              .findFirst();
-      if (complete.isEmpty()) {
-        return;
-      }
-      verifier.verifyDelta(complete.get(), listFrames(source, complete.get()));
-    }
+  private IntervalSet findHeldEpochs(SequenceId sequence, Generation generation) {
+    Stream<Long> baseEpochs =
+        bases.values().stream()
+            .filter(base -> base.id.getDeltas().equals(sequence) && base.isComplete())
+            .map(base -> base.id.baseEpoch());
+    return Stream.concat(
+            baseEpochs,
+            Stream.of(generation.firstEpoch() - 1).filter(_ -> generation.startsEmpty()))
+        .map(
+            start ->
+                IntervalSet.ofRange(
+                    start, deltas.getCompleteEpochs(sequence).findFirstAbsent(start + 1) - 1))
+        .reduce(IntervalSet.EMPTY, IntervalSet::unite);
   }
 
-  /** Returns the frames of a delta, with null for each one that is absent. */
-  private List<Frame> listFrames(String source, DeltaManifest manifest) {
-    List<Frame> listed = new ArrayList<>();
-    manifest
-        .listFrameCounts()
-        .forEach(
-            (set, count) -> {
-              for (int index = 0; index < count; index++) {
-                listed.add(frames.get(new FrameKey(source, set, index)));
-              }
-            });
-    return listed;
+  private final class BaseImage implements LogImage.Listener {
+    final SequenceId id;
+    final LogImage log;
+    private final NavigableMap<Long, StoredDelta> parts = new TreeMap<>();
+
+    BaseImage(String name) {
+      id = SequenceId.parse(name);
+      log = new LogImage(durableView, basesDirectory.resolve(name).resolve("log"), this);
+    }
+
+    boolean isComplete() {
+      return !parts.isEmpty()
+          && parts.lastEntry().getValue().manifest().baseEnd() != null
+          && log.getCompleteEpochs(id).findFirstAbsent(1) > parts.lastKey();
+    }
+
+    @Override
+    public void acceptEntry(StoreEntry entry) {}
+
+    @Override
+    public void acceptDelta(SequenceId sequence, StoredDelta part) throws IOException {
+      heldCuts = null;
+      parts.put(part.manifest().getEpoch(), part);
+      if (isComplete()) {
+        expected.checkBase(id, List.copyOf(parts.values()));
+      }
+    }
   }
 }

@@ -1,6 +1,5 @@
 package io.crosscut.systemtests.simulation;
 
-import static io.crosscut.simulation.SimulatedClusters.COORDINATORS;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -21,7 +20,7 @@ import java.util.stream.Stream;
 final class FaultInjector {
   private static final int MAX_DISK_OPERATIONS = 12;
   private static final int MAX_RECOVERY_DISK_OPERATIONS = 25;
-  private static final int SOURCE_DISK_LOSS_DIVISOR = 12;
+  private static final int RARE_TYPE_DIVISOR = 12;
   private static final long MAX_CRASH_INTERVAL_NANOS = MILLISECONDS.toNanos(80);
   private static final double MIN_DURATION_NANOS = 2e6;
   private static final double MAX_DURATION_NANOS = 4e9;
@@ -32,6 +31,8 @@ final class FaultInjector {
   private final SimulatedNetwork network;
   private final RandomGenerator random;
   private final DiskLossFaults diskLosses;
+  private final OperatorActions operator;
+  private final PrimaryRegion primary;
   private final List<String> hostNames;
   private final List<FaultType> types = new ArrayList<>();
   private final List<Fault> activeFaults = new ArrayList<>();
@@ -41,17 +42,21 @@ final class FaultInjector {
 
   /** Appends a line to {@code trace} for each change. */
   FaultInjector(
-      SimulatedSystem system, DiskLossFaults diskLosses, Duration maxInterval, List<String> trace) {
+      SimulatedSystem system,
+      DiskLossFaults diskLosses,
+      OperatorActions operator,
+      Duration maxInterval,
+      List<String> trace) {
     this.system = system;
     this.diskLosses = diskLosses;
+    this.operator = operator;
     this.trace = trace;
+    primary = system.getPrimary();
     simulation = system.simulation;
     network = simulation.getNetwork();
     random = simulation.getRandom();
     hostNames =
-        Stream.of(system.primaryHosts, STANDBYS, SimulatedSystem.READERS)
-            .flatMap(List::stream)
-            .toList();
+        Stream.of(primary.hosts, STANDBYS, SimulatedSystem.READERS).flatMap(List::stream).toList();
     maxIntervalNanos = maxInterval.toNanos();
     int divisor = random.nextInt(2, 7);
     while (types.isEmpty()) {
@@ -59,7 +64,9 @@ final class FaultInjector {
           .filter(
               type ->
                   random.nextInt(
-                          type == FaultType.SOURCE_DISK_LOSS ? SOURCE_DISK_LOSS_DIVISOR : divisor)
+                          type == FaultType.SOURCE_DISK_LOSS || type == FaultType.PROMOTION
+                              ? RARE_TYPE_DIVISOR
+                              : divisor)
                       == 0)
           .forEach(types::add);
     }
@@ -116,16 +123,16 @@ final class FaultInjector {
   }
 
   private Optional<Fault> applyFault(FaultType type) {
-    SimulatedNode node = selectElement(system.nodes);
+    SimulatedNode node = selectElement(system.listNodes());
     SimulatedHost host = node.host;
     SimulatedHost standby = simulation.getHost(selectElement(STANDBYS));
-    SimulatedHost coordinator = simulation.getHost(selectElement(COORDINATORS));
-    SourceHistory source = selectElement(system.histories);
+    SimulatedHost coordinator = simulation.getHost(selectElement(primary.coordinatorHosts));
+    ExpectedSource source = selectElement(primary.sources);
     return Optional.ofNullable(
         switch (type) {
           case KILL -> killNode(node);
           case SERVICE_CRASH_LOOP -> {
-            SimulatedNode service = system.getNode(source.topology.name());
+            SimulatedNode service = system.getNode(source.name);
             Fault fault = killNode(service);
             scheduleRestart(service, fault);
             yield fault;
@@ -150,7 +157,7 @@ final class FaultInjector {
             yield createRestartFault(host);
           }
           case STANDBY_REGION_POWER_LOSS -> cutPower(STANDBYS);
-          case PRIMARY_REGION_POWER_LOSS -> cutPower(system.primaryHosts);
+          case PRIMARY_REGION_POWER_LOSS -> cutPower(primary.hosts);
           case HOST_ISOLATION -> partitionHosts(List.of(host.getName()), hostNames);
           case PARTITION -> partitionHosts(selectHosts(), selectHosts());
           case STANDBY_REGION_PARTITION ->
@@ -199,11 +206,19 @@ final class FaultInjector {
                   ? createRestartFault(coordinator)
                   : null;
           case ALL_COORDINATOR_DISKS_LOSS ->
-              diskLosses.tryWipeAllCoordinators() ? cutPower(COORDINATORS) : null;
+              diskLosses.tryWipeAllCoordinators() ? cutPower(primary.coordinatorHosts) : null;
           case SOURCE_DISK_LOSS ->
               diskLosses.tryLoseSourceDisk(source)
-                  ? createRestartFault(simulation.getHost(source.topology.name()))
+                  ? createRestartFault(primary.getHost(source))
                   : null;
+          case STORED_DATA_DAMAGE ->
+              diskLosses.tryDamageFrame(standby)
+                  ? new Fault(standby.getName(), operator.getOperator()::verifyStandbys)
+                  : null;
+          case HOLD -> operator.holdCut();
+          case OPERATOR_RESEED -> operator.reseedSource(source);
+          case TOPOLOGY_GROWTH -> operator.growTopology();
+          case PROMOTION -> operator.promoteTimeline();
         });
   }
 
@@ -263,7 +278,7 @@ final class FaultInjector {
   /** Starts the host's stopped nodes in random order, so that an agent can precede its service. */
   private void restartHost(SimulatedHost host) {
     host.getDisk().cancelScheduledFault();
-    system.nodes.stream()
+    system.listNodes().stream()
         .filter(node -> node.host.equals(host))
         .forEach(
             node ->

@@ -1,6 +1,6 @@
 package io.crosscut.systemtests.simulation;
 
-/** The faults of a seeded run. */
+/** The faults and operator actions of a seeded run. */
 enum FaultType {
   KILL,
   KILL_IN_DISK_OPERATION,
@@ -23,5 +23,10 @@ enum FaultType {
   STANDBY_DISK_LOSS_WITH_STALE_PEER,
   COORDINATOR_DISK_LOSS,
   ALL_COORDINATOR_DISKS_LOSS,
-  SOURCE_DISK_LOSS
+  SOURCE_DISK_LOSS,
+  STORED_DATA_DAMAGE,
+  HOLD,
+  OPERATOR_RESEED,
+  TOPOLOGY_GROWTH,
+  PROMOTION
 }

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -23,6 +23,7 @@ import java.util.random.RandomGenerator;
  * depends on.
  */
 final class ModelClient {
+  private static final int KEY_COUNT = 16;
   private static final long MAX_LATENCY_NANOS = 500_000;
   private static final long REQUEST_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_UPLOAD_INTERVAL_NANOS = SECONDS.toNanos(4);
@@ -30,19 +31,22 @@ final class ModelClient {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final SystemParameters parameters;
-  private final IntFunction<ModelService> services;
+  private final List<String> sources;
+  private final Function<String, ModelService> services;
   private final CausalContext context;
-  private final Map<Integer, Write> newestSeenWrites = new TreeMap<>();
+  private final Map<String, Write> newestSeenWrites = new TreeMap<>();
   private long requestCount;
 
-  /** {@code services} returns the latest run of the service with a source index. */
+  /** {@code services} returns the latest run of the service with a name. */
   ModelClient(
       Simulation simulation,
       ClusterConfig config,
       SystemParameters parameters,
-      IntFunction<ModelService> services) {
+      List<String> sources,
+      Function<String, ModelService> services) {
     this.simulation = simulation;
     this.parameters = parameters;
+    this.sources = sources;
     this.services = services;
     random = simulation.getRandom();
     context = new CausalContext(config.clusterId(), config.getTimeline());
@@ -70,16 +74,18 @@ final class ModelClient {
     long requestNumber = requestCount;
     Runnable continuation = () -> scheduleRequest(requestNumber);
     simulation.schedule(REQUEST_TIMEOUT_NANOS, continuation);
-    int sourceIndex = random.nextInt(parameters.activeSourceCount());
-    ModelService service = services.apply(sourceIndex);
+    String source = sources.get(random.nextInt(sources.size()));
+    ModelService service = services.apply(source);
     if (random.nextInt(3) == 0) {
-      service.readStream(
-          random.nextInt(SimulatedSystem.STREAMS_PER_SOURCE), createCallback(continuation));
+      service.readStream(random.nextInt(service.getStreamCount()), createCallback(continuation));
     } else {
       ByteWriter record = new ByteWriter();
-      new MutationWriter(record)
-          .put(createRandomBytes(Long.BYTES), createRandomBytes(parameters.valueBytes()));
-      sendWrite(sourceIndex, service, record, continuation);
+      MutationWriter mutations = new MutationWriter(record);
+      mutations.put(createKey(), createRandomBytes(parameters.valueBytes()));
+      if (random.nextInt(4) == 0) {
+        mutations.delete(createKey());
+      }
+      sendWrite(source, service, record, continuation);
     }
   }
 
@@ -87,16 +93,16 @@ final class ModelClient {
     simulation.schedule(
         random.nextLong(MAX_UPLOAD_INTERVAL_NANOS),
         () -> {
-          int sourceIndex = random.nextInt(parameters.activeSourceCount());
-          ModelService service = services.apply(sourceIndex);
+          String source = sources.get(random.nextInt(sources.size()));
+          ModelService service = services.apply(source);
           new BlobUpload(
                   simulation,
                   service,
                   blob -> {
                     ByteWriter record = new ByteWriter();
-                    new MutationWriter(record).putBlob(createRandomBytes(Long.BYTES), blob);
+                    new MutationWriter(record).putBlob(createKey(), blob);
                     sendWrite(
-                        sourceIndex,
+                        source,
                         service,
                         record,
                         () ->
@@ -109,11 +115,11 @@ final class ModelClient {
   }
 
   private void sendWrite(
-      int sourceIndex, ModelService service, ByteWriter record, Runnable continuation) {
+      String source, ModelService service, ByteWriter record, Runnable continuation) {
     Write write =
         new Write(
-            sourceIndex,
-            random.nextInt(SimulatedSystem.STREAMS_PER_SOURCE),
+            source,
+            random.nextInt(service.getStreamCount()),
             Arrays.copyOf(record.getArray(), record.getSize()),
             List.copyOf(newestSeenWrites.values()));
     HybridTimestamp token = context.getTimestamp();
@@ -128,20 +134,23 @@ final class ModelClient {
             random.nextLong(MAX_LATENCY_NANOS),
             () -> {
               context.observeTimestamp(response.clock());
-              // Known limit: a write that a source accepts after losing its disk is in no cut, but
-              // a marker that
-              // another source places late can still include its dependents. See
-              // journal/simulation.md.
-              if (response.write() != null && !response.write().afterBreak) {
+              if (response.write() != null) {
                 newestSeenWrites.merge(
-                    response.write().sourceIndex, response.write(), ModelClient::selectNewerWrite);
+                    response.write().source, response.write(), ModelClient::selectNewerWrite);
               }
               continuation.run();
             });
   }
 
   private static Write selectNewerWrite(Write first, Write second) {
-    return first.logIndex >= second.logIndex ? first : second;
+    return first.appendedAtNanos > second.appendedAtNanos
+            || (first.appendedAtNanos == second.appendedAtNanos && first.logIndex > second.logIndex)
+        ? first
+        : second;
+  }
+
+  private ByteBuffer createKey() {
+    return ByteBuffer.allocate(Long.BYTES).putLong(0, random.nextInt(KEY_COUNT));
   }
 
   private ByteBuffer createRandomBytes(int length) {

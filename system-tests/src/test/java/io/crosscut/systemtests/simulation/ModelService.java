@@ -2,11 +2,11 @@ package io.crosscut.systemtests.simulation;
 
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.core.config.ClusterConfig;
-import io.crosscut.core.frame.BlobExtent;
+import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
+import io.crosscut.core.source.BlobReference;
 import io.crosscut.simulation.Simulation;
-import io.crosscut.standins.log.Checkpoint;
 import io.crosscut.standins.log.CommitLog;
 import io.crosscut.standins.log.ControlBlockDirectory;
 import io.crosscut.standins.log.LogRecord;
@@ -16,11 +16,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -35,28 +34,45 @@ final class ModelService {
 
   private final Simulation simulation;
   private final Platform platform;
-  private final SourceHistory history;
+  private final ExpectedSource history;
   private final Worker commitThread;
   private final BlobFiles blobs;
   private final Map<Integer, Write> newestWrites = new HashMap<>();
   private final Map<Long, PendingWrite> unrevealedWrites = new HashMap<>();
   private final List<PendingWrite> queuedWrites = new ArrayList<>();
+  private final StandinConfig standin;
   private CommitLog log;
+  private FlushedState revealedState;
   private boolean committing;
 
   ModelService(
       Simulation simulation,
       Platform platform,
       ClusterConfig config,
-      SourceHistory history,
-      ControlBlockDirectory controlBlocks) {
+      ExpectedSource history,
+      ControlBlockDirectory controlBlocks,
+      BooleanSupplier hasAgent) {
     this.simulation = simulation;
     this.platform = platform;
     this.history = history;
     commitThread = platform.loop().createWorker("commit");
-    blobs =
-        new BlobFiles(platform.disk(), config.getStandin(history.topology.name()).dataDirectory());
-    commitThread.submit(() -> recoverLog(config, controlBlocks), recovered -> log = recovered);
+    standin = config.getStandin(history.name);
+    blobs = new BlobFiles(platform.disk(), standin.dataDirectory());
+    commitThread.submit(
+        () -> FlushedState.read(platform.disk(), standin.dataDirectory(), history),
+        flushed ->
+            commitThread.submit(
+                () -> recoverLog(config, controlBlocks, flushed),
+                recovered -> {
+                  log = recovered;
+                  new ServiceMaintenance(
+                          platform, standin, log, flushed, () -> revealedState, hasAgent)
+                      .runRepeatedly();
+                }));
+  }
+
+  int getStreamCount() {
+    return standin.streams().size();
   }
 
   /** Drops the request if the service has stopped or is recovering. */
@@ -68,6 +84,9 @@ final class ModelService {
   void submitWrite(Write write, HybridTimestamp token, Consumer<Response> callback) {
     runIfReady(
         () -> {
+          if (write.streamIndex >= log.getServedStreamCount()) {
+            return;
+          }
           PendingWrite pending = new PendingWrite(write, callback);
           commitThread.submit(
               () -> appendWrite(pending, token),
@@ -101,27 +120,29 @@ final class ModelService {
             });
   }
 
-  private CommitLog recoverLog(ClusterConfig config, ControlBlockDirectory controlBlocks)
+  private CommitLog recoverLog(
+      ClusterConfig config, ControlBlockDirectory controlBlocks, FlushedState flushed)
       throws IOException {
+    platform.disk().createDirectories(standin.dataDirectory());
+    if (history.timeline > 1) {
+      CommitLog.adoptRestoredDirectory(platform.disk(), standin.dataDirectory(), getStreamCount());
+    }
     List<LogRecord> records = new ArrayList<>();
     CommitLog recovered =
         new CommitLog(
             config,
-            history.topology.name(),
+            history.name,
             platform.clock(),
             platform.disk(),
             controlBlocks,
-            Checkpoint.START,
+            flushed.checkpoint(),
             records::add);
-    history.truncateWrites(records.size());
-    if (!history.isBroken()) {
-      history.getWrites().forEach(this::revealWrite);
-    }
-    Set<UUID> committedBlobs = new HashSet<>();
-    for (LogRecord record : records) {
-      BlobExtent.findReferences(
-          record.bytes(), record.offset(), record.length(), blob -> committedBlobs.add(blob.id()));
-    }
+    revealedState =
+        new FlushedState(flushed.writeCount() + records.size(), recovered.getCheckpoint());
+    history.truncateWrites(revealedState.writeCount());
+    history.getLineage().writes.forEach(this::revealWrite);
+    List<UUID> committedBlobs =
+        history.getLineage().listBlobs().stream().map(BlobReference::id).toList();
     blobs.createDirectories();
     for (UUID blobId : blobs.listUploadIds()) {
       blobs.endUpload(blobId, committedBlobs.contains(blobId));
@@ -134,6 +155,7 @@ final class ModelService {
     write.position =
         log.appendRecord(
             write.streamIndex, token, RequestIdentity.NONE, 0, ByteBuffer.wrap(write.mutations));
+    write.appendedAtNanos = simulation.getNowNanos();
     history.appendWrite(write);
     unrevealedWrites.put(write.position, pending);
     return write.position;
@@ -150,6 +172,7 @@ final class ModelService {
         () -> {
           log.commitRecords(
               record -> revealWrite(unrevealedWrites.remove(record.position()).write()));
+          revealedState = new FlushedState(history.getLineage().writes.size(), log.getCheckpoint());
           return group;
         },
         committed -> {

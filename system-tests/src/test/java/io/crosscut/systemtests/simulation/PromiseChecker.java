@@ -4,41 +4,53 @@ import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
 import io.crosscut.catalog.WatermarkReader;
 import io.crosscut.core.config.ClusterConfig;
-import io.crosscut.core.protocol.EpochRecord;
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.protocol.Watermark;
+import io.crosscut.core.topology.Topology;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.Simulation;
-import java.util.HashMap;
+import java.io.IOException;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Checks P1 to P4 against the standbys' durable disk content and the clients' own history. */
 final class PromiseChecker {
   private static final int QUORUM = 2;
 
   /**
-   * A standby's disk. A node can lose its disk just after a peer has counted it, so what it had
-   * when it was wiped or rolled back still counts as one copy.
+   * A standby's disk. A node can lose data just after a peer has counted it, so what it had before
+   * still counts as one copy until the node is repaired.
    */
   private static final class Replica {
     DurableImage image;
-    long lostHeldEpoch;
-    long lostWatermarkEpoch;
+    IntervalSet lostCuts = IntervalSet.EMPTY;
+    Watermark lostWatermark = Watermark.NONE;
+
+    @Override
+    public String toString() {
+      return "cuts " + image.getHeldCuts();
+    }
   }
+
+  final ExpectedBackup expected = new ExpectedBackup();
+  final SavedCuts savedCuts;
+
+  /** The cuts whose hold the catalog has confirmed, and whose release nobody has requested. */
+  final Set<Long> heldEpochs = new TreeSet<>();
 
   private final Simulation simulation;
   private final ClusterConfig config;
-  private final List<SourceHistory> histories;
   private final Map<String, Replica> replicas = new LinkedHashMap<>();
-  private final Map<Long, EpochRecord> epochRecords = new HashMap<>();
-  private long savedEpoch;
-  private long announcedEpoch;
+  private Watermark saved = Watermark.NONE;
+  private Watermark announced = Watermark.NONE;
   private long maxLossWindowNanos;
 
-  PromiseChecker(Simulation simulation, ClusterConfig config, List<SourceHistory> histories) {
+  PromiseChecker(Simulation simulation, ClusterConfig config) {
     this.simulation = simulation;
     this.config = config;
-    this.histories = histories;
+    savedCuts = new SavedCuts(simulation, expected);
     for (String standby : SimulatedClusters.STANDBYS) {
       Replica replica = new Replica();
       replica.image = createImage(standby);
@@ -47,50 +59,52 @@ final class PromiseChecker {
     simulation.addInvariant(this::checkDisks);
   }
 
-  /** Returns the newest cut that a reader has returned as confirmed by two nodes. */
+  /** Returns the cuts that readers have returned as confirmed by two nodes. */
+  Watermark getAnnouncedWatermark() {
+    return announced;
+  }
+
   long getAnnouncedEpoch() {
-    return announcedEpoch;
+    return announced.epoch();
   }
 
   /** Returns the newest watermark that any standby has persisted. */
   long getSavedEpoch() {
-    return savedEpoch;
+    return saved.epoch();
   }
 
-  /** Returns the newest cut that all three disks hold. */
-  long getFullyReplicatedEpoch() {
+  IntervalSet getRestorableCuts() {
+    return expected.getRetention().selectRestorable(saved.savedEpochs());
+  }
+
+  /** Returns whether all three disks hold every restorable cut up to {@code epoch}. */
+  boolean isFullyReplicated(long epoch) {
     return replicas.values().stream()
-        .mapToLong(replica -> replica.image.getHeldEpoch())
-        .min()
-        .orElseThrow();
+        .allMatch(
+            replica ->
+                getRestorableCuts().subtract(replica.image.getHeldCuts()).findFirstPresent(0)
+                    > epoch);
   }
 
   long getMaxLossWindowNanos() {
-    return Math.max(maxLossWindowNanos, computeLossWindowNanos(announcedEpoch));
+    return Math.max(maxLossWindowNanos, savedCuts.computeLossWindowNanos(announced.epoch()));
   }
 
   void resetMaxLossWindow() {
     maxLossWindowNanos = 0;
   }
 
-  /** Returns the time since the oldest acknowledged write that cut {@code epoch} lacks. */
-  long computeLossWindowNanos(long epoch) {
-    long oldestNanos =
-        histories.stream()
-            .mapToLong(history -> history.findOldestMissingAcknowledgementNanos(epoch))
-            .min()
-            .orElseThrow();
-    return Math.max(0, simulation.getNowNanos() - oldestNanos);
+  DurableImage getImage(String standby) {
+    return replicas.get(standby).image;
   }
 
   /** Call this when the disk of {@code standby} has been replaced. */
   void recordDiskLoss(String standby) {
     Replica replica = replicas.get(standby);
-    replica.lostHeldEpoch = Math.max(replica.lostHeldEpoch, replica.image.getHeldEpoch());
-    replica.lostWatermarkEpoch =
-        Math.max(replica.lostWatermarkEpoch, replica.image.getWatermarkEpoch());
+    replica.lostCuts = replica.lostCuts.unite(replica.image.getHeldCuts());
+    replica.lostWatermark = replica.lostWatermark.getMaximum(replica.image.getState().watermark());
     replica.image = createImage(standby);
-    replica.image.scanLog();
+    checkDisks();
   }
 
   /** Returns whether every standby has regained what it has lost. */
@@ -98,16 +112,16 @@ final class PromiseChecker {
     return replicas.values().stream()
         .allMatch(
             replica ->
-                replica.image.getHeldEpoch() >= replica.lostHeldEpoch
-                    && replica.image.getWatermarkEpoch() >= replica.lostWatermarkEpoch
-                    && !replica.image.needsBothPeers());
+                replica.lostCuts.isEmpty()
+                    && replica.image.listLogs().stream().noneMatch(LogImage::isDamaged)
+                    && replica.image.getState().watermark().includes(replica.lostWatermark)
+                    && !replica.image.getState().needsBothPeers());
   }
 
-  /** Checks a reading that was requested when {@code minEpoch} had been announced. */
-  void checkReading(WatermarkReader.Reading reading, long minEpoch, long readerNanos) {
-    long epoch = reading.watermark().epoch();
-    checkSavedThrough(epoch);
-    long lossWindowNanos = computeLossWindowNanos(epoch);
+  /** Checks a reading that was requested when {@code earlier} had been announced. */
+  void checkReading(WatermarkReader.Reading reading, Watermark earlier, long readerNanos) {
+    Watermark watermark = reading.watermark();
+    long lossWindowNanos = savedCuts.computeLossWindowNanos(watermark.epoch());
     reading
         .computeProvenAgeNanos(readerNanos)
         .ifPresent(
@@ -115,90 +129,95 @@ final class PromiseChecker {
                 requireTrue(
                     ageNanos >= lossWindowNanos,
                     "P4: the proven age of cut %d is %d ns, but the loss window is %d ns",
-                    epoch,
+                    watermark.epoch(),
                     ageNanos,
                     lossWindowNanos));
     if (reading.confirmed()) {
       requireTrue(
-          epoch >= minEpoch, "P3: the announced epoch went back from %d to %d", minEpoch, epoch);
+          earlier.savedEpochs().subtract(watermark.savedEpochs()).isEmpty(),
+          "P3: the announced cuts went back from %s to %s",
+          earlier.savedEpochs(),
+          watermark.savedEpochs());
       long copyCount =
           replicas.values().stream()
               .filter(
                   replica ->
-                      Math.max(replica.lostWatermarkEpoch, replica.image.getWatermarkEpoch())
-                          >= epoch)
+                      replica
+                          .lostWatermark
+                          .getMaximum(replica.image.getState().watermark())
+                          .includes(watermark))
               .count();
       requireTrue(
           copyCount >= QUORUM,
           "rule 10: cut %d was announced with its watermark on %d disks",
-          epoch,
+          watermark.epoch(),
           copyCount);
+      requireTrue(
+          watermark.savedEpochs().subtract(saved.savedEpochs()).isEmpty(),
+          "rule 16: cut %d was announced, but a promotion has dropped it",
+          watermark.epoch());
       maxLossWindowNanos = getMaxLossWindowNanos();
-      announcedEpoch = Math.max(announcedEpoch, epoch);
+      announced = announced.getMaximum(watermark);
     }
   }
 
   private void checkDisks() {
-    long watermarkEpoch = 0;
+    try {
+      boolean changed = false;
+      for (Replica replica : replicas.values()) {
+        changed |= replica.image.scanDisk();
+      }
+      if (changed) {
+        checkSavedCuts();
+      }
+    } catch (IOException e) {
+      throw new AssertionError("P1: stored data cannot be restored: " + e.getMessage(), e);
+    }
+  }
+
+  private void checkSavedCuts() throws IOException {
+    IntervalSet previousEpochs = saved.savedEpochs();
+    replicas
+        .values()
+        .forEach(replica -> saved = saved.getMaximum(replica.image.getState().watermark()));
+    IntervalSet restorable = getRestorableCuts();
+    IntervalSet needed =
+        restorable.unite(IntervalSet.ofRange(saved.epoch() + 1, Topology.MAX_EPOCH));
+    IntervalSet onOneDisk = IntervalSet.EMPTY;
+    IntervalSet onTwoDisks = IntervalSet.EMPTY;
     for (Replica replica : replicas.values()) {
-      replica.image.scanLog();
-      watermarkEpoch = Math.max(watermarkEpoch, replica.image.getWatermarkEpoch());
+      replica.lostCuts = replica.lostCuts.intersect(needed).subtract(replica.image.getHeldCuts());
+      IntervalSet held = replica.image.getHeldCuts().unite(replica.lostCuts);
+      onTwoDisks = onTwoDisks.unite(onOneDisk.intersect(held));
+      onOneDisk = onOneDisk.unite(held);
     }
-    checkSavedThrough(watermarkEpoch);
-  }
-
-  private void checkSavedThrough(long lastEpoch) {
-    while (savedEpoch < lastEpoch) {
-      long epoch = ++savedEpoch;
-      long copyCount =
-          replicas.values().stream()
-              .filter(
-                  replica -> Math.max(replica.lostHeldEpoch, replica.image.getHeldEpoch()) >= epoch)
-              .count();
-      requireTrue(
-          copyCount >= QUORUM,
-          "P1: cut %d counts as saved, but is durable on %d disks",
-          epoch,
-          copyCount);
-      checkClosure(epoch);
-    }
-  }
-
-  private void checkClosure(long epoch) {
-    for (SourceHistory history : histories) {
-      for (Write write :
-          history
-              .getWrites()
-              .subList(history.getRecordCount(epoch - 1), history.getRecordCount(epoch))) {
-        for (Write dependency : write.dependencies) {
-          requireTrue(
-              dependency.logIndex >= 0
-                  && dependency.logIndex
-                      < histories.get(dependency.sourceIndex).getRecordCount(epoch),
-              "P2: cut %d has %s, but lacks its dependency %s",
-              epoch,
-              write,
-              dependency);
-        }
+    IntervalSet endangered = restorable.subtract(onTwoDisks);
+    requireTrue(
+        endangered.isEmpty(),
+        "P1: cuts %s count as saved, but are not durable on two disks: %s, %s",
+        endangered,
+        replicas,
+        expected.getRetention());
+    for (IntervalSet.Range range : saved.savedEpochs().subtract(previousEpochs).listRanges()) {
+      for (long epoch = range.first(); epoch <= range.last(); epoch++) {
+        savedCuts.addCut(epoch);
       }
     }
+    requireTrue(
+        announced.savedEpochs().subtract(saved.savedEpochs()).isEmpty(),
+        "rule 16: a promotion has dropped announced cut %d",
+        announced.epoch());
+    requireTrue(
+        heldEpochs.stream().allMatch(restorable::contains),
+        "rule 14: one of the held cuts %s has expired",
+        heldEpochs);
+    savedCuts.checkExpiry(expected.getRetention().floorEpoch(), config.getRetention());
   }
 
   private DurableImage createImage(String standby) {
     return new DurableImage(
         simulation.getHost(standby).getDisk(),
         config.getStandby(standby).dataDirectory(),
-        histories,
-        this::checkEpochRecord);
-  }
-
-  private void checkEpochRecord(EpochRecord record) {
-    EpochRecord first = epochRecords.computeIfAbsent(record.epoch(), _ -> record);
-    requireTrue(
-        first.equals(record),
-        "rule 1: epoch %d has the records %s and %s",
-        record.epoch(),
-        first,
-        record);
+        expected);
   }
 }

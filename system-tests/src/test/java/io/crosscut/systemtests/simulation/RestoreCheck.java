@@ -5,64 +5,76 @@ import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.FrameSetId;
+import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.protocol.CatalogProtocol.ReadFrames;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.simulation.SimulatedHost;
+import io.crosscut.standby.store.BaseStores;
 import io.crosscut.standby.store.FrameStore;
+import io.crosscut.standby.store.Holdings;
 import io.crosscut.standby.store.StoreLayout;
 import io.crosscut.standby.store.StoreReader;
-import io.crosscut.standby.store.StoreSnapshot;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Recovers a copy of each standby's durable disk with the production store, and restores from it
- * alone.
+ * Recovers a copy of each standby's durable disk with the production store, and reads all of it.
  */
 final class RestoreCheck {
   private RestoreCheck() {}
 
-  /**
-   * Checks that each standby yields every cut up to {@code lastEpoch} with exactly the expected
-   * records.
-   */
+  /** Checks that each standby alone yields every restorable cut up to {@code lastEpoch}. */
   static void checkAllStandbys(SimulatedSystem system, long lastEpoch) throws IOException {
-    for (NodeConfig.StandbyConfig standby : system.config.standbys()) {
+    for (NodeConfig.StandbyConfig standby : system.getPrimary().config.standbys()) {
       SimulatedHost copy = system.simulation.getHost("restore");
       copy.rollBackDisk(system.simulation.getHost(standby.name()).getDisk().takeSnapshot());
       Disk disk = copy.getDisk().openDirectly();
-      StoreSnapshot store =
-          new FrameStore(disk, standby.dataDirectory(), Long.MAX_VALUE).createSnapshot();
-      StoreReader reader = new StoreReader(disk, new StoreLayout(standby.dataDirectory()));
-      for (SourceHistory history : system.histories) {
-        checkSource(store, reader, history, lastEpoch);
+      StoreLayout layout = new StoreLayout(standby.dataDirectory());
+      Holdings holdings =
+          new Holdings(
+              new FrameStore(disk, layout.getDeltaDirectory(), Long.MAX_VALUE).createSnapshot(),
+              new BaseStores(disk, layout).createSnapshots());
+      long missingEpoch =
+          system.checker.getRestorableCuts().subtract(holdings.getHeldCuts()).findFirstPresent(0);
+      requireTrue(
+          missingEpoch > lastEpoch,
+          "P3: the recovered store of %s lacks cut %d: %s, bases %s",
+          standby.name(),
+          missingEpoch,
+          holdings.deltas().sequences(),
+          holdings.bases().keySet());
+      StoreReader reader = new StoreReader(disk, layout);
+      for (SequenceId sequence : holdings.listSequences()) {
+        List<StoredDelta> deltas =
+            readDeltas(reader, sequence, holdings.getSequence(sequence).getStoredEpochs());
+        if (holdings.getSequence(sequence).isCompleteBase()) {
+          system.checker.expected.checkBase(sequence, deltas);
+        }
+        for (StoredDelta delta : sequence.isBase() ? List.<StoredDelta>of() : deltas) {
+          system.checker.expected.checkDelta(sequence, delta);
+        }
       }
     }
   }
 
-  private static void checkSource(
-      StoreSnapshot store, StoreReader reader, SourceHistory history, long lastEpoch)
-      throws IOException {
-    String source = history.topology.name();
-    SequenceId sequence = new SequenceId(source, 1, 1, 0);
-    DeltaVerifier verifier = new DeltaVerifier(history);
-    for (long epoch = 1; epoch <= lastEpoch; epoch++) {
-      requireTrue(
-          store.getSequence(sequence).isStored(epoch),
-          "P3: a recovered store lacks delta %d of %s",
-          epoch,
-          source);
+  private static List<StoredDelta> readDeltas(
+      StoreReader reader, SequenceId sequence, IntervalSet epochs) throws IOException {
+    List<StoredDelta> deltas = new ArrayList<>();
+    for (long epoch = epochs.findFirstPresent(0);
+        epoch <= epochs.getLast();
+        epoch = epochs.findFirstPresent(epoch + 1)) {
       DeltaManifest manifest = reader.readDelta(sequence, epoch).manifest();
       List<Frame> frames = new ArrayList<>();
       for (Map.Entry<FrameSetId, Integer> set : manifest.listFrameCounts().entrySet()) {
         reader.readFrames(
             new ReadFrames(sequence, epoch, set.getKey(), 0, set.getValue()), frames::add);
       }
-      verifier.verifyDelta(manifest, frames);
+      deltas.add(new StoredDelta(manifest, frames.subList(0, frames.size() - 1)));
     }
+    return deltas;
   }
 }

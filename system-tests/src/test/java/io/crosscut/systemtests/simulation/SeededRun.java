@@ -5,12 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.catalog.WatermarkReader;
 import io.crosscut.coordinator.Coordinator;
-import io.crosscut.core.protocol.ShippingProtocol.AgentState;
 import io.crosscut.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
@@ -26,7 +26,10 @@ final class SeededRun {
       long writeCount,
       int faultCount,
       long convergenceMs,
-      boolean diverged) {}
+      boolean diverged,
+      boolean promoted,
+      long seededGenerationCount,
+      int compactedBaseCount) {}
 
   private static final long SERIALIZING_SEED_INTERVAL = 10;
   private static final long LONG_RUN_SEED_INTERVAL = 500;
@@ -35,13 +38,15 @@ final class SeededRun {
   private static final Duration DELAY_AFTER_SNAPSHOT = Duration.ofMillis(300);
   private static final double[] PREEMPTION_PROBABILITIES = {0, 0.005, 0.02, 0.06};
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration DIVERGENCE_OBSERVATION = Duration.ofSeconds(1);
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(1);
   private static final long FRESH_AGE_NANOS = SECONDS.toNanos(1);
 
   private final long seed;
   private final Simulation simulation;
   private final SystemParameters parameters;
   private final SimulatedSystem system;
+  private final OperatorActions operator;
+  private long convergenceMs;
   private final List<String> trace = new ArrayList<>();
 
   private SeededRun(long seed) {
@@ -53,6 +58,7 @@ final class SeededRun {
             isLongRun() ? 10 : simulation.getRandom().nextInt(8) == 0 ? 30 : 100);
     simulation.getNetwork().setSerializationEnabled(seed % SERIALIZING_SEED_INTERVAL == 0);
     system = new SimulatedSystem(simulation, parameters);
+    operator = new OperatorActions(system);
   }
 
   /**
@@ -70,15 +76,16 @@ final class SeededRun {
   private Result runPhases() {
     try {
       injectFaults();
-      long healedAtNanos = simulation.getNowNanos();
-      boolean diverged = system.histories.stream().anyMatch(SourceHistory::isBroken);
-      if (diverged) {
-        awaitDivergence();
+      if (system.promoting) {
+        system.startPromotedPrimary(operator.awaitPromotions(TIMEOUT));
       } else {
-        awaitFreshCut();
+        system.findBrokenSource().ifPresent(this::reseedBrokenSource);
+        system.runUntil(
+            "the operator's requests have finished", operator.getOperator()::isIdle, TIMEOUT);
       }
-      long convergenceMs =
-          diverged ? 0 : NANOSECONDS.toMillis(simulation.getNowNanos() - healedAtNanos);
+      awaitFreshCut();
+      system.checker.savedCuts.checkBreakIsFlagged();
+      repairDamage();
       long lastEpoch = system.checker.getSavedEpoch();
       system.runUntilReplicated(lastEpoch, TIMEOUT);
       RestoreCheck.checkAllStandbys(system, lastEpoch);
@@ -86,10 +93,17 @@ final class SeededRun {
           simulation.getScheduledEventCount(),
           NANOSECONDS.toMillis(simulation.getNowNanos()),
           lastEpoch,
-          system.histories.stream().mapToLong(history -> history.getWrites().size()).sum(),
+          system.getPrimary().sources.stream()
+              .mapToLong(source -> source.getLineage().writes.size())
+              .sum(),
           trace.size(),
           convergenceMs,
-          diverged);
+          system.findBrokenSource().isPresent(),
+          system.promoting,
+          system.checker.expected.getTopology().sources().stream()
+              .mapToLong(source -> source.generations().size() - 1)
+              .sum(),
+          system.checker.expected.getCompactedBaseCount());
     } catch (AssertionError | IOException | RuntimeException e) {
       String message = String.valueOf(e.getMessage());
       throw new AssertionError(
@@ -113,6 +127,7 @@ final class SeededRun {
         new FaultInjector(
             system,
             diskLosses,
+            operator,
             Duration.ofMillis((isLongRun() ? 1600L : 200L) << random.nextInt(4)),
             trace);
     simulation.setPreemptionProbability(
@@ -129,15 +144,33 @@ final class SeededRun {
         "an announced cut has every write from before the last fault ended, and is proven to be"
             + " fresh",
         () ->
-            system.checker.computeLossWindowNanos(system.checker.getAnnouncedEpoch())
+            hasCurrentLineages()
+                && system.checker.savedCuts.computeLossWindowNanos(
+                        system.checker.getAnnouncedEpoch())
                     < simulation.getNowNanos() - healedAtNanos
                 && hasThreeWorkingCoordinators()
                 && isLatestReadingFresh(),
         TIMEOUT);
+    convergenceMs = NANOSECONDS.toMillis(simulation.getNowNanos() - healedAtNanos);
+  }
+
+  private boolean hasCurrentLineages() {
+    Map<String, Lineage.Prefix> content =
+        system.checker.savedCuts.getContent(system.checker.getAnnouncedEpoch());
+    return system.getPrimary().sources.stream()
+        .allMatch(source -> content.get(source.name).lineage().equals(source.getLineage()));
+  }
+
+  /** A verification during the faults may not have reached the damaged node. */
+  private void repairDamage() {
+    if (trace.stream().anyMatch(line -> line.contains(FaultType.STORED_DATA_DAMAGE.name()))) {
+      operator.getOperator().verifyStandbys();
+      simulation.runFor(OBSERVATION_TIME);
+    }
   }
 
   private boolean hasThreeWorkingCoordinators() {
-    return system.coordinators.values().stream()
+    return system.getPrimary().coordinators.values().stream()
         .map(Coordinator::createReport)
         .allMatch(
             report ->
@@ -154,17 +187,15 @@ final class SeededRun {
                     report.provenAgeNanos() != null && report.provenAgeNanos() < FRESH_AGE_NANOS);
   }
 
-  private void awaitDivergence() {
-    simulation.runFor(DIVERGENCE_OBSERVATION);
+  /** A reseed that was requested during the faults may already have accepted the break. */
+  private void reseedBrokenSource(ExpectedSource source) {
     system.runUntil(
-        "the source that lost its disk is reported as diverged",
+        "the standbys have the break of " + source.name,
         () ->
-            system.getLatestReading().reports().stream()
-                .flatMap(report -> report.sources().stream())
-                .anyMatch(
-                    source ->
-                        source.agent() != null && source.agent().state() == AgentState.DIVERGED),
+            system.checker.expected.getTopology().listBreaksBefore(Long.MAX_VALUE).stream()
+                .anyMatch(historyBreak -> historyBreak.source().equals(source.name)),
         TIMEOUT);
-    simulation.runFor(DIVERGENCE_OBSERVATION);
+    simulation.runFor(OBSERVATION_TIME);
+    operator.getOperator().reseedSource(source.name);
   }
 }

@@ -36,7 +36,8 @@ final class SeededSimulationTest {
     System.out.printf(
         Locale.ROOT,
         "%d seeds passed and %d failed: %d events, %d simulated seconds, %d cuts, %d writes, %d"
-            + " faults, %d diverged sources, convergence within %d ms%n",
+            + " faults, %d diverged sources, %d promotions, %d seeded generations, %d compacted"
+            + " bases, convergence within %d ms%n",
         results.size(),
         failures.size(),
         sumResults(SeededRun.Result::eventCount),
@@ -45,6 +46,9 @@ final class SeededSimulationTest {
         sumResults(SeededRun.Result::writeCount),
         sumResults(SeededRun.Result::faultCount),
         sumResults(result -> result.diverged() ? 1 : 0),
+        sumResults(result -> result.promoted() ? 1 : 0),
+        sumResults(SeededRun.Result::seededGenerationCount),
+        sumResults(SeededRun.Result::compactedBaseCount),
         results.stream().mapToLong(SeededRun.Result::convergenceMs).max().orElse(0));
 
     if (!failures.isEmpty()) {

@@ -1,24 +1,17 @@
 package io.crosscut.systemtests.simulation;
 
-import static io.crosscut.simulation.SimulatedClusters.COORDINATORS;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 
-import io.crosscut.agent.Agent;
 import io.crosscut.catalog.WatermarkReader;
-import io.crosscut.coordinator.Coordinator;
 import io.crosscut.core.config.ClusterConfig;
-import io.crosscut.core.config.NodeConfig.StandinConfig;
-import io.crosscut.simulation.SimulatedClusters;
-import io.crosscut.simulation.SimulatedHost;
+import io.crosscut.core.config.SourceTopology;
 import io.crosscut.simulation.Simulation;
 import io.crosscut.standby.Standby;
-import io.crosscut.standins.StandinSource;
-import io.crosscut.standins.log.ControlBlockDirectory;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -27,12 +20,11 @@ import java.util.stream.Stream;
  * PromiseChecker}.
  */
 final class SimulatedSystem {
-  static final int STREAMS_PER_SOURCE = 2;
+
   static final List<String> READERS = List.of("reader-0", "reader-1");
   static final boolean VERBOSE = Boolean.getBoolean("simulation.verbose");
 
-  private static final Duration LINK_LATENCY = Duration.ofMillis(40);
-  private static final Duration JITTER = Duration.ofMillis(1);
+  private static final Duration TIME_WITHOUT_BACKUP = Duration.ofSeconds(2);
 
   static {
     if (!VERBOSE) {
@@ -48,41 +40,36 @@ final class SimulatedSystem {
   }
 
   final Simulation simulation;
-  final ClusterConfig config;
-  final List<SourceHistory> histories;
   final PromiseChecker checker;
-  final List<String> primaryHosts;
-  final List<SimulatedNode> nodes = new ArrayList<>();
-  final Map<String, Coordinator> coordinators = new HashMap<>();
-  private final Map<Integer, ModelService> services = new HashMap<>();
+
+  /** Whether an operator has started a promotion. */
+  boolean promoting;
+
+  private final SystemParameters parameters;
+  private final List<SimulatedNode> standbys;
+  private PrimaryRegion primary;
   private WatermarkReader.Reading latestReading;
 
   SimulatedSystem(Simulation simulation, SystemParameters parameters) {
     this.simulation = simulation;
-    config =
-        SimulatedClusters.createConfig(
-            parameters.sourceCount(), STREAMS_PER_SOURCE, parameters.epochIntervalMs());
-    histories =
-        config.standins().stream()
-            .map(StandinConfig::toSourceTopology)
-            .map(SourceHistory::new)
+    this.parameters = parameters;
+    ClusterConfig config =
+        PrimaryRegion.createConfig(parameters, PrimaryRegion.defineSources(parameters, false), 1);
+    checker = new PromiseChecker(simulation, config);
+    startPrimary(PrimaryRegion.defineSources(parameters, parameters.growsTopology()), 1, Map.of());
+    if (parameters.hasExistingData()) {
+      simulation.runFor(TIME_WITHOUT_BACKUP);
+    }
+    primary.startBackup(config);
+    standbys =
+        STANDBYS.stream()
+            .map(
+                name ->
+                    new SimulatedNode(
+                        name,
+                        simulation.getHost(name),
+                        platform -> Standby.start(platform, config, name)))
             .toList();
-    checker = new PromiseChecker(simulation, config, histories);
-    primaryHosts = SimulatedClusters.listPrimaryHosts(config);
-    simulation.getNetwork().setLatency(primaryHosts, STANDBYS, LINK_LATENCY, JITTER);
-    simulation.getNetwork().limitBandwidth(primaryHosts, STANDBYS, parameters.linkBytesPerSecond());
-    for (String name : COORDINATORS) {
-      addNode(
-          name,
-          name,
-          platform -> coordinators.put(name, Coordinator.start(platform, config, name)));
-    }
-    for (String name : STANDBYS) {
-      addNode(name, name, platform -> Standby.start(platform, config, name));
-    }
-    for (int index = 0; index < parameters.sourceCount(); index++) {
-      addSource(index, parameters);
-    }
     for (String name : READERS) {
       simulation
           .getHost(name)
@@ -92,13 +79,40 @@ final class SimulatedSystem {
                   new WatermarkPoller(platform, config, checker, reading -> latestReading = reading)
                       .readWatermark());
     }
-    for (int index = 0; index < parameters.clientCount(); index++) {
-      new ModelClient(simulation, config, parameters, services::get).start();
-    }
+  }
+
+  /** Returns the primary region of the newest timeline. Earlier ones keep running. */
+  PrimaryRegion getPrimary() {
+    return primary;
+  }
+
+  /** Starts services with the state of cut {@code finalEpoch} on new hosts, and backs them up. */
+  void startPromotedPrimary(long finalEpoch) throws IOException {
+    PrimaryRegion previous = primary;
+    startPrimary(
+        checker.expected.getTopology().listSourcesAt(finalEpoch).stream()
+            .map(source -> source.getDefinitionAt(finalEpoch))
+            .toList(),
+        2,
+        checker.savedCuts.getContent(finalEpoch));
+    primary.copyBlobsFrom(previous);
+    primary.startBackup(primary.config);
+  }
+
+  List<SimulatedNode> listNodes() {
+    return Stream.concat(primary.nodes.stream(), standbys.stream()).toList();
   }
 
   SimulatedNode getNode(String name) {
-    return nodes.stream().filter(node -> node.name.equals(name)).findFirst().orElseThrow();
+    return listNodes().stream().filter(node -> node.name.equals(name)).findFirst().orElseThrow();
+  }
+
+  Optional<ExpectedSource> findBrokenSource() {
+    return primary.sources.stream().filter(ExpectedSource::isBroken).findFirst();
+  }
+
+  boolean isInTopology(ExpectedSource source) {
+    return checker.expected.getTopology().findSource(source.timeline, source.name).isPresent();
   }
 
   WatermarkReader.Reading getLatestReading() {
@@ -109,7 +123,10 @@ final class SimulatedSystem {
   void runUntilReplicated(long epoch, Duration timeout) {
     runUntil(
         "cut " + epoch + " is announced and on all three standbys",
-        () -> checker.getAnnouncedEpoch() >= epoch && checker.getFullyReplicatedEpoch() >= epoch,
+        () ->
+            checker.getAnnouncedEpoch() >= epoch
+                && checker.isFullyReplicated(
+                    Math.max(epoch, checker.getRestorableCuts().findFirstPresent(epoch))),
         timeout);
   }
 
@@ -125,45 +142,21 @@ final class SimulatedSystem {
               + timeout
               + " elapsed before: "
               + description
+              + "; "
+              + checker.expected.getTopology()
               + "; latest reading: "
               + latestReading);
     }
   }
 
-  private void addSource(int index, SystemParameters parameters) {
-    SourceHistory history = histories.get(index);
-    String source = history.topology.name();
-    String agent = config.findAgentOf(source).orElseThrow().name();
-    simulation
-        .getNetwork()
-        .setLatency(
-            List.of(source),
-            COORDINATORS,
-            Duration.ofMillis(simulation.getRandom().nextInt(parameters.maxAnnouncementDelayMs())),
-            JITTER);
-    ControlBlockDirectory controlBlocks =
-        new SimulatedControlBlocks(simulation, simulation.getHost(source).getClock());
-    addNode(
-        source,
-        source,
-        platform ->
-            services.put(
-                index, new ModelService(simulation, platform, config, history, controlBlocks)));
-    SimulatedHost.EntryPoint agentEntryPoint =
-        platform ->
-            Agent.start(
-                platform,
-                config,
-                agent,
-                new StandinSource(
-                    config, source, platform.clock(), platform.disk(), controlBlocks));
-    addNode(agent, source, agentEntryPoint);
-    if (parameters.hasSpare()) {
-      addNode(agent + "-spare", source, agentEntryPoint);
-    }
-  }
-
-  private void addNode(String name, String host, SimulatedHost.EntryPoint entryPoint) {
-    nodes.add(new SimulatedNode(name, simulation.getHost(host), entryPoint));
+  private void startPrimary(
+      List<SourceTopology> sources, int timeline, Map<String, Lineage.Prefix> restoredCut) {
+    primary =
+        new PrimaryRegion(
+            simulation,
+            parameters,
+            PrimaryRegion.createConfig(parameters, sources, timeline),
+            restoredCut);
+    primary.sources.forEach(checker.expected::addSource);
   }
 }

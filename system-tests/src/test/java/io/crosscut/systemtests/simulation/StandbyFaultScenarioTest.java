@@ -19,7 +19,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class StandbyFaultScenarioTest {
   private static final int VALUE_BYTES = 8 << 10;
   private static final SystemParameters PARAMETERS =
-      new SystemParameters(100, 3, 3, false, false, 4, 20, VALUE_BYTES, 1, 100_000_000);
+      new SystemParameters(
+          100,
+          3,
+          3,
+          false,
+          false,
+          4,
+          20,
+          VALUE_BYTES,
+          1,
+          100_000_000,
+          null,
+          null,
+          null,
+          false,
+          false);
   private static final Duration FAULT_DURATION = Duration.ofSeconds(3);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -72,7 +87,9 @@ final class StandbyFaultScenarioTest {
     // Only frames in flight may be sent again. Repair across the link would almost double the
     // bytes.
     assertThat(ratio).isLessThan(1.05 * faultFreeRatio);
-    RestoreCheck.checkAllStandbys(system, checker.getFullyReplicatedEpoch());
+    long lastEpoch = checker.getSavedEpoch();
+    system.runUntilReplicated(lastEpoch, TIMEOUT);
+    RestoreCheck.checkAllStandbys(system, lastEpoch);
   }
 
   @Test
@@ -94,7 +111,8 @@ final class StandbyFaultScenarioTest {
 
     system.getNode("standby-0").startIfStopped();
     simulation.runFor(Duration.ofSeconds(1));
-    assertThat(Duration.ofNanos(checker.computeLossWindowNanos(checker.getAnnouncedEpoch())))
+    assertThat(
+            Duration.ofNanos(checker.savedCuts.computeLossWindowNanos(checker.getAnnouncedEpoch())))
         .isLessThan(Duration.ofMillis(180));
   }
 
@@ -116,7 +134,7 @@ final class StandbyFaultScenarioTest {
       victim.host.rollBackDisk(oldDisk);
     }
     checker.recordDiskLoss(victim.name);
-    simulation.getNetwork().partition(system.primaryHosts, STANDBYS);
+    simulation.getNetwork().partition(system.getPrimary().hosts, STANDBYS);
     simulation
         .getNetwork()
         .heal(List.of("standby-2"), List.of("standby-0", "reader-0", "reader-1"));
@@ -140,7 +158,7 @@ final class StandbyFaultScenarioTest {
               .getNetwork()
               .partition(
                   List.of(node.name),
-                  Stream.of(system.primaryHosts, STANDBYS, SimulatedSystem.READERS)
+                  Stream.of(system.getPrimary().hosts, STANDBYS, SimulatedSystem.READERS)
                       .flatMap(List::stream)
                       .toList());
       case STANDBY_DISK_LOSS -> {
@@ -157,17 +175,21 @@ final class StandbyFaultScenarioTest {
   }
 
   private double measureLinkBytesPerPayloadByte(Runnable phase) {
-    long linkBytesBefore = simulation.getNetwork().getSentBytes(system.primaryHosts, STANDBYS);
+    long linkBytesBefore =
+        simulation.getNetwork().getSentBytes(system.getPrimary().hosts, STANDBYS);
     long payloadBytesBefore = countPayloadBytes();
     phase.run();
     return (double)
-            (simulation.getNetwork().getSentBytes(system.primaryHosts, STANDBYS) - linkBytesBefore)
+            (simulation.getNetwork().getSentBytes(system.getPrimary().hosts, STANDBYS)
+                - linkBytesBefore)
         / (countPayloadBytes() - payloadBytesBefore);
   }
 
   private long countPayloadBytes() {
     return VALUE_BYTES
-        * system.histories.stream().mapToLong(history -> history.getWrites().size()).sum();
+        * system.getPrimary().sources.stream()
+            .mapToLong(source -> source.getLineage().writes.size())
+            .sum();
   }
 
   private Duration getMaxLossWindow() {

@@ -9,6 +9,9 @@ import java.util.random.RandomGenerator;
  * @param maxAnnouncementDelayMs the limit of each source's latency to the coordinators, which skews
  *     the markers
  * @param linkBytesPerSecond the bandwidth from the primary region to the standbys
+ * @param retentionS this and the two limits are null for the default
+ * @param hasExistingData whether the services run before the backup starts
+ * @param growsTopology whether a further source and a further stream wait to be added
  */
 record SystemParameters(
     int epochIntervalMs,
@@ -20,19 +23,31 @@ record SystemParameters(
     int maxThinkTimeMs,
     int valueBytes,
     int maxAnnouncementDelayMs,
-    long linkBytesPerSecond) {
+    long linkBytesPerSecond,
+    Double retentionS,
+    Long diskLimitBytes,
+    Long backlogLimitBytes,
+    boolean hasExistingData,
+    boolean growsTopology) {
   static SystemParameters createRandom(RandomGenerator random, int epochIntervalMs) {
     int sourceCount = random.nextInt(2, 4);
+    boolean hasBlobs = random.nextInt(4) == 0;
+    boolean expires = random.nextBoolean();
     return new SystemParameters(
         epochIntervalMs,
         sourceCount,
         random.nextInt(2, sourceCount + 1),
         random.nextInt(3) == 0,
-        random.nextInt(4) == 0,
+        hasBlobs,
         random.nextInt(2, 5),
         random.nextInt(5, 60),
         random.nextInt(8, 200),
         random.nextInt(1, 60),
-        random.nextBoolean() ? 4_000_000 : 100_000_000);
+        random.nextBoolean() ? 4_000_000 : 100_000_000,
+        expires ? random.nextDouble(0.2, 1.5) : null,
+        expires && !hasBlobs && epochIntervalMs == 100 ? 2_000_000L : null,
+        random.nextInt(3) == 0 ? random.nextLong(6_000, 30_000) : null,
+        random.nextInt(6) == 0,
+        random.nextInt(3) == 0);
   }
 }

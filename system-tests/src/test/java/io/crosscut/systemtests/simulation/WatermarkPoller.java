@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.crosscut.catalog.WatermarkReader;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.Watermark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -31,8 +32,8 @@ final class WatermarkPoller {
   }
 
   void readWatermark() {
-    long announcedEpoch = checker.getAnnouncedEpoch();
-    long awaitedEpoch = platform.random().nextBoolean() ? announcedEpoch + 1 : 0;
+    Watermark announced = checker.getAnnouncedWatermark();
+    long awaitedEpoch = platform.random().nextBoolean() ? announced.epoch() + 1 : 0;
     // The check runs in a task of its own, because the future would swallow its exception.
     var _ =
         reader
@@ -45,7 +46,7 @@ final class WatermarkPoller {
                             () -> {
                               if (reading != null) {
                                 checker.checkReading(
-                                    reading, announcedEpoch, platform.clock().getMonotonicNanos());
+                                    reading, announced, platform.clock().getMonotonicNanos());
                                 listener.accept(reading);
                               } else if (!(failure.getCause() instanceof IOException)) {
                                 throw new AssertionError("the reader failed: " + failure, failure);

@@ -7,7 +7,7 @@ import java.util.List;
 final class Write {
   static final long NEVER = Long.MAX_VALUE;
 
-  final int sourceIndex;
+  final String source;
   final int streamIndex;
   final byte[] mutations;
 
@@ -18,14 +18,12 @@ final class Write {
   int logIndex = -1;
 
   long position;
+  long appendedAtNanos;
   long acknowledgedAtNanos = NEVER;
   boolean revealed;
 
-  /** Whether the source had already lost its disk when it accepted this write. */
-  boolean afterBreak;
-
-  Write(int sourceIndex, int streamIndex, byte[] mutations, List<Write> dependencies) {
-    this.sourceIndex = sourceIndex;
+  Write(String source, int streamIndex, byte[] mutations, List<Write> dependencies) {
+    this.source = source;
     this.streamIndex = streamIndex;
     this.mutations = mutations;
     this.dependencies = dependencies;
@@ -38,6 +36,6 @@ final class Write {
 
   @Override
   public String toString() {
-    return "record " + logIndex + " of source-" + sourceIndex;
+    return "record " + logIndex + " of " + source;
   }
 }

@@ -1,0 +1,110 @@
+package io.crosscut.systemtests.simulation;
+
+import static io.crosscut.systemtests.simulation.Checks.requireTrue;
+
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.protocol.EpochRecord;
+import io.crosscut.core.protocol.Retention;
+import io.crosscut.core.topology.Generation;
+import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.core.topology.Topology;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Collects what the standbys' disks show, and verifies it against the sources' histories. */
+final class ExpectedBackup {
+  private final List<ExpectedSource> sources = new ArrayList<>();
+  private final Map<SequenceId, GenerationVerifier> verifiers = new HashMap<>();
+  private final Map<List<Long>, EpochRecord> epochRecords = new HashMap<>();
+  private final Map<List<Long>, Topology> topologies = new HashMap<>();
+  private Topology topology = Topology.NONE;
+  private Retention retention = Retention.NONE;
+  private int compactedBaseCount;
+
+  void addSource(ExpectedSource source) {
+    sources.add(source);
+  }
+
+  List<ExpectedSource> getSources() {
+    return sources;
+  }
+
+  Topology getTopology() {
+    return topology;
+  }
+
+  Retention getRetention() {
+    return retention;
+  }
+
+  int getCompactedBaseCount() {
+    return compactedBaseCount;
+  }
+
+  void acceptTopology(Topology stored) {
+    Topology first =
+        topologies.computeIfAbsent(List.of((long) stored.timeline(), stored.epoch()), _ -> stored);
+    requireTrue(
+        first.equals(stored), "rule 1: one version has the topologies %s and %s", first, stored);
+    topology = topology.getNewest(stored);
+  }
+
+  void acceptRetention(Retention stored) {
+    retention = stored.version() > retention.version() ? stored : retention;
+  }
+
+  void checkEpochRecord(int timeline, EpochRecord record) {
+    EpochRecord first =
+        epochRecords.computeIfAbsent(List.of((long) timeline, record.epoch()), _ -> record);
+    requireTrue(
+        first.equals(record),
+        "rule 1: epoch %d has the records %s and %s",
+        record.epoch(),
+        first,
+        record);
+  }
+
+  void checkDelta(SequenceId sequence, StoredDelta delta) throws IOException {
+    getVerifier(sequence)
+        .checkDelta(
+            delta, topology.findGeneration(sequence).filter(Generation::startsEmpty).isPresent());
+  }
+
+  void checkBase(SequenceId base, List<StoredDelta> parts) throws IOException {
+    getVerifier(base.getDeltas()).checkBase(base, parts);
+    compactedBaseCount += base.equals(base.getSeedBase()) ? 0 : 1;
+  }
+
+  /** Returns the writes of saved cut {@code epoch} for every source of its timeline, by name. */
+  Map<String, Lineage.Prefix> restoreCut(long epoch) throws IOException {
+    List<SourceHistory> cutSources = topology.listSourcesAt(epoch);
+    int timeline = cutSources.isEmpty() ? 1 : cutSources.getFirst().timeline();
+    Map<String, Lineage.Prefix> content = new LinkedHashMap<>();
+    sources.stream()
+        .filter(source -> source.timeline == timeline)
+        .forEach(source -> content.put(source.name, new Lineage.Prefix(source.firstLineage, 0)));
+    for (SourceHistory source : cutSources) {
+      content.put(source.getName(), getVerifier(source.getSequenceAt(epoch)).restoreThrough(epoch));
+    }
+    return content;
+  }
+
+  private GenerationVerifier getVerifier(SequenceId sequence) {
+    return verifiers.computeIfAbsent(
+        sequence,
+        _ ->
+            new GenerationVerifier(
+                sequence,
+                sources.stream()
+                    .filter(
+                        source ->
+                            source.timeline == sequence.timeline()
+                                && source.name.equals(sequence.source()))
+                    .findFirst()
+                    .orElseThrow()));
+  }
+}

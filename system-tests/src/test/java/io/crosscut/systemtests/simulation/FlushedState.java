@@ -1,0 +1,59 @@
+package io.crosscut.systemtests.simulation;
+
+import io.crosscut.core.codec.ByteWriter;
+import io.crosscut.core.platform.Disk;
+import io.crosscut.core.source.RecordSink;
+import io.crosscut.core.storage.AtomicFiles;
+import io.crosscut.core.storage.FileFormat;
+import io.crosscut.simulation.ModelState;
+import io.crosscut.standins.backlog.StateReader;
+import io.crosscut.standins.log.Checkpoint;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+
+/**
+ * A model service's state store: how many writes of its lineage it has, and where its log
+ * continues.
+ */
+record FlushedState(int writeCount, Checkpoint checkpoint) {
+  private static final FileFormat FORMAT = new FileFormat("TEST", 1);
+  private static final String FILE_NAME = "state";
+
+  static FlushedState read(Disk disk, Path dataDirectory, ExpectedSource source)
+      throws IOException {
+    return AtomicFiles.readValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, FlushedState.class)
+        .orElse(new FlushedState(source.firstLineage.restoredCount, Checkpoint.START));
+  }
+
+  void write(Disk disk, Path dataDirectory) throws IOException {
+    AtomicFiles.writeValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, this);
+  }
+
+  /** The reader yields few records at a time, so that faults can interrupt seeding. */
+  StateReader openReader(ExpectedSource source) throws IOException {
+    Iterator<ModelState.Element> elements = source.takeSnapshot(writeCount).iterator();
+    return new StateReader() {
+      @Override
+      public long getPosition() {
+        return checkpoint.position();
+      }
+
+      @Override
+      public long getEstimatedBytes() {
+        return 0;
+      }
+
+      @Override
+      public boolean readRecords(int maxBytes, RecordSink sink) throws IOException {
+        ModelState.Element element = elements.next();
+        ByteWriter record = new ByteWriter().writeBytes(element.mutation());
+        sink.acceptRecord(element.streamIndex(), record.getArray(), 0, record.getSize());
+        return !elements.hasNext();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+}

@@ -1,0 +1,188 @@
+package io.crosscut.systemtests.simulation;
+
+import io.crosscut.core.codec.Cbor;
+import io.crosscut.core.frame.DeltaManifest;
+import io.crosscut.core.frame.FrameSetId;
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.platform.Disk;
+import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import io.crosscut.core.storage.AtomicFiles;
+import io.crosscut.core.storage.FileFormat;
+import io.crosscut.core.storage.LogReader;
+import io.crosscut.core.storage.RecordLog;
+import io.crosscut.simulation.SimulatedDisk;
+import io.crosscut.standby.store.StoreEntry;
+import io.crosscut.standby.store.StoreEntry.FrameEntry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+
+/**
+ * The deltas in the synced part of one log, assembled from its frames without the standby's code.
+ */
+final class LogImage {
+  /** Receives what a scan finds. */
+  interface Listener {
+    void acceptEntry(StoreEntry entry) throws IOException;
+
+    void acceptDelta(SequenceId sequence, StoredDelta delta) throws IOException;
+  }
+
+  private record CheckpointPosition(long logPosition) {}
+
+  private record FrameKey(SequenceId sequence, FrameSetId set, int index) {}
+
+  private record StoredFrame(Frame frame, long position) {}
+
+  private record StoredManifest(SequenceId sequence, DeltaManifest manifest) {}
+
+  private static final int OFFSET_INSIDE_FRAME = 60;
+
+  private final Path directory;
+  private final Disk disk;
+  private final LogReader reader;
+  private final Listener listener;
+  private final Map<FrameKey, StoredFrame> frames = new LinkedHashMap<>();
+  private final List<StoredManifest> manifests = new ArrayList<>();
+  private final List<StoredManifest> incompleteManifests = new ArrayList<>();
+  private final Map<SequenceId, IntervalSet> completeEpochs = new LinkedHashMap<>();
+  private long startPosition;
+  private long scannedPosition;
+  private long damagedPosition = -1;
+
+  LogImage(Disk disk, Path directory, Listener listener) {
+    this.disk = disk;
+    this.directory = directory;
+    this.listener = listener;
+    reader = new LogReader(disk, directory);
+  }
+
+  IntervalSet getCompleteEpochs(SequenceId sequence) {
+    return completeEpochs.getOrDefault(sequence, IntervalSet.EMPTY);
+  }
+
+  /**
+   * Returns whether there was such a frame. It still counts as a copy, because it is the one fault
+   * that is tolerated, and the node does not know of it. Damage after the checkpoint is a torn
+   * tail, like an old disk.
+   */
+  boolean damageCheckpointedFrame(SimulatedDisk target, RandomGenerator random) throws IOException {
+    long endPosition =
+        AtomicFiles.readValue(
+                disk,
+                directory.resolveSibling("checkpoint"),
+                new FileFormat("XCKP", 1),
+                CheckpointPosition.class)
+            .map(CheckpointPosition::logPosition)
+            .orElse(0L);
+    List<Long> positions =
+        frames.values().stream()
+            .map(StoredFrame::position)
+            .filter(position -> position < endPosition)
+            .toList();
+    if (positions.isEmpty()) {
+      return false;
+    }
+    long position = positions.get(random.nextInt(positions.size()));
+    String segment =
+        new TreeSet<>(disk.listNames(directory))
+            .floor(String.format(Locale.ROOT, "%019d.log", position));
+    target.flipDurableBit(
+        directory.resolve(segment),
+        position - Long.parseLong(segment.substring(0, 19)) + OFFSET_INSIDE_FRAME);
+    damagedPosition = position;
+    return true;
+  }
+
+  boolean isDamaged() {
+    return damagedPosition >= 0
+        && frames.values().stream().anyMatch(frame -> frame.position() == damagedPosition);
+  }
+
+  /** Reads what was synced or deleted since the last call, and returns whether deltas were lost. */
+  boolean scanLog() throws IOException {
+    long previousStart = startPosition;
+    startPosition = RecordLog.findStartPosition(disk, directory);
+    long previousEnd = scannedPosition;
+    scannedPosition =
+        reader.scanEntries(
+            Math.max(scannedPosition, startPosition),
+            entry -> addEntry(Cbor.decode(entry.body(), StoreEntry.class), entry.position()));
+    if (scannedPosition > previousEnd) {
+      assembleDeltas(true);
+    }
+    if (startPosition > previousStart) {
+      removeTrimmedFrames();
+    }
+    return startPosition > previousStart;
+  }
+
+  private void removeTrimmedFrames() throws IOException {
+    frames.values().removeIf(frame -> frame.position() < startPosition);
+    manifests.removeIf(
+        stored ->
+            !frames.containsKey(
+                new FrameKey(stored.sequence(), stored.manifest().getManifestSet(), 0)));
+    completeEpochs.clear();
+    incompleteManifests.clear();
+    incompleteManifests.addAll(manifests);
+    assembleDeltas(false);
+  }
+
+  /** A {@code DeltaEntry} is the node's own claim, so nobody uses it. */
+  private void addEntry(StoreEntry entry, long position) throws IOException {
+    if (entry instanceof FrameEntry(Frame frame)) {
+      frames.put(
+          new FrameKey(frame.sequence(), frame.set(), frame.index()),
+          new StoredFrame(frame, position));
+      if (frame.set().kind() == FrameSetId.Kind.MANIFEST) {
+        manifests.add(new StoredManifest(frame.sequence(), DeltaManifest.decode(frame)));
+        incompleteManifests.add(manifests.getLast());
+      }
+    }
+    listener.acceptEntry(entry);
+  }
+
+  private void assembleDeltas(boolean notifying) throws IOException {
+    for (StoredManifest stored : incompleteManifests) {
+      long epoch = stored.manifest().getEpoch();
+      Optional<List<Frame>> content =
+          getCompleteEpochs(stored.sequence()).contains(epoch)
+              ? Optional.empty()
+              : findFrames(stored);
+      if (content.isPresent()) {
+        completeEpochs.put(stored.sequence(), getCompleteEpochs(stored.sequence()).add(epoch));
+        if (notifying) {
+          listener.acceptDelta(
+              stored.sequence(), new StoredDelta(stored.manifest(), content.get()));
+        }
+      }
+    }
+    incompleteManifests.removeIf(
+        stored -> getCompleteEpochs(stored.sequence()).contains(stored.manifest().getEpoch()));
+  }
+
+  private Optional<List<Frame>> findFrames(StoredManifest stored) {
+    List<Frame> found = new ArrayList<>();
+    for (Map.Entry<FrameSetId, Integer> set : stored.manifest().listFrameCounts().entrySet()) {
+      for (int index = 0;
+          index < set.getValue() && set.getKey().kind() != FrameSetId.Kind.MANIFEST;
+          index++) {
+        StoredFrame frame = frames.get(new FrameKey(stored.sequence(), set.getKey(), index));
+        if (frame == null) {
+          return Optional.empty();
+        }
+        found.add(frame.frame());
+      }
+    }
+    return Optional.of(found);
+  }
+}

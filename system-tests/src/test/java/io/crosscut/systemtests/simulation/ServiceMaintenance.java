@@ -1,0 +1,83 @@
+package io.crosscut.systemtests.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.core.config.NodeConfig.StandinConfig;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.platform.Worker;
+import io.crosscut.standins.backlog.ObsoleteBlob;
+import io.crosscut.standins.backlog.TrimmableState;
+import io.crosscut.standins.backlog.Trimmer;
+import io.crosscut.standins.log.CommitLog;
+import java.io.IOException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Admits streams and trims the log of one run of a {@link ModelService}, with the production code.
+ */
+final class ServiceMaintenance implements TrimmableState {
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final Platform platform;
+  private final StandinConfig standin;
+  private final CommitLog log;
+  private final Supplier<FlushedState> revealedState;
+  private final BooleanSupplier hasAgent;
+  private final Trimmer trimmer;
+  private final Worker thread;
+  private FlushedState flushedState;
+
+  ServiceMaintenance(
+      Platform platform,
+      StandinConfig standin,
+      CommitLog log,
+      FlushedState flushedState,
+      Supplier<FlushedState> revealedState,
+      BooleanSupplier hasAgent) {
+    this.platform = platform;
+    this.standin = standin;
+    this.log = log;
+    this.flushedState = flushedState;
+    this.revealedState = revealedState;
+    this.hasAgent = hasAgent;
+    trimmer = new Trimmer(platform.clock(), platform.disk(), standin.dataDirectory(), log, this);
+    thread = platform.loop().createWorker("maintenance");
+  }
+
+  void runRepeatedly() {
+    boolean backedUp = hasAgent.getAsBoolean();
+    thread.submit(
+        () -> {
+          log.serveStreams(
+              backedUp ? standin.streams().size() : PrimaryRegion.INITIAL_STREAM_COUNT, backedUp);
+          trimmer.trimBacklog(backedUp, standin.getBacklogLimitBytes());
+          return true;
+        },
+        _ -> platform.loop().schedule(INTERVAL_NANOS, this::runRepeatedly));
+  }
+
+  @Override
+  public long readDurablePosition() {
+    return flushedState.checkpoint().position();
+  }
+
+  @Override
+  public void flushState() throws IOException {
+    FlushedState state = revealedState.get();
+    state.write(platform.disk(), standin.dataDirectory());
+    flushedState = state;
+  }
+
+  @Override
+  public long readObsoleteBytes(long position) {
+    return 0;
+  }
+
+  @Override
+  public void scanObsoleteBlobs(
+      long startPosition, long endPosition, ObsoleteBlob.Visitor visitor) {}
+
+  @Override
+  public void removeObsoleteBlob(ObsoleteBlob blob) {}
+}
