@@ -3,6 +3,7 @@ package io.crosscut.agent;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.core.PrivateFiles;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.EventLoop;
 import java.io.IOException;
@@ -61,7 +62,8 @@ public final class AgentWatchdog {
 
   private static MemorySegment mapFile(ClusterConfig config, String agentName) throws IOException {
     Path file =
-        Files.createDirectories(config.getControlDirectory()).resolve(agentName + ".heartbeat");
+        PrivateFiles.createDirectories(config.getControlDirectory())
+            .resolve(agentName + ".heartbeat");
     try (FileChannel channel =
         FileChannel.open(
             file, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.CREATE)) {

@@ -112,7 +112,8 @@ final class AgentSubscriptions {
           pushUpdates();
         }
         case TopologyUpdate(Topology topology)
-            when topology.isNewerThan(shownTopology.timeline(), shownTopology.epoch()) -> {
+            when topology.timeline() <= timeline
+                && topology.isNewerThan(shownTopology.timeline(), shownTopology.epoch()) -> {
           shownTopology = topology;
           subscriptions.forEach(Subscription::pushUpdates);
           listener.onTopologyShown();

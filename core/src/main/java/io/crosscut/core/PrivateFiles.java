@@ -24,8 +24,8 @@ public final class PrivateFiles {
   private PrivateFiles() {}
 
   /** Creates {@code directory} and its missing ancestors. Existing directories keep their mode. */
-  public static void createDirectories(Path directory) throws IOException {
-    Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(DIRECTORY_MODE));
+  public static Path createDirectories(Path directory) throws IOException {
+    return Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(DIRECTORY_MODE));
   }
 
   /** Replaces {@code file} atomically and durably. */

@@ -8,4 +8,9 @@ import java.util.List;
  * @param service tells a restore target how to store the streams; the backup does not interpret it
  * @param streams cluster-wide unique names; a stream's index in this list identifies it in records
  */
-public record SourceTopology(String name, String service, List<String> streams) {}
+public record SourceTopology(String name, String service, List<String> streams) {
+  /** A restore uses {@code name} as a directory name, and receives it from the network. */
+  public SourceTopology {
+    Names.requireValid(name);
+  }
+}

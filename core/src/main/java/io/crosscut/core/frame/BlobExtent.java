@@ -10,6 +10,12 @@ import java.util.function.Consumer;
 
 /** A blob's id and size, which determine its chunks. */
 public record BlobExtent(UUID id, long size) {
+  public BlobExtent {
+    if (!BlobReference.isValidSize(size)) {
+      throw new IllegalArgumentException("blob size " + size + " is out of range");
+    }
+  }
+
   /** Passes each blob that one encoded record refers to to {@code consumer}. */
   public static void findReferences(
       byte[] bytes, int offset, int length, Consumer<BlobReference> consumer) throws IOException {

@@ -27,6 +27,12 @@ public record DeltaManifest(
     long[] chains,
     Context context,
     @Nullable BaseEnd baseEnd) {
+  public DeltaManifest {
+    if (recordFrameCount < 0) {
+      throw new IllegalArgumentException("recordFrameCount " + recordFrameCount + " is negative");
+    }
+  }
+
   /**
    * What the agent knew when it created the manifest.
    *

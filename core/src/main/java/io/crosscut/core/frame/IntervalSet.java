@@ -19,9 +19,19 @@ public final class IntervalSet {
   /** Strictly increasing: each range's first value, then the value after its last. */
   private final long[] bounds;
 
-  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  IntervalSet(long[] bounds) {
+  private IntervalSet(long[] bounds) {
     this.bounds = bounds;
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static IntervalSet fromBounds(long[] bounds) {
+    if (bounds.length % 2 != 0
+        || IntStream.range(1, bounds.length)
+            .anyMatch(index -> bounds[index - 1] >= bounds[index])) {
+      throw new IllegalArgumentException(
+          "bounds must be an even number of strictly increasing values");
+    }
+    return new IntervalSet(bounds);
   }
 
   @JsonValue

@@ -2,11 +2,14 @@ package io.crosscut.core.frame;
 
 import io.crosscut.core.codec.ByteReader;
 import io.crosscut.core.codec.ByteWriter;
+import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.source.RecordSink;
 import java.io.IOException;
 
 /** The content of a record frame: for each record, its stream index, its length and its bytes. */
 public final class RecordBatch {
+  private static final int MAX_STREAM_INDEX = 65_535;
+
   private RecordBatch() {}
 
   public static void appendRecord(
@@ -18,6 +21,10 @@ public final class RecordBatch {
     ByteReader input = new ByteReader(batch, 0, batch.length);
     while (input.hasRemaining()) {
       int streamIndex = input.readVarInt();
+      if (streamIndex > MAX_STREAM_INDEX) {
+        throw new CorruptDataException(
+            "stream index " + streamIndex + " exceeds " + MAX_STREAM_INDEX);
+      }
       int length = input.readVarInt();
       sink.acceptRecord(streamIndex, batch, input.skipBytes(length), length);
     }

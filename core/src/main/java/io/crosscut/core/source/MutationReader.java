@@ -30,6 +30,10 @@ public final class MutationReader {
 
   private static BlobReference readBlobReference(ByteReader input) throws CorruptDataException {
     UUID id = new UUID(input.readLong(), input.readLong());
-    return new BlobReference(id, input.readVarLong(), input.readBytes(BlobReference.SHA256_BYTES));
+    long size = input.readVarLong();
+    if (!BlobReference.isValidSize(size)) {
+      throw new CorruptDataException("blob size " + size + " is out of range");
+    }
+    return new BlobReference(id, size, input.readBytes(BlobReference.SHA256_BYTES));
   }
 }

@@ -43,10 +43,11 @@ public final class LogReader implements Closeable {
   /** Reads the entry at {@code position}, or throws {@link CorruptDataException}. */
   public synchronized Entry readEntry(long position) throws IOException {
     int length = readBodyLength(position);
-    byte[] body = new byte[length];
-    readBytes(position + LogFormat.ENTRY_HEADER_BYTES, ByteBuffer.wrap(body));
+    // The trailer is read first, which proves that the file holds a body of this length.
     ByteBuffer trailer = ByteBuffer.allocate(LogFormat.ENTRY_TRAILER_BYTES);
     readBytes(position + LogFormat.ENTRY_HEADER_BYTES + length, trailer);
+    byte[] body = new byte[length];
+    readBytes(position + LogFormat.ENTRY_HEADER_BYTES, ByteBuffer.wrap(body));
     long fingerprint = trailer.getLong(0);
     int bodyChecksum = Hashes.computeCrc32c(body, 0, length);
     if (trailer.getInt(Long.BYTES)

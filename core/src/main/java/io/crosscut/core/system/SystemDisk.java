@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.crosscut.core.PrivateFiles;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.DiskFile;
 import java.io.Closeable;
@@ -51,7 +52,7 @@ public final class SystemDisk implements Disk {
     Path parent = directory.toAbsolutePath().getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectories(parent);
-      Files.createDirectories(directory);
+      PrivateFiles.createDirectories(directory);
       syncDirectory(parent);
     }
   }

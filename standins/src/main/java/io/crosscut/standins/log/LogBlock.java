@@ -3,6 +3,7 @@ package io.crosscut.standins.log;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.core.codec.ByteReader;
 import io.crosscut.core.codec.ByteWriter;
+import io.crosscut.core.codec.CorruptDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -19,7 +20,12 @@ public final class LogBlock {
     long epoch = input.readLong();
     while (input.hasRemaining()) {
       int streamIndex = input.readVarInt();
-      HybridTimestamp timestamp = new HybridTimestamp(epoch, input.readLong(), input.readVarInt());
+      long physicalMicros = input.readLong();
+      if (epoch < 0 || physicalMicros < 0) {
+        throw new CorruptDataException(
+            "the block at position " + position + " has a negative timestamp");
+      }
+      HybridTimestamp timestamp = new HybridTimestamp(epoch, physicalMicros, input.readVarInt());
       long sessionId = input.readLong();
       long sequence = input.readVarLong();
       RequestIdentity request =

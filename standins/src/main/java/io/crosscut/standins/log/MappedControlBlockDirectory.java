@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.crosscut.core.PrivateFiles;
 import io.crosscut.core.storage.FileFormat;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -35,7 +36,7 @@ public final class MappedControlBlockDirectory implements ControlBlockDirectory 
   /** Also deletes the same stand-in's blocks of earlier boots. */
   @Override
   public ControlBlock openOrCreateBlock(String name) throws IOException {
-    Files.createDirectories(directory);
+    PrivateFiles.createDirectories(directory);
     String prefix = name.substring(0, name.lastIndexOf('.') + 1);
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
       for (Path file : files) {
