@@ -12,8 +12,20 @@ final class Findings {
   static final class Counts {
     public long checked;
     public long violations;
+
+    /**
+     * The cases for which the record is not precise enough. They are not part of {@code checked}.
+     */
+    public long undecided;
+
     public final List<String> examples = new ArrayList<>();
+
+    boolean hasEnoughCases() {
+      return checked > 0 && undecided <= MAX_UNDECIDED_FRACTION * (checked + undecided);
+    }
   }
+
+  private static final double MAX_UNDECIDED_FRACTION = 0.1;
 
   private static final int MAX_EXAMPLE_COUNT = 5;
 
@@ -25,6 +37,18 @@ final class Findings {
     counts.checked++;
     if (!satisfied && counts.violations++ < MAX_EXAMPLE_COUNT) {
       counts.examples.add(description.get());
+    }
+  }
+
+  /**
+   * Counts a case whose violation is certain, but whose success counts only if {@code decisive}.
+   */
+  void addBoundedCase(
+      Check check, boolean satisfied, boolean decisive, Supplier<String> description) {
+    if (satisfied && !decisive) {
+      getCounts(check).undecided++;
+    } else {
+      addCase(check, satisfied, description);
     }
   }
 

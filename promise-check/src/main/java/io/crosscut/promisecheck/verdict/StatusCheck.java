@@ -12,6 +12,9 @@ final class StatusCheck {
   /** The time that {@code status} may take from measuring an age to printing it. */
   private static final long PRINT_ALLOWANCE_US = 100_000;
 
+  /** The widest bounds on the loss window that still count as a check of an age between them. */
+  private static final long MAX_UNCERTAINTY_US = 500_000;
+
   private StatusCheck() {}
 
   static void checkPhase(PhaseSamples samples, CutSequence cuts, Findings findings) {
@@ -34,18 +37,25 @@ final class StatusCheck {
     OptionalLong lossAtStartUs = cuts.getMinimumLossUs(epoch, reading.startedAfterUs());
     if (lossAtStartUs.isPresent()) {
       long lossUs = cuts.getMinimumLossUs(epoch, measuredUs).orElseThrow();
+      long maximumLossUs = cuts.getMaximumLossUs(epoch, measuredUs).orElse(Long.MAX_VALUE);
       if (ageUs != null) {
-        findings.addCase(
+        boolean precise = maximumLossUs <= Math.max(ageUs, lossUs + MAX_UNCERTAINTY_US);
+        findings.addBoundedCase(
             Check.AGE_UNDERSTATED,
             ageUs >= lossAtStartUs.getAsLong(),
+            precise,
             () -> describeLoss(reading, phase, lossAtStartUs.getAsLong()));
-        findings.addCase(
-            Check.AGE_OUTDATED, ageUs >= lossUs, () -> describeLoss(reading, phase, lossUs));
+        findings.addBoundedCase(
+            Check.AGE_OUTDATED,
+            ageUs >= lossUs,
+            precise,
+            () -> describeLoss(reading, phase, lossUs));
       }
       if (phase.kind().requiresFreshCuts()) {
-        findings.addCase(
+        findings.addBoundedCase(
             Check.LOSS_WINDOW_EXCEEDED,
             lossUs <= FRESHNESS_LIMIT_US,
+            maximumLossUs <= FRESHNESS_LIMIT_US,
             () -> describeLoss(reading, phase, lossUs));
       }
     }

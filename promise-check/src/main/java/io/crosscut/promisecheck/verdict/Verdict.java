@@ -29,7 +29,7 @@ record Verdict(
     Distribution clockUncertaintyMs,
     List<PhaseResult> phases,
     List<Restore> restores) {
-  /** {@code INCOMPLETE} means no violation, but a check that had no case to examine. */
+  /** {@code INCOMPLETE} means no violation, but a check without enough decided cases. */
   enum Outcome {
     HELD,
     BROKEN,
@@ -119,7 +119,7 @@ record Verdict(
         (promise, checks) -> {
           long violations = checks.values().stream().mapToLong(counts -> counts.violations).sum();
           Outcome outcome =
-              checks.values().stream().allMatch(counts -> counts.checked > 0)
+              checks.values().stream().allMatch(Findings.Counts::hasEnoughCases)
                   ? Outcome.HELD
                   : Outcome.INCOMPLETE;
           promises.put(

@@ -89,8 +89,11 @@ public final class VerdictCommand implements Callable<Integer> {
                   .forEach(
                       (check, counts) -> {
                         output.printf(
-                            "  %-30s %10d %16d%n",
-                            formatName(check), counts.checked, counts.violations);
+                            "  %-30s %10d %16d%s%n",
+                            formatName(check),
+                            counts.checked,
+                            counts.violations,
+                            counts.undecided == 0 ? "" : " (" + counts.undecided + " undecided)");
                         counts.examples.forEach(example -> output.println("    " + example));
                       });
             });
