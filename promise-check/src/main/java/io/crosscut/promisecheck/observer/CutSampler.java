@@ -1,5 +1,6 @@
 package io.crosscut.promisecheck.observer;
 
+import io.crosscut.promisecheck.history.Event.StatusReading;
 import io.crosscut.promisecheck.history.EventLog;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,17 +11,20 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Records the markers of announced cuts, newest first, as fast as {@code cuts show} runs. */
+/**
+ * Records the markers of announced cuts, as fast as {@code cuts show} runs. An epoch's priority is
+ * its count of trailing zero bits, so the sample stays evenly spaced at any speed.
+ */
 final class CutSampler {
-  /**
-   * A pending {@code cuts show}.
-   *
-   * @param delayed whether the cut was saved while catching up. Such cuts go first, because late
-   *     markers are the likeliest to break closure
-   */
-  private record Attempt(long epoch, boolean delayed, int failureCount) {}
+  private record Attempt(long epoch, int priority, int failureCount) {}
 
-  private static final int SAMPLES_PER_CATCH_UP = 3;
+  /** The cut at which the backup stalls decides the loss window for the whole stall. */
+  private static final int STALLED_CUT_PRIORITY = Integer.MAX_VALUE;
+
+  /** The cuts after a stall have late markers, which are the likeliest to break closure. */
+  private static final int LATE_CUT_PRIORITY_INCREMENT = 2;
+
+  private static final long STALL_US = 300_000;
   private static final int MAX_FAILURE_COUNT = 10;
   private static final long RETRY_DELAY_MS = 1000;
   private static final long LISTING_INTERVAL_MS = 5000;
@@ -30,40 +34,54 @@ final class CutSampler {
   private final EventLog log;
   private final BlockingQueue<Attempt> attempts =
       new PriorityBlockingQueue<>(
-          1, Comparator.comparing(Attempt::delayed).thenComparingLong(Attempt::epoch).reversed());
+          1,
+          Comparator.comparingInt(Attempt::priority).thenComparingLong(Attempt::epoch).reversed());
   private final List<Long> shownEpochs = Collections.synchronizedList(new ArrayList<>());
   private long newestEpoch;
+  private long lastAdvanceUs;
+  private boolean stalled;
 
   CutSampler(CrosscutCli cli, EventLog log) {
     this.cli = cli;
     this.log = log;
   }
 
-  synchronized void addAnnouncedEpoch(long epoch) {
-    if (epoch <= newestEpoch) {
-      return;
+  synchronized void addReading(StatusReading reading) {
+    if (!stalled && newestEpoch > 0 && reading.receivedUs() - lastAdvanceUs > STALL_US) {
+      stalled = true;
+      attempts.add(new Attempt(newestEpoch, STALLED_CUT_PRIORITY, 0));
     }
-    long stride = (epoch - newestEpoch) / SAMPLES_PER_CATCH_UP;
-    if (newestEpoch > 0 && stride > 0) {
-      for (long skippedEpoch = newestEpoch + 1; skippedEpoch < epoch; skippedEpoch += stride) {
-        attempts.add(new Attempt(skippedEpoch, true, 0));
+    if (reading.savedEpoch() > newestEpoch) {
+      for (long epoch = newestEpoch == 0 ? reading.savedEpoch() : newestEpoch + 1;
+          epoch <= reading.savedEpoch();
+          epoch++) {
+        attempts.add(
+            new Attempt(
+                epoch,
+                Long.numberOfTrailingZeros(epoch) + (stalled ? LATE_CUT_PRIORITY_INCREMENT : 0),
+                0));
       }
+      newestEpoch = reading.savedEpoch();
+      lastAdvanceUs = reading.receivedUs();
+      stalled = false;
     }
-    attempts.add(new Attempt(epoch, false, 0));
-    newestEpoch = epoch;
   }
 
   void showNextCut() throws IOException, InterruptedException {
     Attempt attempt = attempts.take();
+    if (shownEpochs.contains(attempt.epoch())) {
+      return;
+    }
     try {
       log.appendEvent(cli.showCut(attempt.epoch()));
       shownEpochs.add(attempt.epoch());
     } catch (CrosscutCli.CommandFailedException exception) {
       System.err.println("promise-check: " + exception.getMessage());
-      if (attempt.failureCount() < MAX_FAILURE_COUNT) {
-        attempts.add(new Attempt(attempt.epoch(), false, attempt.failureCount() + 1));
-      }
       Thread.sleep(RETRY_DELAY_MS);
+      if (attempt.failureCount() < MAX_FAILURE_COUNT) {
+        attempts.add(
+            new Attempt(attempt.epoch(), attempt.priority() - 1, attempt.failureCount() + 1));
+      }
     }
   }
 

@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
             + " --listen 0.0.0.0:7900")
 public final class ObserveCommand implements Callable<Integer> {
   private static final int WATCHER_COUNT = 2;
-  private static final long WATCHER_RESTART_DELAY_MS = 100;
+  private static final long WATCHER_RESTART_DELAY_MS = 500;
 
   @Mixin ClusterFile cluster;
   @Mixin HistoryDirectory history;
@@ -96,7 +96,7 @@ public final class ObserveCommand implements Callable<Integer> {
                   startUs,
                   reading -> {
                     log.appendEvent(reading);
-                    sampler.addAnnouncedEpoch(reading.savedEpoch());
+                    sampler.addReading(reading);
                   });
             });
       }

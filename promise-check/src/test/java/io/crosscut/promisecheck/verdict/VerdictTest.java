@@ -214,6 +214,14 @@ class VerdictTest {
   }
 
   @Test
+  void doesNotPassAgesWithoutMarkersOfNearbyCuts() throws IOException {
+    history.observer.removeIf(
+        event -> event instanceof CutMarkers cut && cut.epoch() > 1 && cut.epoch() < LAST_EPOCH);
+
+    assertThat(judgeHistory().promises().get("P4").outcome()).isEqualTo(Verdict.Outcome.INCOMPLETE);
+  }
+
+  @Test
   void doesNotPassWithoutRestores() throws IOException {
     history.observer.removeIf(Restore.class::isInstance);
 
