@@ -1,15 +1,18 @@
 package io.crosscut.systemtests;
 
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.catalog.CatalogClient;
+import io.crosscut.cli.InProcessCommand;
 import io.crosscut.core.codec.Json;
 import io.crosscut.core.config.ConfigFiles;
 import io.crosscut.core.config.Role;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.StandinException;
+import io.crosscut.standins.DataDump;
 import io.crosscut.standins.ServiceDirectories;
 import io.crosscut.systemtests.CrosscutProcess.Result;
 import io.crosscut.testkit.local.ClusterReadiness;
@@ -18,7 +21,9 @@ import io.crosscut.testkit.local.LocalClusterControl;
 import io.crosscut.testkit.local.LocalNode;
 import io.crosscut.testkit.local.Workspace;
 import io.crosscut.testkit.process.Signal;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,6 +48,7 @@ class PromoteTest {
   @TempDir private Path directory;
   private Workspace workspace;
   private LocalCluster cluster;
+  private List<LocalNode> nodesWithoutSpares;
 
   /** The configuration of the present production. */
   private Path configFile;
@@ -53,7 +59,9 @@ class PromoteTest {
     workspace = new Workspace(directory.resolve("cluster"));
     cluster = workspace.createCluster(SampleData.PLAN, true);
     configFile = cluster.getConfigFile();
-    ClusterReadiness.startAndAwait(cluster);
+    nodesWithoutSpares = cluster.listNodes().stream().filter(node -> node.instance() == 0).toList();
+    cluster.startNodes(nodesWithoutSpares);
+    ClusterReadiness.awaitReady(cluster, nodesWithoutSpares);
   }
 
   @AfterEach
@@ -156,7 +164,7 @@ class PromoteTest {
 
   /** Also restarts the standby that missed the fence. */
   private void restartOldPrimary() throws Exception {
-    cluster.startNodes(cluster.listNodes());
+    cluster.startNodes(nodesWithoutSpares);
     ClusterReadiness.awaitReady(cluster, cluster.listNodes(Role.STANDIN));
     try (StandinClient client = createClient()) {
       client.getDatabase().put(OLD_PRIMARY_KEY, new byte[1]).join();
@@ -245,22 +253,27 @@ class PromoteTest {
         .asString();
   }
 
-  private String dumpDirectory(Path dataDirectory) throws Exception {
-    return CrosscutProcess.runCommand(directory, "dump", "--data", dataDirectory)
-        .requireSuccess()
-        .output();
+  private static String dumpDirectory(Path dataDirectory) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    DataDump.writeJsonLines(dataDirectory, output);
+    return output.toString(UTF_8);
   }
 
-  private Result runCommand(Object... arguments) throws Exception {
-    return startCommand(arguments).awaitResult();
+  private Result runCommand(Object... arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter errorOutput = new StringWriter();
+    int exitCode = InProcessCommand.runCommand(output, errorOutput, appendOptions(arguments));
+    return new Result(exitCode, output.toString(), errorOutput.toString());
   }
 
   private CrosscutProcess startCommand(Object... arguments) throws IOException {
-    commands.add(
-        new CrosscutProcess(
-            directory,
-            Stream.concat(Stream.of(arguments), Stream.of("--config", configFile, "--json"))
-                .toArray()));
+    commands.add(new CrosscutProcess(directory, (Object[]) appendOptions(arguments)));
     return commands.getLast();
+  }
+
+  private String[] appendOptions(Object... arguments) {
+    return Stream.concat(Stream.of(arguments), Stream.of("--config", configFile, "--json"))
+        .map(Object::toString)
+        .toArray(String[]::new);
   }
 }
