@@ -66,6 +66,7 @@ public final class StartupTraining {
     }
     runCommand("status", configOption, "--json");
     runCommand("restore", configOption, "--cut", "latest", "--output", restoreDirectory.toString());
+    runCommand("promote", configOption, "--no-start", "--output", restoreDirectory + "-promoted");
     runCommand("--help");
   }
 
