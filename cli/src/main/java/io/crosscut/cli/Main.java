@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -25,34 +26,35 @@ import picocli.CommandLine.ScopeType;
             + " closed cut.",
     footerHeading = "%nExample:%n",
     footer = "  crosscut demo",
-    usageHelpAutoWidth = true,
-    subcommands = {
-      DemoCommand.class,
-      LocalCommand.class,
-      LoadCommand.class,
-      BenchCommand.class,
-      StatusCommand.class,
-      CutsCommand.class,
-      RestoreCommand.class,
-      VerifyCommand.class,
-      FollowCommand.class,
-      PromoteCommand.class,
-      DumpCommand.class,
-      TopologyCommand.class,
-      ReseedCommand.class,
-      InitCommand.class,
-      CertificatesCommand.class,
-      ConfigCommand.class,
-      CoordinatorCommand.class,
-      AgentCommand.class,
-      StandinCommand.class,
-      StandbyCommand.class,
-      LinkCommand.class,
-    })
+    usageHelpAutoWidth = true)
 public final class Main {
   static final int EXIT_SUCCESS = 0;
   static final int EXIT_FAILURE = 1;
   static final int EXIT_USAGE = 2;
+
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          LocalCommand.class,
+          LoadCommand.class,
+          BenchCommand.class,
+          StatusCommand.class,
+          CutsCommand.class,
+          RestoreCommand.class,
+          VerifyCommand.class,
+          FollowCommand.class,
+          PromoteCommand.class,
+          DumpCommand.class,
+          TopologyCommand.class,
+          ReseedCommand.class,
+          InitCommand.class,
+          CertificatesCommand.class,
+          ConfigCommand.class,
+          CoordinatorCommand.class,
+          AgentCommand.class,
+          StandinCommand.class,
+          StandbyCommand.class,
+          LinkCommand.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -62,11 +64,25 @@ public final class Main {
   boolean helpRequested;
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // Building the models of all subcommands would take a third of the startup time.
+    List<Class<?>> selected =
+        SUBCOMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    System.exit(createCommandLine(selected.isEmpty() ? SUBCOMMANDS : selected).execute(arguments));
   }
 
   static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    CommandLine commandLine = new CommandLine(new Main());
+    subcommands.forEach(commandLine::addSubcommand);
+    return commandLine
         .setExpandAtFiles(false)
         .registerConverter(Duration.class, new DurationConverter())
         .registerConverter(Instant.class, new InstantConverter())
