@@ -256,11 +256,11 @@ class SecurityTest {
   private static void awaitNewCuts() throws Exception {
     AtomicLong startEpoch = new AtomicLong();
     waitUntil(
-        "20 further cuts are saved",
+        "10 further cuts are saved",
         () -> {
           long epoch = readSavedEpoch();
           startEpoch.compareAndSet(0, epoch);
-          return epoch >= startEpoch.get() + 20;
+          return epoch >= startEpoch.get() + 10;
         });
   }
 

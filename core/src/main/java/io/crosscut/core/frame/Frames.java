@@ -40,16 +40,20 @@ public final class Frames {
         payload);
   }
 
+  /** Also checks the size limit, and that the sizes imply the frame's compression. */
   public static boolean hasValidChecksum(Frame frame) {
-    return frame.checksum()
-        == computeChecksum(frame.set(), frame.index(), frame.contentBytes(), frame.payload());
+    int payloadBytes = frame.payload().length;
+    return frame.contentBytes() <= MAX_CONTENT_BYTES
+        && (frame.compression() == Compression.NONE
+            ? payloadBytes == frame.contentBytes()
+            : payloadBytes < frame.contentBytes())
+        && frame.checksum()
+            == computeChecksum(frame.set(), frame.index(), frame.contentBytes(), frame.payload());
   }
 
   /** Returns the verified content of {@code frame}. */
   public static byte[] decode(Frame frame) throws CorruptDataException {
-    if (!hasValidChecksum(frame)
-        || frame.contentBytes() < 0
-        || frame.contentBytes() > MAX_CONTENT_BYTES) {
+    if (!hasValidChecksum(frame)) {
       throw new CorruptDataException(describeFrame(frame) + " fails its checksum");
     }
     if (frame.compression() == Compression.NONE) {

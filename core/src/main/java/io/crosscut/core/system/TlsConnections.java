@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,10 +33,10 @@ final class TlsConnections {
   private final Worker worker;
   private final SequencedSet<NettyConnection> acceptedHandshakes = new LinkedHashSet<>();
   private final Set<NettyConnection> authenticated = new HashSet<>();
+  private final FileReloader trustReloader =
+      new FileReloader("trust.pem", Credentials::reloadTrust);
+  private final FileReloader keyReloader = new FileReloader("key file", Credentials::reloadKey);
   private Credentials credentials;
-
-  /** Used only by the worker. */
-  private @Nullable String reloadError;
 
   TlsConnections(EventLoop loop, Credentials credentials) {
     this.loop = loop;
@@ -72,28 +73,15 @@ final class TlsConnections {
     Credentials current = credentials;
     loop.schedule(
         RELOAD_INTERVAL_NANOS,
-        () -> worker.submit(() -> reloadCredentials(current), this::applyCredentials));
-  }
-
-  private Credentials reloadCredentials(Credentials current) {
-    try {
-      Credentials reloaded = current.reloadFiles();
-      reloadError = null;
-      return reloaded;
-    } catch (UsageException e) {
-      if (!Objects.equals(reloadError, e.getMessage())) {
-        LOGGER.error("keeping the previous key and trust.pem: {}", e.getMessage());
-      }
-      reloadError = e.getMessage();
-      return current;
-    }
+        () ->
+            worker.submit(
+                () -> keyReloader.reloadFile(trustReloader.reloadFile(current)),
+                this::applyCredentials));
   }
 
   private void applyCredentials(Credentials reloaded) {
     if (!reloaded.equals(credentials)) {
       credentials = reloaded;
-      LOGGER.info(
-          "reloaded the key and trust.pem; the certificate expires at {}", reloaded.getExpiry());
       List.copyOf(authenticated).forEach(NettyConnection::verifyPeer);
     }
     scheduleReload();
@@ -104,6 +92,35 @@ final class TlsConnections {
       LOGGER.warn(
           "the certificate expires at {}; run 'crosscut certificates rotate'",
           credentials.getExpiry());
+    }
+  }
+
+  /** Each file has its own, so that an invalid key file delays no revocation. */
+  private static final class FileReloader {
+    private final String fileName;
+    private final UnaryOperator<Credentials> reader;
+    private @Nullable String lastError;
+
+    FileReloader(String fileName, UnaryOperator<Credentials> reader) {
+      this.fileName = fileName;
+      this.reader = reader;
+    }
+
+    Credentials reloadFile(Credentials current) {
+      try {
+        Credentials reloaded = reader.apply(current);
+        if (!reloaded.equals(current)) {
+          LOGGER.info("loaded the new {}", fileName);
+        }
+        lastError = null;
+        return reloaded;
+      } catch (UsageException e) {
+        if (!Objects.equals(lastError, e.getMessage())) {
+          LOGGER.error("keeping the previous {}: {}", fileName, e.getMessage());
+        }
+        lastError = e.getMessage();
+        return current;
+      }
     }
   }
 }

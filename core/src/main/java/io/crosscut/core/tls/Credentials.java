@@ -40,13 +40,15 @@ public final class Credentials {
   private final SslContext clientContext;
   private final SslContext serverContext;
 
-  private Credentials(TlsDirectory directory, PeerIdentity identity) {
+  private Credentials(
+      TlsDirectory directory, PeerIdentity identity, PemFile keyFile, PemFile trustFile) {
     this.directory = directory;
     this.identity = identity;
-    keyFile = PemFile.read(directory.getKeyFile(identity), REMEDY);
-    trustFile = PemFile.read(directory.getTrustFile(), REMEDY);
-    if (trustFile.certificates().isEmpty()) {
-      throw new UsageException(directory.getTrustFile() + " lists no authority; " + REMEDY);
+    this.keyFile = keyFile;
+    this.trustFile = trustFile;
+    if (trustFile.certificates().isEmpty() || !trustFile.keys().isEmpty()) {
+      throw new UsageException(
+          directory.getTrustFile() + " must hold an authority and no key; " + REMEDY);
     }
     try {
       if (keyFile.keys().size() != 1 || keyFile.certificates().size() != 1) {
@@ -55,11 +57,6 @@ public final class Credentials {
       PrivateKey key = keyFile.keys().getFirst();
       X509Certificate certificate = keyFile.certificates().getFirst();
       trustManager = new ClusterTrustManager(identity.clusterId(), trustFile);
-      PeerIdentity certified = trustManager.verifyCertificate(certificate);
-      if (!certified.equals(identity)) {
-        throw new CertificateException("its certificate identifies " + certified);
-      }
-      requireKeyPair(key, certificate);
       clientContext =
           buildContext(SslContextBuilder.forClient().keyManager(key, certificate), trustManager);
       serverContext =
@@ -67,9 +64,7 @@ public final class Credentials {
               SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE),
               trustManager);
     } catch (GeneralSecurityException | SSLException e) {
-      throw new UsageException(
-          "cannot use " + directory.getKeyFile(identity) + ": " + e.getMessage() + "; " + REMEDY,
-          e);
+      throw createKeyError(e);
     }
   }
 
@@ -89,17 +84,30 @@ public final class Credentials {
   }
 
   private static Credentials load(ClusterConfig config, Role role, String name) {
+    TlsDirectory directory = new TlsDirectory(config.getTlsDirectory());
+    PeerIdentity identity = new PeerIdentity(config.clusterId(), role, name);
     return new Credentials(
-        new TlsDirectory(config.getTlsDirectory()),
-        new PeerIdentity(config.clusterId(), role, name));
+            directory,
+            identity,
+            PemFile.read(directory.getKeyFile(identity), REMEDY),
+            PemFile.read(directory.getTrustFile(), REMEDY))
+        .requireUsableKey();
   }
 
-  /** Reads the files again. Returns this object if they are unchanged. */
-  public Credentials reloadFiles() {
-    return keyFile.equals(PemFile.read(directory.getKeyFile(identity), REMEDY))
-            && trustFile.equals(PemFile.read(directory.getTrustFile(), REMEDY))
+  /** Reads trust.pem again, even if it revokes this key. Returns this object if it is unchanged. */
+  public Credentials reloadTrust() {
+    PemFile current = PemFile.read(directory.getTrustFile(), REMEDY);
+    return current.equals(trustFile)
         ? this
-        : new Credentials(directory, identity);
+        : new Credentials(directory, identity, keyFile, current);
+  }
+
+  /** Reads the key file again. Returns this object if it is unchanged. */
+  public Credentials reloadKey() {
+    PemFile current = PemFile.read(directory.getKeyFile(identity), REMEDY);
+    return current.equals(keyFile)
+        ? this
+        : new Credentials(directory, identity, current, trustFile).requireUsableKey();
   }
 
   public SslHandler createHandler(ByteBufAllocator allocator, boolean isClient) {
@@ -124,6 +132,26 @@ public final class Credentials {
         .trustManager(trustManager)
         .endpointIdentificationAlgorithm(null)
         .build();
+  }
+
+  private Credentials requireUsableKey() {
+    X509Certificate certificate = keyFile.certificates().getFirst();
+    try {
+      PeerIdentity certified = trustManager.verifyCertificate(certificate);
+      if (!certified.equals(identity)) {
+        throw new CertificateException("its certificate identifies " + certified);
+      }
+      requireKeyPair(keyFile.keys().getFirst(), certificate);
+      return this;
+    } catch (GeneralSecurityException e) {
+      throw createKeyError(e);
+    }
+  }
+
+  private UsageException createKeyError(Exception cause) {
+    return new UsageException(
+        "cannot use " + directory.getKeyFile(identity) + ": " + cause.getMessage() + "; " + REMEDY,
+        cause);
   }
 
   private static void requireKeyPair(PrivateKey key, X509Certificate certificate)

@@ -209,11 +209,19 @@ class TlsConnectionTest {
   }
 
   @Test
-  void serverKeepsItsCredentialsWhileAFileIsInvalid() throws Exception {
-    connectToEchoServer();
+  void serverWithAnInvalidKeyFileKeepsItsKeyAndAppliesRevocations() throws Exception {
+    TlsFixture.Client client = connectToEchoServer();
     Files.writeString(directory.resolve("standby.server.pem"), "-----BEGIN");
-    Thread.sleep(1200);
-    assertThat(isAdmitted(openTlsSocket("TLSv1.3", true))).isTrue();
+    CertificateAuthority.runLocked(config, authority -> authority.revokeKeys(List.of("client")));
+    assertThat(client.awaitRefusal()).contains("TLS failed");
+    TlsFixture.Client operator =
+        fixture
+        .new Client(
+            Credentials.loadOperator(config),
+            fixture.server,
+            Hello.createOperator(config),
+            REQUEST);
+    assertThat(operator.replies.take()).isInstanceOf(ConsensusEnvelope.class);
   }
 
   @Test

@@ -1,0 +1,89 @@
+package io.crosscut.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.core.codec.Json;
+import io.crosscut.core.config.ConfigFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CertificateCommandsTest {
+  @TempDir Path directory;
+
+  @Test
+  void initKeepsStandinsOnLoopbackAndOverwritesNothing() {
+    runCommand(0, "init", "--coordinators=p1,p2,p3", "--standbys=s1,s2,s3:9000");
+    assertThat(ConfigFiles.read(directory.resolve("crosscut.toml")).standins())
+        .extracting(standin -> standin.address().host())
+        .containsOnly("127.0.0.1");
+    assertThat(runCommand(2, "init")).contains("crosscut.toml exists");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--standbys=one, exactly 3",
+    "--shards=0, --shards",
+    "--queue-hosts=host:99999, port 99999",
+    "--topic=a/b=1, queue/a/b/0"
+  })
+  void initWritesNothingForInvalidOptions(String option, String expectedMessage) {
+    assertThat(runCommand(2, "init", option)).contains(expectedMessage);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void listReportsMissingAndExpiringCertificates() {
+    runCommand(0, "init");
+    runCommand(0, "certificates", "revoke", "--name=standby-1");
+    assertThat(runCommand(1, "certificates", "list")).containsPattern("standby-1 +missing");
+    assertThat(runCommand(0, "certificates", "issue", "--operator=on-call", "--validity-days=7"))
+        .contains("standby.standby-1.pem", "operator.on-call.pem")
+        .doesNotContain("standby-0");
+    assertThat(runCommand(1, "certificates", "list")).containsPattern("on-call +expiring");
+    runCommand(0, "certificates", "rotate", "--name=on-call", "--name=standby-1");
+    assertThat(runCommand(0, "certificates", "list")).containsPattern("on-call +superseded");
+    runCommand(0, "certificates", "retire");
+    assertThat(
+            Json.MAPPER
+                .readTree(runCommand(0, "certificates", "list", "--json"))
+                .findValuesAsString("state"))
+        .hasSize(12)
+        .containsOnly("valid");
+  }
+
+  @Test
+  void refusesInvalidNamesAndAHostWithoutTheAuthority() throws IOException {
+    runCommand(0, "init");
+    assertThat(runCommand(2, "certificates", "issue", "--operator=../escaped"))
+        .contains("is invalid");
+    assertThat(runCommand(2, "certificates", "rotate", "--name=absent"))
+        .contains("no certificate has the name");
+    Files.delete(directory.resolve("tls/authority.pem"));
+    assertThat(runCommand(2, "certificates", "issue")).contains("authority.pem does not exist");
+  }
+
+  private String runCommand(int expectedExitCode, String... arguments) {
+    String location =
+        arguments[0].equals("init")
+            ? "--dir=" + directory
+            : "--config=" + directory.resolve("crosscut.toml");
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output);
+    int exitCode =
+        Main.createCommandLine()
+            .setOut(writer)
+            .setErr(writer)
+            .execute(
+                Stream.concat(Stream.of(arguments), Stream.of(location)).toArray(String[]::new));
+    assertThat(exitCode).as("exit code; output: %s", output).isEqualTo(expectedExitCode);
+    return output.toString();
+  }
+}
