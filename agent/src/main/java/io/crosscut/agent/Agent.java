@@ -114,7 +114,7 @@ public final class Agent {
         source::isReady,
         ready -> {
           if (ready) {
-            startWorking(journal);
+            access.submit(source::isKnownIntact, intact -> startWorking(journal, intact), () -> {});
           } else {
             platform.loop().schedule(POLL_INTERVAL_NANOS, () -> awaitSource(journal));
           }
@@ -122,9 +122,10 @@ public final class Agent {
         () -> {});
   }
 
-  private void startWorking(MarkerJournal journal) {
+  private void startWorking(MarkerJournal journal, boolean knownIntact) {
     SourceContext context =
-        new SourceContext(platform, config, hello, source, journal, access, new ClusterProgress());
+        new SourceContext(
+            platform, config, hello, source, journal, access, new ClusterProgress(), knownIntact);
     generations = new GenerationController(context, self, group);
     seal = new SealController(context, group);
     sendReport();

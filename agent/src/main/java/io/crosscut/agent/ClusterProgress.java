@@ -3,5 +3,6 @@ package io.crosscut.agent;
 /** What the event loop has learned, for the manifests that the source thread creates. */
 final class ClusterProgress {
   volatile long topologyEpoch;
+  volatile int streamCount;
   volatile long savedEpoch;
 }

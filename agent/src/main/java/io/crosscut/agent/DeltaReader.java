@@ -1,5 +1,6 @@
 package io.crosscut.agent;
 
+import io.crosscut.core.UsageException;
 import io.crosscut.core.frame.DeltaEncoder;
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.Frames;
@@ -62,6 +63,15 @@ final class DeltaReader {
   }
 
   private void finishDelta(MarkerEntry entry) throws IOException {
+    int servedCount = entry.marker().positions().length;
+    if (servedCount > progress.streamCount) {
+      throw new UsageException(
+          "the service has "
+              + servedCount
+              + " streams, but the backup's topology has "
+              + progress.streamCount
+              + "; list them all in the configuration, and run 'crosscut topology apply'");
+    }
     DeltaManifest.Context context =
         new DeltaManifest.Context(
             progress.topologyEpoch, progress.savedEpoch, source.isSealedAt(entry.marker()));

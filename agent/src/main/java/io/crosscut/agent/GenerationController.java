@@ -10,6 +10,7 @@ import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
+import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 import io.crosscut.core.protocol.ShippingProtocol.SeedProgress;
 import io.crosscut.core.source.MarkerEntry;
 import io.crosscut.core.source.MarkerJournal;
@@ -123,6 +124,7 @@ final class GenerationController implements EpochFeed.Listener {
             source -> {
               history = source;
               context.progress().topologyEpoch = topology.epoch();
+              context.progress().streamCount = source.streamFirstEpochs().size();
               access.submitDespiteDivergence(
                   () -> {
                     context
@@ -249,22 +251,14 @@ final class GenerationController implements EpochFeed.Listener {
     if (!group.hasUncongestedQuorum()) {
       return;
     }
-    List<Acknowledgement> acknowledgements = group.listAcknowledgements();
+    List<NewestMarker> markers =
+        source.isCurrentGenerationBroken()
+            ? null
+            : group.listAcknowledgements().stream().map(Acknowledgement::newestMarker).toList();
     long id = context.platform().random().nextLong(1, Long.MAX_VALUE);
     busy = true;
     access.submitDespiteDivergence(
-        () -> {
-          if (!source.isCurrentGenerationBroken()) {
-            access.requireNoDivergence();
-            HistoryGuard guard = context.createGuard();
-            for (Acknowledgement acknowledgement : acknowledgements) {
-              guard.verifyMarker(
-                  acknowledgement.newestMarker().epoch(), acknowledgement.newestMarker().hash());
-            }
-            guard.verifyLastMarker();
-          }
-          return OpenSnapshot.open(context, id, cause);
-        },
+        () -> OpenSnapshot.open(context, id, cause, markers),
         opened -> {
           LOGGER.warn(
               "seeding about {} bytes of {} (cause: {}); no cut is saved until two standbys have"

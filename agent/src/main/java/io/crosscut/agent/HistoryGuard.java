@@ -1,11 +1,13 @@
 package io.crosscut.agent;
 
+import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 import io.crosscut.core.source.MarkerEntry;
 import io.crosscut.core.source.MarkerJournal;
 import io.crosscut.core.source.Source;
 import io.crosscut.core.source.SourceDivergedException;
 import io.crosscut.core.source.SourceTrimmedException;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * Compares the source with what the standbys have, and frees what they have. For the source thread.
@@ -13,8 +15,10 @@ import java.io.IOException;
 final class HistoryGuard {
   private final Source source;
   private final MarkerJournal journal;
+  private final boolean knownIntact;
 
-  HistoryGuard(Source source, MarkerJournal journal) {
+  HistoryGuard(Source source, MarkerJournal journal, boolean knownIntact) {
+    this.knownIntact = knownIntact;
     this.source = source;
     this.journal = journal;
   }
@@ -24,27 +28,27 @@ final class HistoryGuard {
    */
   void verifyMarker(long epoch, long markerHash) throws IOException {
     if (epoch > journal.getLastEpoch()) {
-      throw new SourceDivergedException(
+      throw createJournalError(
           "a standby has marker "
               + epoch
               + ", but the marker journal ends at "
-              + journal.getLastEpoch()
-              + "; the host has an old or empty disk");
+              + journal.getLastEpoch());
     }
     if (epoch >= journal.getFirstEpoch()) {
       MarkerEntry entry = journal.readEntry(epoch);
       if (entry.computeHash() != markerHash) {
-        throw new SourceDivergedException(
-            "marker "
-                + epoch
-                + " in the journal differs from the standby's; the host had an old or empty disk");
+        throw createJournalError("marker " + epoch + " in the journal differs from the standby's");
       }
       verifyUnlessTrimmed(entry);
     }
   }
 
-  /** Verifies that the log still contains the journal's newest marker. */
-  void verifyLastMarker() throws IOException {
+  /** Verifies that the source has lost nothing that {@code markers} or the journal refer to. */
+  void verifyNoBreak(List<NewestMarker> markers) throws IOException {
+    for (NewestMarker marker :
+        knownIntact && source.isKnownIntact() ? List.<NewestMarker>of() : markers) {
+      verifyMarker(marker.epoch(), marker.hash());
+    }
     MarkerEntry entry = journal.getLastEntry();
     if (entry != null) {
       verifyUnlessTrimmed(entry);
@@ -66,6 +70,12 @@ final class HistoryGuard {
   /** Returns the epoch before the oldest delta whose marker is in the journal. */
   long getOldestResumeEpoch() {
     return Math.max(journal.getFirstEpoch(), journal.getGeneration()) - 1;
+  }
+
+  private IOException createJournalError(String mismatch) {
+    return knownIntact
+        ? new SourceTrimmedException(mismatch + "; the agent's data_directory was old or empty")
+        : new SourceDivergedException(mismatch + "; the host had an old or empty disk");
   }
 
   private void verifyUnlessTrimmed(MarkerEntry entry) throws IOException {

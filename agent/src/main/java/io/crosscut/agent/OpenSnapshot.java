@@ -1,9 +1,12 @@
 package io.crosscut.agent;
 
+import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.SourceSnapshot;
 import io.crosscut.core.topology.Generation;
 import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot that waits for its generation.
@@ -17,11 +20,17 @@ record OpenSnapshot(
     long highestEpoch,
     int streamCount,
     long estimatedBytes) {
-  /** Runs on the source thread. */
-  static OpenSnapshot open(SourceContext context, long id, Generation.Cause cause)
+  /**
+   * Runs on the source thread. {@code markers} are the standbys', or null after a recorded break.
+   */
+  static OpenSnapshot open(
+      SourceContext context, long id, Generation.Cause cause, @Nullable List<NewestMarker> markers)
       throws IOException {
+    verifyNoBreak(context, markers);
     SourceSnapshot snapshot = context.source().openSnapshot();
     try {
+      // Opening a snapshot accepts any loss that has occurred since the first check.
+      verifyNoBreak(context, markers);
       Marker marker = snapshot.getMarker(0);
       context.source().retainFrom(marker);
       long highestEpoch =
@@ -48,5 +57,13 @@ record OpenSnapshot(
         },
         _ -> {},
         () -> {});
+  }
+
+  private static void verifyNoBreak(SourceContext context, @Nullable List<NewestMarker> markers)
+      throws IOException {
+    if (markers != null) {
+      context.access().requireNoDivergence();
+      context.createGuard().verifyNoBreak(markers);
+    }
   }
 }

@@ -8,6 +8,8 @@ import io.crosscut.core.source.Source;
 
 /**
  * What the parts of an active agent share. Only tasks of {@code access} use the source and journal.
+ *
+ * @param knownIntact {@link Source#isKnownIntact} when this process became active
  */
 record SourceContext(
     Platform platform,
@@ -16,8 +18,9 @@ record SourceContext(
     Source source,
     MarkerJournal journal,
     SourceAccess access,
-    ClusterProgress progress) {
+    ClusterProgress progress,
+    boolean knownIntact) {
   HistoryGuard createGuard() {
-    return new HistoryGuard(source, journal);
+    return new HistoryGuard(source, journal, knownIntact);
   }
 }

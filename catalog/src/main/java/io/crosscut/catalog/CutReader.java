@@ -55,9 +55,23 @@ final class CutReader {
     for (SourceHistory source : topology.listSourcesAt(epoch)) {
       sources.add(
           new SourcePlan(
-              source.getDefinitionAt(epoch), listRanges(source.getSequenceAt(epoch), epoch)));
+              readDefinition(source, epoch), listRanges(source.getSequenceAt(epoch), epoch)));
     }
     return new RestorePlan(epoch, sources, topology.listBreaksBefore(epoch));
+  }
+
+  /** A service that ran without an agent can have data in a stream before the stream was added. */
+  private SourceTopology readDefinition(SourceHistory source, long epoch) throws IOException {
+    if (source.streamFirstEpochs().getLast() <= epoch) {
+      return source.definition();
+    }
+    return source.getFirstStreams(
+        deltas
+            .readDeltas(source.getSequenceAt(epoch), epoch, epoch)
+            .getFirst()
+            .manifest()
+            .chains()
+            .length);
   }
 
   private List<DeltaRange> listRanges(SequenceId sequence, long epoch) throws IOException {

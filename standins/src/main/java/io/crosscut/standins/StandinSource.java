@@ -7,6 +7,7 @@ import io.crosscut.core.platform.Disk;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.RecordSink;
 import io.crosscut.core.source.Source;
+import io.crosscut.core.source.Source.Upload;
 import io.crosscut.core.source.SourceCursor;
 import io.crosscut.core.source.SourceSnapshot;
 import io.crosscut.core.source.SourceTrimmedException;
@@ -109,6 +110,12 @@ public final class StandinSource implements Source {
   @Override
   public void admitStreams(int streamCount, long firstEpoch) {
     getLog().admitStreams(streamCount, firstEpoch);
+  }
+
+  /** The control block lasts for one boot, and a service that loses records says so there. */
+  @Override
+  public boolean isKnownIntact() {
+    return getLog().getRetainPosition() > 0 && !getLog().isDiverged();
   }
 
   @Override

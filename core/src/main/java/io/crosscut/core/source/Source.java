@@ -26,6 +26,13 @@ public interface Source extends Closeable {
   boolean isReady() throws IOException;
 
   /**
+   * Returns whether the source itself can tell that it has lost no record and lowered no epoch
+   * since some agent last called {@link #retainFrom}. The loss of the agent's journal is then no
+   * break.
+   */
+  boolean isKnownIntact() throws IOException;
+
+  /**
    * Raises {@code open_epoch} to at least {@code firstEpoch}, and then lets the service accept
    * writes on its first {@code streamCount} streams (rule 1). Idempotent. Later markers have {@code
    * streamCount} entries, or more if the service already accepts writes on more streams.

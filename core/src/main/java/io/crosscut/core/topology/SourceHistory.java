@@ -54,7 +54,11 @@ public record SourceHistory(
 
   /** Returns the streams that cut {@code cutEpoch} contains. */
   public SourceTopology getDefinitionAt(long cutEpoch) {
-    int streamCount = (int) streamFirstEpochs.stream().filter(epoch -> epoch <= cutEpoch).count();
+    return getFirstStreams(
+        (int) streamFirstEpochs.stream().filter(epoch -> epoch <= cutEpoch).count());
+  }
+
+  public SourceTopology getFirstStreams(int streamCount) {
     return new SourceTopology(
         getName(), definition.service(), definition.streams().subList(0, streamCount));
   }

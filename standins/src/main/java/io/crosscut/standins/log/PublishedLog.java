@@ -106,6 +106,10 @@ public final class PublishedLog implements Closeable {
     return history.startsWithEmptyState() && observedTrimPosition == 0;
   }
 
+  public boolean isDiverged() {
+    return getHistoryVersion() != control.load(Field.ACCEPTED_HISTORY_VERSION);
+  }
+
   public long getRetainPosition() {
     return control.load(Field.RETAIN_FROM);
   }
