@@ -59,7 +59,9 @@ public final class PlacedEpochFile implements Closeable {
       return 0;
     }
     long epoch = content.getLong(FileFormat.HEADER_BYTES);
-    if (!content.flip().equals(encodeEpoch(epoch))) {
+    // A power loss can leave zeros in place of the unsynced content.
+    if (!content.flip().equals(encodeEpoch(epoch))
+        && !content.equals(ByteBuffer.allocate(FILE_BYTES))) {
       throw new CorruptDataException(
           path
               + " fails its checksum; start the stand-in again, and if the error repeats, stop the"
