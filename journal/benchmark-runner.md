@@ -14,6 +14,8 @@ Ports come instead in blocks of 32 below the ephemeral range, and the starter li
 
 ## Measuring `write_stall`
 
+This is the comparative part. [write-stall.md](write-stall.md) has the direct measurement that was added to it.
+
 The promise is that no write waits on backup for more than 5 ms, and the judge may use only the clients' record.
 
 | Option | Problem |
@@ -46,6 +48,26 @@ Verdict: the first check was wrong in both ways, but its replacement was weaker,
 A wait of 5 to 250 ms on saturated CPUs is still not attributed. A machine with idle cores checks it. The check also misses
 what is shorter than the normal p99: on two cores of a machine at load 60, an injected stall of 4 s was not counted, so the test
 stalls for 10 s under less load.
+
+## Clients as fault targets
+
+A process for each targeted client would need every operation and its record proxied to the runner, whose history is the judge.
+A server can observe only three things of a client: silence, closed connections, and a new session with an empty token. All three are
+produced inside the runner instead. What this cannot show is a paused client's full socket buffers.
+
+## Checking across a break
+
+A rolled-back service reuses positions and offsets, and cuts after the break rightly lack acknowledged writes. Skipping those cuts
+would leave reseeding unchecked. The checker instead moves later positions above the earlier ones and hides the acknowledgements of
+the lost time, so that everything else is still required. Three false alarms had to be removed, all found by one run of every
+operation with three breaks: a reused offset made an old cut seem to reach a later message (446 holes), an unacknowledged write can
+be lost too (one shrinking cut), and a read that missed a lost row was blamed on a later delete.
+
+## Requirements do not decide the default exit code
+
+The interface promises exit code 1 for a violation or a missed `brief` window. A recovery time of 1 s is a property of the machine
+as well, and at a load average of 100 it was missed by runs without any defect. So requirements are always reported, and `--strict`
+makes them binding. Those that are safety properties (no cut with two standbys down, one content for each epoch) are violations.
 
 ## No separate warm-up
 

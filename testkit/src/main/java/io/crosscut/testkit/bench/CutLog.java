@@ -32,7 +32,7 @@ final class CutLog {
   private final Duration retention;
   private final NavigableMap<Long, Cut> cuts = new TreeMap<>();
   private final List<Observations.Expiry> expiries = new ArrayList<>();
-  private final Set<Long> conflictingEpochs = new TreeSet<>();
+  private final EpochRecordCheck epochRecords = new EpochRecordCheck();
   private RestorableCuts restorable =
       new RestorableCuts(IntervalSet.EMPTY, Retention.NONE, List.of(), false);
 
@@ -87,7 +87,7 @@ final class CutLog {
 
   /** Returns the epochs for which two agents journaled different records. */
   synchronized List<Long> listConflictingEpochs() {
-    return List.copyOf(conflictingEpochs);
+    return epochRecords.listConflictingEpochs();
   }
 
   /** Returns the ranges between the first and the last saved cut that were never saved. */
@@ -136,19 +136,13 @@ final class CutLog {
 
   private void compareEpochRecords(IntervalSet.Range range) throws IOException {
     DeltaReader deltas = catalog.getDeltaReader();
-    Map<Long, EpochRecord> recordsByEpoch = new HashMap<>();
+    
     for (RestorePlan.SourcePlan source : catalog.planRestore(range.last()).sources()) {
       SequenceId sequence = source.ranges().getLast().sequence().getDeltas();
       long epoch = Math.max(range.first(), sequence.generation());
       while (epoch <= range.last()) {
         for (CatalogProtocol.Delta delta : deltas.readDeltas(sequence, epoch, range.last())) {
-          epoch++;
-          EpochRecord journaled = delta.manifest().markerEntry().nextEpoch();
-          if (journaled != null
-              && (journaled.epoch() != epoch
-                  || !recordsByEpoch.computeIfAbsent(epoch, _ -> journaled).equals(journaled))) {
-            conflictingEpochs.add(epoch);
-          }
+          epochRecords.addRecord(epoch++, delta.manifest().markerEntry().nextEpoch());
         }
       }
     }

@@ -56,7 +56,9 @@ final class DiskFaultActions {
   Task destroyNodes(AppliedFault applied)
       throws FaultNotApplicableException, IOException, InterruptedException {
     targets.selectDiskUsers(applied);
-    return killAndChangeDisks(applied, DiskFaultActions::deleteData);
+    return destroySelectedNodes(applied); }
+
+Task destroySelectedNodes(AppliedFault applied) throws IOException, InterruptedException { return killAndChangeDisks(applied, DiskFaultActions::deleteData);
   }
 
   /**

@@ -184,7 +184,7 @@ final class FaultActions {
     LinkClient link = context.link();
     if (link != null) {
       link.sendRequest(LinkRequest.TAKE_DOWN);
-    }
+    } if (applied.getFault().forS() == null) { return diskActions.destroySelectedNodes(applied); }
     nodeFaults.killNodes(nodes);
     return applied.scheduleUndo(
         timeline,
