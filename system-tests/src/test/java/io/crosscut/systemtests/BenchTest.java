@@ -1,6 +1,5 @@
 package io.crosscut.systemtests;
 
-import java.nio.file.Files;
 import static io.crosscut.systemtests.CrosscutProcess.listProcessesUsing;
 import static io.crosscut.systemtests.CrosscutProcess.runCommand;
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
@@ -14,6 +13,7 @@ import io.crosscut.testkit.local.LocalCluster;
 import io.crosscut.testkit.process.ProcessInspector;
 import io.crosscut.testkit.process.Signal;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -181,8 +181,13 @@ class BenchTest {
         .isPositive();
   }
 
-  @Test void lateBackupSeedsGrowsAndExpires() throws Exception {
-Path workloadFile = SmallWorkload.writeFile(directory, 22, """
+  @Test
+  void lateBackupSeedsGrowsAndExpires() throws Exception {
+    Path workloadFile =
+        SmallWorkload.writeFile(
+            directory,
+            22,
+            """
             faults = [
               { at_s = 2, for_s = 1, do = "kill", target = "client:0" },
               { at_s = 10, do = "add_partitions", topic = "settlement", count = 2 },
@@ -190,19 +195,22 @@ Path workloadFile = SmallWorkload.writeFile(directory, 22, """
             ]
             restores = [{ at_s = 22, resume_consumers = true, kill_restore_at_fraction = 0.2 }]
             """);
-Files.writeString(workloadFile, Files.readString(workloadFile).replace("db_shards", "backup_starts_at_s = 1, retention_s = 3, db_shards"));
+    Files.writeString(
+        workloadFile,
+        Files.readString(workloadFile)
+            .replace("db_shards", "backup_starts_at_s = 1, retention_s = 3, db_shards"));
 
-runBench(workloadFile, "--scale", "0.3").requireSuccess();
+    runBench(workloadFile, "--scale", "0.3").requireSuccess();
 
-JsonNode report = readReport();
-assertThat(listSkipped(report)).noneMatch(what -> what.contains("add_partitions"));
-assertThat(report.path("faults")).hasSize(3);
-assertThat(report.at("/restores/1/killed").asBoolean()).isTrue();
-assertThat(report.at("/restores/1/digest")).isEqualTo(report.at("/restores/0/digest"));
-assertThat(report.at("/restores/0/records").asLong()).isGreaterThan(100);
-}
+    JsonNode report = readReport();
+    assertThat(listSkipped(report)).noneMatch(what -> what.contains("add_partitions"));
+    assertThat(report.path("faults")).hasSize(3);
+    assertThat(report.at("/restores/1/killed").asBoolean()).isTrue();
+    assertThat(report.at("/restores/1/digest")).isEqualTo(report.at("/restores/0/digest"));
+    assertThat(report.at("/restores/0/records").asLong()).isGreaterThan(100);
+  }
 
-@Test
+  @Test
   void missedBriefWindowExitsWithOne() throws Exception {
     Result result =
         runBench(

@@ -9,21 +9,16 @@ import io.crosscut.core.UsageException;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.CatalogProtocol;
-import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.workload.check.Observations;
 import io.crosscut.workload.check.Observations.CutMarkers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** The saved cuts as they were first listed, and their gaps and expiry. Thread-safe. */
@@ -136,7 +131,7 @@ final class CutLog {
 
   private void compareEpochRecords(IntervalSet.Range range) throws IOException {
     DeltaReader deltas = catalog.getDeltaReader();
-    
+
     for (RestorePlan.SourcePlan source : catalog.planRestore(range.last()).sources()) {
       SequenceId sequence = source.ranges().getLast().sequence().getDeltas();
       long epoch = Math.max(range.first(), sequence.generation());

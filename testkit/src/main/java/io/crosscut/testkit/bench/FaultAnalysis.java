@@ -60,11 +60,15 @@ final class FaultAnalysis {
         requirements.addAll(checkBlockedHosts(applied, period));
       }
       if (period.contains(applied.getUndoneNanos())) {
-        if (holdsCut && !hasGap(period) && (blocksSourceHosts(applied)
+        if (holdsCut
+            && !hasGap(period)
+            && (blocksSourceHosts(applied)
                 || applied.getFault().action() == Schedule.Action.SET_LINK)) {
           requirements.add(checkCatchUp(applied, period));
         }
-        if (applied.getFault().action() != Schedule.Action.STEP_CLOCK && applied.listNodes().size() == 1 && applied.listNames(Role.STANDBY).size() == 1) {
+        if (applied.getFault().action() != Schedule.Action.STEP_CLOCK
+            && applied.listNodes().size() == 1
+            && applied.listNames(Role.STANDBY).size() == 1) {
           requirements.addAll(checkRepair(applied, period));
         }
       }
@@ -98,10 +102,14 @@ final class FaultAnalysis {
   }
 
   /** After a gap, recovery takes the time of a new base, not that of the backlog. */
-private boolean hasGap(Interval period) { long firstEpoch = observer.getSavedEpochAt(period.fromNanos()); long lastEpoch = observer.getSavedEpochAt(period.toNanos());
-return observer.getCuts().listGaps().stream().anyMatch(gap -> firstEpoch < gap.firstEpoch() && gap.lastEpoch() < lastEpoch); }
+  private boolean hasGap(Interval period) {
+    long firstEpoch = observer.getSavedEpochAt(period.fromNanos());
+    long lastEpoch = observer.getSavedEpochAt(period.toNanos());
+    return observer.getCuts().listGaps().stream()
+        .anyMatch(gap -> firstEpoch < gap.firstEpoch() && gap.lastEpoch() < lastEpoch);
+  }
 
-private static boolean blocksSourceHosts(AppliedFault applied) {
+  private static boolean blocksSourceHosts(AppliedFault applied) {
     return switch (applied.getFault().action()) {
       case KILL, PAUSE, POWER_LOSS, DESTROY, PARTITION, DELAY_BACKUP_TRAFFIC ->
           applied.listNodes().stream()

@@ -56,9 +56,11 @@ final class DiskFaultActions {
   Task destroyNodes(AppliedFault applied)
       throws FaultNotApplicableException, IOException, InterruptedException {
     targets.selectDiskUsers(applied);
-    return destroySelectedNodes(applied); }
+    return destroySelectedNodes(applied);
+  }
 
-Task destroySelectedNodes(AppliedFault applied) throws IOException, InterruptedException { return killAndChangeDisks(applied, DiskFaultActions::deleteData);
+  Task destroySelectedNodes(AppliedFault applied) throws IOException, InterruptedException {
+    return killAndChangeDisks(applied, DiskFaultActions::deleteData);
   }
 
   /**

@@ -184,7 +184,10 @@ final class FaultActions {
     LinkClient link = context.link();
     if (link != null) {
       link.sendRequest(LinkRequest.TAKE_DOWN);
-    } if (applied.getFault().forS() == null) { return diskActions.destroySelectedNodes(applied); }
+    }
+    if (applied.getFault().forS() == null) {
+      return diskActions.destroySelectedNodes(applied);
+    }
     nodeFaults.killNodes(nodes);
     return applied.scheduleUndo(
         timeline,
