@@ -139,6 +139,7 @@ public final class Agent {
                 "",
                 0,
                 0,
+                0,
                 group.findRoundTripNanos(),
                 null,
                 List.of())
@@ -147,6 +148,7 @@ public final class Agent {
                 generations.findDivergence().orElse(""),
                 generations.getMarkerEpoch(),
                 generations.getSendingEpoch(),
+                generations.getUnopenedEpoch(),
                 group.findRoundTripNanos(),
                 generations.getSeedProgress(),
                 seal.updateSeal());

@@ -99,6 +99,10 @@ final class GenerationController implements EpochFeed.Listener {
         : access.getDivergence();
   }
 
+  long getUnopenedEpoch() {
+    return feed.getUnopenedEpoch();
+  }
+
   long getMarkerEpoch() {
     return placer.getMarkerEpoch();
   }

@@ -1,5 +1,7 @@
 package io.crosscut.agent;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.source.Marker;
@@ -8,6 +10,7 @@ import io.crosscut.core.source.MarkerJournal;
 import io.crosscut.core.source.Source;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,7 +24,12 @@ final class MarkerPlacer {
   /** Beyond this the oldest records are dropped, and their markers are journaled without them. */
   private static final int MAX_PENDING_RECORDS = 100_000;
 
+  /** Bounds the age margin of a marker when a token outruns the announcement of its epoch. */
+  private static final long OBSERVATION_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+
   private final Platform platform;
+  private final long epochIntervalNanos;
+  private final FreshnessProof proof = new FreshnessProof();
   private final SourceAccess access;
   private final Source source;
   private final MarkerJournal journal;
@@ -32,6 +40,7 @@ final class MarkerPlacer {
   private final NavigableMap<Long, EpochRecord> pendingRecords = new TreeMap<>();
   private long markerEpoch;
   private long announcedEpoch;
+  private long announcedAtNanos;
 
   /** The announced epoch at the time when the source showed {@link #observedSourceEpoch}. */
   private long observedAtEpoch;
@@ -56,6 +65,9 @@ final class MarkerPlacer {
     this.sourceEpochListener = sourceEpochListener;
     this.markerListener = markerListener;
     this.failureListener = failureListener;
+    epochIntervalNanos = context.config().getEpochInterval().toNanos();
+    announcedAtNanos = platform.clock().getMonotonicNanos();
+    scheduleObservation();
   }
 
   /** Continues the journal's generation after marker {@code lastEpoch}. */
@@ -84,16 +96,46 @@ final class MarkerPlacer {
       }
       announcedEpoch = Math.max(announcedEpoch, record.epoch());
     }
+    announcedAtNanos = platform.clock().getMonotonicNanos();
+    proof.recordAnnouncement(records.getLast(), announcedAtNanos);
     while (pendingRecords.size() > MAX_PENDING_RECORDS) {
       pendingRecords.pollFirstEntry();
     }
     placeDueMarkers();
   }
 
+  /** Observes the source more often as the next announcement becomes due. */
+  private void scheduleObservation() {
+    long untilDueNanos =
+        announcedAtNanos + epochIntervalNanos - platform.clock().getMonotonicNanos();
+    platform
+        .loop()
+        .schedule(
+            Math.max(OBSERVATION_INTERVAL_NANOS, untilDueNanos / 2),
+            () -> {
+              if (running) {
+                observeSource(_ -> scheduleObservation(), this::scheduleObservation);
+              } else {
+                scheduleObservation();
+              }
+            });
+  }
+
+  private void observeSource(LongConsumer callback, Runnable failureCallback) {
+    long startedAtNanos = platform.clock().getMonotonicNanos();
+    access.submit(
+        source::getHighestEpoch,
+        epoch -> {
+          proof.recordObservation(epoch, startedAtNanos);
+          sourceEpochListener.accept(epoch);
+          callback.accept(epoch);
+        },
+        failureCallback);
+  }
+
   /**
-   * A record from a later epoch stops markers short of the committed position. That is harmless if
-   * the epoch was really opened, but a cut must not look fresh while an invented epoch keeps older
-   * writes out of it. So markers wait until the epoch that the source showed has been announced.
+   * A record from a later epoch stops markers short of the committed position, so they wait until
+   * the epoch that the source showed has been announced. Status then names the source.
    */
   private void placeDueMarkers() {
     if (busy || !running || announcedEpoch <= markerEpoch + 1) {
@@ -102,12 +144,10 @@ final class MarkerPlacer {
     if (observedAtEpoch <= markerEpoch + 1) {
       busy = true;
       observedAtEpoch = announcedEpoch;
-      access.submit(
-          source::getHighestEpoch,
+      observeSource(
           epoch -> {
             busy = false;
             observedSourceEpoch = epoch;
-            sourceEpochListener.accept(epoch);
             placeDueMarkers();
           },
           this::reportFailure);
@@ -115,12 +155,17 @@ final class MarkerPlacer {
       busy = true;
       long lastEpoch = Math.min(observedAtEpoch - 1, markerEpoch + MAX_MARKERS_PER_SYNC);
       Map<Long, EpochRecord> records = new TreeMap<>(pendingRecords.headMap(lastEpoch + 1, true));
+      Map<Long, Long> ageMargins = new HashMap<>();
+      records.forEach(
+          (epoch, record) ->
+              proof.computeMarginNanos(record).ifPresent(nanos -> ageMargins.put(epoch, nanos)));
       access.submit(
-          () -> journalMarkers(lastEpoch, records),
+          () -> journalMarkers(lastEpoch, records, ageMargins),
           epoch -> {
             busy = false;
             markerEpoch = epoch;
             pendingRecords.headMap(epoch + 1, true).clear();
+            proof.discardThrough(epoch);
             markerListener.run();
             placeDueMarkers();
           },
@@ -129,7 +174,9 @@ final class MarkerPlacer {
   }
 
   /** Runs on the source thread. */
-  private long journalMarkers(long lastEpoch, Map<Long, EpochRecord> records) throws IOException {
+  private long journalMarkers(
+      long lastEpoch, Map<Long, EpochRecord> records, Map<Long, Long> ageMargins)
+      throws IOException {
     MarkerEntry lastEntry = journal.getLastEntry();
     Marker marker = lastEntry == null ? null : lastEntry.marker();
     List<MarkerEntry> entries = new ArrayList<>();
@@ -140,7 +187,8 @@ final class MarkerPlacer {
               journal.getGeneration(),
               marker,
               records.get(epoch + 1),
-              platform.clock().getWallMicros()));
+              platform.clock().getWallMicros(),
+              ageMargins.get(epoch + 1)));
     }
     journal.append(entries);
     return lastEpoch;

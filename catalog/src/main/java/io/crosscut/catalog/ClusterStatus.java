@@ -24,6 +24,7 @@ public record ClusterStatus(
     boolean newerCutsMayExist,
     List<BlockingStream> blockingStreams,
     List<SeedingSource> seeding,
+    List<UnopenedEpoch> unopenedEpochs,
     List<NodeStatus> nodes) {
 
   /** The summary of a status, from best to worst. */
@@ -56,6 +57,9 @@ public record ClusterStatus(
     @JsonProperty("none")
     NONE
   }
+
+  /** The last epoch that a source showed before it was opened, since its agent started. */
+  public record UnopenedEpoch(String source, long epoch) {}
 
   /** A stream whose marker for the next cut is overdue. */
   public record BlockingStream(String stream, String reason) {}

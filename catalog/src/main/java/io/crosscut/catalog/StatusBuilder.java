@@ -9,6 +9,7 @@ import io.crosscut.catalog.ClusterStatus.BlockingStream;
 import io.crosscut.catalog.ClusterStatus.NodeStatus;
 import io.crosscut.catalog.ClusterStatus.SeedingSource;
 import io.crosscut.catalog.ClusterStatus.State;
+import io.crosscut.catalog.ClusterStatus.UnopenedEpoch;
 import io.crosscut.catalog.WatermarkReader.Reading;
 import io.crosscut.catalog.WatermarkReader.ReceivedReport;
 import io.crosscut.core.config.ClusterConfig;
@@ -96,6 +97,7 @@ final class StatusBuilder {
         !reading.confirmed(),
         overdue ? listBlockingStreams() : List.of(),
         listSeedingSources(),
+        listUnopenedEpochs(),
         nodes);
   }
 
@@ -129,6 +131,17 @@ final class StatusBuilder {
                         progress ->
                             new SeedingSource(source, progress.sentBytes(), progress.totalBytes()))
                     .stream())
+        .toList();
+  }
+
+  private List<UnopenedEpoch> listUnopenedEpochs() {
+    return sources.stream()
+        .map(SourceHistory::getName)
+        .map(
+            source ->
+                new UnopenedEpoch(
+                    source, findAgentReport(source).map(AgentReport::unopenedEpoch).orElse(0L)))
+        .filter(unopened -> unopened.epoch() > 0)
         .toList();
   }
 

@@ -50,7 +50,7 @@ class StatusBuilderTest {
           1);
   private static final Watermark WATERMARK = new Watermark(1, IntervalSet.ofRange(1, 10), null);
   private static final AgentReport SHIPPING =
-      new AgentReport(AgentState.SHIPPING, "", 30, 31, 0, null, List.of());
+      new AgentReport(AgentState.SHIPPING, "", 30, 31, 0, 0, null, List.of());
 
   @Test
   void addsTheReadersOwnDelayToTheBestProvenAge() {
@@ -85,7 +85,7 @@ class StatusBuilderTest {
         buildStatus(
             createReport(
                 2000L,
-                new AgentReport(AgentState.DIVERGED, "old disk", 10, 0, 0, null, List.of())));
+                new AgentReport(AgentState.DIVERGED, "old disk", 10, 0, 0, 0, null, List.of())));
     assertThat(status.state()).isEqualTo(State.DIVERGED);
     assertThat(status.newerCutsMayExist()).isTrue();
     assertThat(status.blockingStreams().getFirst().reason()).contains("old disk");

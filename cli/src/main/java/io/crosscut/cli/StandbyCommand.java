@@ -1,6 +1,8 @@
 package io.crosscut.cli;
 
 import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.ConfigWatcher;
+import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.standby.Standby;
@@ -13,6 +15,18 @@ import picocli.CommandLine.Command;
 final class StandbyCommand extends NodeCommand {
   @Override
   Throwable runNode(ClusterConfig config, Clock clock, Disk disk) {
-    return runEventLoop(clock, disk, platform -> Standby.start(platform, config, name));
+    return runEventLoop(
+        clock,
+        disk,
+        platform -> {
+          Standby standby = Standby.start(platform, config, name);
+          new ConfigWatcher(
+              configOption.file,
+              config,
+              edited -> {
+                StandbyConfig self = edited.getStandby(name);
+                platform.loop().execute(() -> standby.updateConfig(edited, self));
+              });
+        });
   }
 }

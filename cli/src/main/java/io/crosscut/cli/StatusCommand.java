@@ -122,6 +122,14 @@ final class StatusCommand implements Callable<Integer> {
                         source.source(),
                         source.sentBytes() / 1e6,
                         source.totalBytes() / 1e6)));
+    for (ClusterStatus.UnopenedEpoch unopened : status.unopenedEpochs()) {
+      text.append(
+          "Warning:    "
+              + unopened.source()
+              + " showed epoch "
+              + unopened.epoch()
+              + " before it was opened; a client has forged a causal token\n");
+    }
     status.blockingStreams().stream()
         .collect(
             Collectors.groupingBy(

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
+import io.microraft.exception.RaftException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,10 +108,17 @@ final class ConsensusThread {
   }
 
   private List<Runnable> runBatch(List<Task> batch) throws IOException {
-    for (Task task : batch) {
-      task.run();
+    try {
+      for (Task task : batch) {
+        task.run();
+      }
+      batchEnd.run();
+    } catch (RaftException e) {
+      if (e.getCause() instanceof IOException diskFailure) {
+        throw diskFailure;
+      }
+      throw e;
     }
-    batchEnd.run();
     List<Runnable> batchEffects = effects;
     effects = new ArrayList<>();
     return batchEffects;

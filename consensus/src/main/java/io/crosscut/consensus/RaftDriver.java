@@ -115,6 +115,7 @@ final class RaftDriver {
   }
 
   void checkRunning() throws IOException {
+    storage.checkWrites();
     if (node.getStatus() == RaftNodeStatus.TERMINATED) {
       throw new IOException(
           "Raft has stopped after the failure logged above; check the disk of "

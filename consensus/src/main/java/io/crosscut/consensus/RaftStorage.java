@@ -69,6 +69,7 @@ final class RaftStorage implements RaftStore, Closeable {
   private @Nullable String votedFor;
   private long writeCount;
   private boolean stale = true;
+  private @Nullable IOException failure;
   private boolean termChanged;
   private boolean peerWriteCountsChanged;
 
@@ -239,15 +240,36 @@ final class RaftStorage implements RaftStore, Closeable {
     log.close();
   }
 
+  /** Rethrows the first failed write, which MicroRaft wraps or only logs. */
+  void checkWrites() throws IOException {
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void runWrite(ConsensusThread.Task write) throws IOException {
+    checkWrites();
+    try {
+      write.run();
+    } catch (IOException e) {
+      failure = e;
+      throw e;
+    }
+  }
+
   private void writeCheckpoint() throws IOException {
     writeCount++;
-    AtomicFiles.writeValue(
-        disk,
-        checkpointPath,
-        CHECKPOINT_FORMAT,
-        new Checkpoint(snapshot, new Update(createHeader(), listEntries()), log.getEndPosition()));
-    // Keeps the last update, whose fingerprint the log reads when it opens.
-    log.trimBefore(log.getEndPosition() - 1);
+    runWrite(
+        () -> {
+          AtomicFiles.writeValue(
+              disk,
+              checkpointPath,
+              CHECKPOINT_FORMAT,
+              new Checkpoint(
+                  snapshot, new Update(createHeader(), listEntries()), log.getEndPosition()));
+          // Keeps the last update, whose fingerprint the log reads when it opens.
+          log.trimBefore(log.getEndPosition() - 1);
+        });
   }
 
   private Header createHeader() {
@@ -255,8 +277,11 @@ final class RaftStorage implements RaftStore, Closeable {
   }
 
   private void writeUpdate() throws IOException {
-    log.append(Cbor.encode(new Update(createHeader(), unflushedEntries)));
-    log.sync();
+    runWrite(
+        () -> {
+          log.append(Cbor.encode(new Update(createHeader(), unflushedEntries)));
+          log.sync();
+        });
     unflushedEntries.clear();
     termChanged = false;
     peerWriteCountsChanged = false;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.simulation.SimulatedNetwork;
 import io.crosscut.simulation.SimulatedProcess;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -71,7 +72,9 @@ class GroupMemberTest {
     group.simulation.setFailureHandler((_, _) -> {});
     group.simulation.getHost(leader).getDisk().setCapacityBytes(0);
     group.simulation.runFor(Duration.ofSeconds(1));
-    assertThat(group.getNode(leader).process.getFailure()).isPresent();
+    assertThat(group.getNode(leader).process.getFailure().orElseThrow())
+        .isInstanceOf(IOException.class)
+        .hasMessage("No space left on device");
     assertThat(group.runUntilConverged()).isNotEqualTo(leader);
   }
 

@@ -7,6 +7,7 @@ import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.protocol.ReplicationProtocol.HeldRange;
 import io.crosscut.core.protocol.Watermark;
+import io.crosscut.core.source.MarkerEntry;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.topology.Topology;
 import io.crosscut.standby.store.Holdings;
@@ -114,7 +115,7 @@ final class CutConfirmer {
   /** Empty if a manifest is damaged, which the scrub finds and repairs. */
   private Optional<HeldCut> readCut(Topology topology, long epoch) {
     long hash = 0;
-    EpochRecord ageEvidence = null;
+    List<MarkerEntry> markers = new ArrayList<>();
     for (SourceHistory source : topology.listSourcesAt(epoch)) {
       SequenceId sequence = source.getSequenceAt(epoch);
       DeltaManifest manifest = recentManifests.getOrDefault(epoch, Map.of()).get(sequence);
@@ -126,8 +127,8 @@ final class CutConfirmer {
         }
       }
       hash = Hashes.extendChain(hash, manifest.getChain());
-      ageEvidence = ageEvidence == null ? manifest.markerEntry().nextEpoch() : ageEvidence;
+      markers.add(manifest.markerEntry());
     }
-    return Optional.of(new HeldCut(hash, ageEvidence));
+    return Optional.of(new HeldCut(hash, MarkerEntry.findAgeEvidence(markers).orElse(null)));
   }
 }

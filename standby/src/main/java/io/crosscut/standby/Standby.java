@@ -111,9 +111,15 @@ public final class Standby {
   }
 
   /** Recovers the node's store and starts serving. Call it on the event loop. */
-  public static void start(Platform platform, ClusterConfig config, String name)
+  public static Standby start(Platform platform, ClusterConfig config, String name)
       throws IOException {
-    new Standby(platform, config, config.getStandby(name));
+    return new Standby(platform, config, config.getStandby(name));
+  }
+
+  /** Applies an edited {@code retention_s} and {@code disk_limit_bytes}, on the event loop. */
+  public void updateConfig(ClusterConfig edited, StandbyConfig editedSelf) {
+    catalog.updateConfig(edited);
+    budget.updateConfig(editedSelf);
   }
 
   private void publishHoldings() {

@@ -1,5 +1,7 @@
 package io.crosscut.core.protocol;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.List;
 
 /**
@@ -10,4 +12,18 @@ import java.util.List;
  * @param standbyClocks readings that each standby's clock had certainly reached before the proposal
  */
 public record EpochRecord(
-    long epoch, long openedAtMicros, long topologyEpoch, List<ClockReading> standbyClocks) {}
+    long epoch, long openedAtMicros, long topologyEpoch, List<ClockReading> standbyClocks) {
+  /** Returns a copy whose clock readings are {@code nanos} earlier. */
+  public EpochRecord subtractTime(long nanos) {
+    return new EpochRecord(
+        epoch,
+        openedAtMicros - NANOSECONDS.toMicros(nanos),
+        topologyEpoch,
+        standbyClocks.stream()
+            .map(
+                reading ->
+                    new ClockReading(
+                        reading.node(), reading.bootId(), reading.monotonicNanos() - nanos))
+            .toList());
+  }
+}

@@ -128,12 +128,14 @@ public sealed interface ShippingProtocol extends Message {
    * @param detail the cause of a divergence, otherwise empty
    * @param markerEpoch the newest durable marker
    * @param sendingEpoch the oldest delta that is not completely sent
+   * @param unopenedEpoch the last epoch that the source showed before it was opened, or 0
    */
   record AgentReport(
       AgentState state,
       String detail,
       long markerEpoch,
       long sendingEpoch,
+      long unopenedEpoch,
       long roundTripNanos,
       @Nullable SeedProgress seeding,
       List<Long> sealRequestIds)

@@ -26,8 +26,9 @@ public final class DiskBudget {
   private static final long BATCHES_PER_LIMIT = 16;
 
   private final StoreWriter writer;
-  private final long configuredLimitBytes;
+
   private final AtomicLong scratchBytes = new AtomicLong();
+  private long configuredLimitBytes;
   private long limitBytes;
   private boolean polling;
   private boolean wasFull;
@@ -56,6 +57,11 @@ public final class DiskBudget {
   public static long getSegmentBytes(StandbyConfig self) {
     return Math.clamp(
         getConfiguredLimitBytes(self) / SEGMENTS_PER_LIMIT, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+  }
+
+  /** Applies an edited {@code disk_limit_bytes} from the next poll on. */
+  public void updateConfig(StandbyConfig self) {
+    configuredLimitBytes = getConfiguredLimitBytes(self);
   }
 
   public long getUsedBytes() {

@@ -33,6 +33,7 @@ final class SimulatedSystem {
               "io.crosscut.agent",
               "io.crosscut.consensus",
               "io.crosscut.coordinator",
+              "io.crosscut.core.epoch",
               "io.crosscut.standby",
               "io.crosscut.standins.log")
           .forEach(name -> System.setProperty("org.slf4j.simpleLogger.log." + name, "off"));
@@ -113,6 +114,10 @@ final class SimulatedSystem {
 
   boolean isInTopology(ExpectedSource source) {
     return checker.expected.getTopology().findSource(source.timeline, source.name).isPresent();
+  }
+
+  ModelService getService(int sourceIndex) {
+    return services.get(sourceIndex);
   }
 
   WatermarkReader.Reading getLatestReading() {
