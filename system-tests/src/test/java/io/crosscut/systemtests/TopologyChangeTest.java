@@ -1,5 +1,6 @@
 package io.crosscut.systemtests;
 
+import io.crosscut.core.tls.CertificateAuthority;
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -99,7 +100,7 @@ class TopologyChangeTest {
       CompletableFuture<Void> load =
           CompletableFuture.runAsync(() -> writeUntilStopped(client), Thread.ofPlatform()::start);
       client.updateDirectory(ServiceDirectories.fromConfig(editConfig(this::addStreams)));
-      startProcess("standin", "--name", "added-host");
+      CertificateAuthority.issueMissing(ConfigFiles.read(cluster.getConfigFile())); startProcess("standin", "--name", "added-host");
       startProcess("agent", "--name", "added-agent");
       JsonNode applied = runCommand("topology", "apply", "--json").parseJson();
       assertThat(applied.path("added_streams").valueStream().map(JsonNode::asString))
