@@ -160,6 +160,7 @@ class CoordinatorTest {
           .getNetwork()
           .setLatency(List.of(leader), sourceHosts, Duration.ofMillis(1500), Duration.ZERO);
       simulation.runFor(Duration.ofMillis(50));
+      simulation.getNetwork().partition(List.of(leader), COORDINATORS);
     } else {
       simulation.getHost(leader).losePower();
     }

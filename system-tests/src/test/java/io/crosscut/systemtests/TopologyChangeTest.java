@@ -1,6 +1,5 @@
 package io.crosscut.systemtests;
 
-import io.crosscut.core.tls.CertificateAuthority;
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigFiles;
 import io.crosscut.core.system.PortReservation;
 import io.crosscut.core.system.SystemDisk;
+import io.crosscut.core.tls.CertificateAuthority;
 import io.crosscut.standinclient.DatabaseClient;
 import io.crosscut.standinclient.ObjectStoreClient;
 import io.crosscut.standinclient.QueueClient;
@@ -100,7 +100,8 @@ class TopologyChangeTest {
       CompletableFuture<Void> load =
           CompletableFuture.runAsync(() -> writeUntilStopped(client), Thread.ofPlatform()::start);
       client.updateDirectory(ServiceDirectories.fromConfig(editConfig(this::addStreams)));
-      CertificateAuthority.issueMissing(ConfigFiles.read(cluster.getConfigFile())); startProcess("standin", "--name", "added-host");
+      CertificateAuthority.issueMissing(ConfigFiles.read(cluster.getConfigFile()));
+      startProcess("standin", "--name", "added-host");
       startProcess("agent", "--name", "added-agent");
       JsonNode applied = runCommand("topology", "apply", "--json").parseJson();
       assertThat(applied.path("added_streams").valueStream().map(JsonNode::asString))
