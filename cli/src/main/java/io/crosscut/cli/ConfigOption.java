@@ -18,13 +18,21 @@ final class ConfigOption {
       description = "The cluster's crosscut.toml.")
   Path file;
 
-  /** Returns the validated configuration. The process follows later edits of its addresses. */
+  private @Nullable ClusterConfig initialConfig;
+
+  /**
+   * Returns the validated configuration, which is read once. The process follows later edits of its
+   * addresses.
+   */
   ClusterConfig readConfig() {
     return readConfig(null);
   }
 
   /** Acts like {@link #readConfig()} in a process that runs the node {@code nodeName}. */
   ClusterConfig readConfig(@Nullable String nodeName) {
+    if (initialConfig != null) {
+      return initialConfig;
+    }
     ClusterConfig config = ConfigFiles.read(file);
     try {
       ServiceDirectories.validateConfig(config);
@@ -32,6 +40,7 @@ final class ConfigOption {
       throw new UsageException(file + ": " + e.getMessage(), e);
     }
     ProcessAddresses.followFile(file, config, nodeName);
+    initialConfig = config;
     return config;
   }
 }
