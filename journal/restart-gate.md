@@ -47,17 +47,13 @@ go unseen by a peer.
 ## The remaining case
 
 The group cannot see it, but the agents can. `MemberStatus.electedAfterRestart` tells a leader that it or its
-voter has applied no new command since starting. Such a leader disconnects the agents, waits until every one has
-subscribed again with its highest epoch, and continues above those and the standbys' beacons. The same path
-handles three lost or rolled-back disks. An ordinary failover skips it, so a dead agent does not block one.
+voter has applied no new command since starting. Such a leader consults every agent before it opens an epoch; see
+[coordinator-incarnations.md](coordinator-incarnations.md). An ordinary failover skips that, so a dead agent does not
+block one.
 
 Waiting for a dead agent delays no cut, since every cut needs that agent. Known limits:
 
 - If an agent reaches the other coordinators but not that leader, epochs wait until it does.
-- A record that is still in flight from the old leader when an agent reports can be opened again. That needs an
-  undetectable rollback, a lost leader and a delayed message together.
-- If the old leader returns with committed entries that the others have lost, it stops with an error when it
-  sees the conflict. A restart repairs it, unless its snapshot already covers those entries.
 - A stale member always needs both peers. The design would also allow a leader elected without it; that only
   matters while its link to the other follower is down.
 

@@ -56,8 +56,6 @@ class TopologyChangeTest {
           1,
           new HostCounts(1, 1, 1),
           null,
-          null,
-          null,
           ClusterPlan.createDefault().link(),
           null);
 

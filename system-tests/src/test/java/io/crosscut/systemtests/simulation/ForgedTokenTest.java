@@ -15,12 +15,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@link PromiseChecker} compares every reported age with the loss window. */
 final class ForgedTokenTest {
+  private static final String SOURCE = "source-0";
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedSystem system =
       new SimulatedSystem(
-          simulation, new SystemParameters(100, 2, 2, false, false, 2, 5, 8, 5, 100_000_000));
+          simulation,
+          new SystemParameters(
+              100, 2, 2, false, false, 2, 5, 8, 5, 100_000_000, null, null, null, false, false));
 
   @ParameterizedTest
   @CsvSource({"1, false", "4, false", "1, true", "4, true"})
@@ -43,7 +46,7 @@ final class ForgedTokenTest {
   }
 
   private long getOpenEpoch() {
-    return system.coordinators.values().stream()
+    return system.getPrimary().coordinators.values().stream()
         .mapToLong(coordinator -> coordinator.createReport().openEpoch())
         .max()
         .orElse(0);
@@ -53,9 +56,10 @@ final class ForgedTokenTest {
     ByteWriter record = new ByteWriter();
     new MutationWriter(record).put(ByteBuffer.allocate(Long.BYTES), ByteBuffer.allocate(1));
     system
-        .getService(0)
+        .getPrimary()
+        .getService(SOURCE)
         .submitWrite(
-            new Write(0, 0, Arrays.copyOf(record.getArray(), record.getSize()), List.of()),
+            new Write(SOURCE, 0, Arrays.copyOf(record.getArray(), record.getSize()), List.of()),
             new HybridTimestamp(epoch, 0, 0),
             _ -> {});
   }

@@ -157,6 +157,10 @@ final class PrimaryRegion {
     }
   }
 
+  ModelService getService(String source) {
+    return services.get(source);
+  }
+
   SimulatedHost getHost(ExpectedSource source) {
     return simulation.getHost(config.getStandin(source.name).address().host());
   }

@@ -116,10 +116,6 @@ final class SimulatedSystem {
     return checker.expected.getTopology().findSource(source.timeline, source.name).isPresent();
   }
 
-  ModelService getService(int sourceIndex) {
-    return services.get(sourceIndex);
-  }
-
   WatermarkReader.Reading getLatestReading() {
     return latestReading;
   }

@@ -48,6 +48,7 @@ class StatusLogTest {
         false,
         List.of(new ClusterStatus.BlockingStream("db/0", reason)),
         List.of(),
+        List.of(),
         List.of());
   }
 }
