@@ -64,7 +64,7 @@ public final class Main {
   boolean helpRequested;
 
   public static void main(String[] arguments) {
-    // Building the models of all subcommands would take a third of the startup time.
+    // Building the models of all subcommands would add a quarter to the startup time.
     List<Class<?>> selected =
         SUBCOMMANDS.stream()
             .filter(
