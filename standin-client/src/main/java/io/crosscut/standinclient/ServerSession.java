@@ -21,11 +21,13 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,13 +37,15 @@ import org.jspecify.annotations.Nullable;
  * One client's pipelined requests to one server. It connects on first use, and after a reconnect
  * resends every unanswered request with its original sequence number, in the original order.
  *
- * <p>Requests to a stream are held until the server has opened it. Retrying refused requests
- * instead would reorder writes.
+ * <p>Requests to a stream are held until the server has opened it. Retrying each refused request
+ * separately would reorder writes. A server that lost its disk closes its streams again.
  */
 final class ServerSession implements Closeable {
   private record PendingRequest<T>(
+      long callIndex,
+      Operation operation,
+      String stream,
       ByteBuffer frame,
-      boolean isWrite,
       Function<FrameReader, T> decoder,
       CompletableFuture<T> result) {
     void complete(Reply reply) {
@@ -65,6 +69,7 @@ final class ServerSession implements Closeable {
   private static final int RECONNECT_DELAY_MS = 25;
   private static final SecureRandom SESSION_IDS = new SecureRandom();
 
+  private final AtomicLong callCount = new AtomicLong();
   private final StreamTable streams;
   private final InetSocketAddress address;
   private final Handshake handshake;
@@ -111,8 +116,10 @@ final class ServerSession implements Closeable {
     argumentWriter.accept(writer);
     PendingRequest<T> request =
         new PendingRequest<>(
+            callCount.getAndIncrement(),
+            operation,
+            stream,
             writer.toFrame(),
-            operation.getKind() == Operation.Kind.WRITE,
             decoder,
             new CompletableFuture<>());
     try {
@@ -143,8 +150,12 @@ final class ServerSession implements Closeable {
     }
     if (streams.isOpen(stream) && !heldRequests.containsKey(stream)) {
       enqueueRequest(request);
-      return;
+    } else {
+      holdRequest(stream, request);
     }
+  }
+
+  private synchronized void holdRequest(String stream, PendingRequest<?> request) {
     List<PendingRequest<?>> held = heldRequests.computeIfAbsent(stream, key -> new ArrayList<>());
     held.add(request);
     heldCount++;
@@ -162,7 +173,8 @@ final class ServerSession implements Closeable {
     CompletableFuture<FrameReader> result = new CompletableFuture<>();
     CompletableFuture<?> unused =
         result.whenComplete((reply, failure) -> finishOpening(stream, startedAtNanos, failure));
-    enqueueRequest(new PendingRequest<>(frame, false, Function.identity(), result));
+    enqueueRequest(
+        new PendingRequest<>(0, Operation.OPEN_STREAM, stream, frame, Function.identity(), result));
   }
 
   private void finishOpening(String stream, long startedAtNanos, @Nullable Throwable failure) {
@@ -186,7 +198,7 @@ final class ServerSession implements Closeable {
     List<PendingRequest<?>> held = requireNonNullElse(heldRequests.remove(stream), List.of());
     heldCount -= held.size();
     held.forEach(request -> heldBytes -= request.frame().limit());
-    return held;
+    return held.stream().sorted(Comparator.comparingLong(PendingRequest::callIndex)).toList();
   }
 
   private boolean hasTimedOut(long startedAtNanos) {
@@ -203,7 +215,8 @@ final class ServerSession implements Closeable {
         request.frame(),
         sequence,
         pendingWrites.isEmpty() ? sequence : pendingWrites.keySet().iterator().next());
-    (request.isWrite() ? pendingWrites : otherRequests).put(sequence, request);
+    (request.operation().getKind() == Operation.Kind.WRITE ? pendingWrites : otherRequests)
+        .put(sequence, request);
     pendingBytes += request.frame().limit();
     if (connection != null) {
       connection.sendFrames(List.of(request.frame()));
@@ -244,7 +257,7 @@ final class ServerSession implements Closeable {
         context.observeTimestamp(reply.clock());
         PendingRequest<?> request = removeRequest(reply.sequence());
         if (request != null) {
-          request.complete(reply);
+          handleReply(request, reply);
         }
       }
     } finally {
@@ -252,6 +265,17 @@ final class ServerSession implements Closeable {
       synchronized (this) {
         connection = null;
       }
+    }
+  }
+
+  private void handleReply(PendingRequest<?> request, Reply reply) {
+    StandinException failure = reply.failure();
+    if (failure != null
+        && failure.getCode() == Code.NOT_ADMITTED
+        && request.operation() != Operation.OPEN_STREAM) {
+      holdRequest(request.stream(), request);
+    } else {
+      request.complete(reply);
     }
   }
 

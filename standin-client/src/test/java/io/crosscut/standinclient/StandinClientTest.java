@@ -146,9 +146,17 @@ final class StandinClientTest {
               sequence -> Reply.startFailure(sequence, new StandinException(code, "not yet")));
           results.add(client.getObjectStore().delete(String.valueOf(results.size())));
         }
-        answerOpenStream(connection, Reply::startSuccess);
-        for (String key : List.of("0", "1", "2")) {
-          assertThat(Request.decode(connection.readFrame()).arguments().readKey()).isEqualTo(key);
+        // The second round follows a refusal of the open stream.
+        for (int round = 0; round < 2; round++) {
+          answerOpenStream(connection, Reply::startSuccess);
+          for (String key : List.of("0", "1", "2")) {
+            Request request = Request.decode(connection.readFrame());
+            assertThat(request.arguments().readKey()).isEqualTo(key);
+            FrameWriter refusal =
+                Reply.startFailure(
+                    request.sequence(), new StandinException(Code.NOT_ADMITTED, "empty disk"));
+            connection.sendFrames(List.of(Reply.finishFrame(refusal, HybridTimestamp.ZERO)));
+          }
         }
         assertThat(results).noneMatch(Future::isDone);
       }
