@@ -103,7 +103,7 @@ final class PromoteCommand implements Callable<Integer> {
     }
     try (CatalogClient catalog = new CatalogClient(config);
         DecisionClient decisions = new DecisionClient(config)) {
-      boolean committed = checkPreconditions(catalog, decisions.readCatalog(), timeline);
+      boolean committed = checkPreconditions(config, catalog, decisions.readCatalog(), timeline);
       try (PromotedDirectory directory = new PromotedDirectory(outputDirectory, config, timeline)) {
         Promotion promotion =
             planned && !committed
@@ -131,7 +131,8 @@ final class PromoteCommand implements Callable<Integer> {
   }
 
   /** Returns whether the promotion to {@code timeline} is already committed. */
-  private static boolean checkPreconditions(CatalogClient catalog, CatalogView view, int timeline)
+  private static boolean checkPreconditions(
+      ClusterConfig config, CatalogClient catalog, CatalogView view, int timeline)
       throws IOException {
     if (!view.promotions().isEmpty() && view.promotions().getLast().timeline() > timeline) {
       Promotion newest = view.promotions().getLast();
@@ -142,6 +143,12 @@ final class PromoteCommand implements Callable<Integer> {
               + newest.location()
               + "; to replace it, use its configuration or --from-timeline "
               + newest.timeline());
+    }
+    if (timeline - 1 != config.getTimeline() && view.findPromotion(timeline - 1).isEmpty()) {
+      throw new UsageException(
+          "no promotion has started timeline "
+              + (timeline - 1)
+              + "; correct or omit --from-timeline");
     }
     boolean committed = view.findPromotion(timeline).isPresent();
     if (!committed && catalog.readWatermark().watermark().epoch() == 0) {
