@@ -34,6 +34,7 @@ public final class RedirectingNetwork implements Network {
   private final @Nullable Instance self;
   private final Map<Address, String> namesByInitialAddress = new HashMap<>();
   private final Map<Connection, Instance> connectedInstances = new LinkedHashMap<>();
+  private ClusterConfig config;
   private Map<String, Instance> instances;
 
   /** A listening node, and the address at which this process reaches it. */
@@ -41,6 +42,7 @@ public final class RedirectingNetwork implements Network {
 
   private RedirectingNetwork(Network delegate, ClusterConfig config, @Nullable String nodeName) {
     this.delegate = delegate;
+    this.config = config;
     inPrimaryRegion =
         nodeName != null
             && config.standbys().stream().noneMatch(node -> node.name().equals(nodeName));
@@ -97,6 +99,7 @@ public final class RedirectingNetwork implements Network {
   }
 
   private void updateConfig(ClusterConfig config) {
+    this.config = config;
     instances = listInstances(config, inPrimaryRegion);
     connectedInstances.keySet().stream().filter(this::isReplaced).forEach(Connection::close);
   }
@@ -142,7 +145,7 @@ public final class RedirectingNetwork implements Network {
         return;
       }
       if (self != null) {
-        connection.send(new InstanceAddress(self.name, self.address));
+        connection.send(new InstanceAddress(self.name, self.address, config.getTimeline()));
       }
       super.onOpen(connection);
     }
@@ -155,8 +158,12 @@ public final class RedirectingNetwork implements Network {
 
     @Override
     public void onMessage(Connection connection, Message message) {
-      if (message instanceof InstanceAddress(String name, Address address)) {
-        identifyInstance(connection, name, address);
+      if (message instanceof InstanceAddress(String name, Address address, int timeline)) {
+        // A promotion starts new coordinators under the old names; the fence excludes the old ones.
+        if (timeline == config.getTimeline()
+            || config.coordinators().stream().noneMatch(node -> node.name().equals(name))) {
+          identifyInstance(connection, name, address);
+        }
       } else {
         super.onMessage(connection, message);
       }

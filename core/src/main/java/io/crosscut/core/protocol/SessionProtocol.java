@@ -23,7 +23,7 @@ public sealed interface SessionProtocol extends Message {
   }
 
   /** Precedes the {@link Hello} of a coordinator or standby: the address at which it listens. */
-  record InstanceAddress(String name, Address address) implements SessionProtocol {}
+  record InstanceAddress(String name, Address address, int timeline) implements SessionProtocol {}
 
   /** Rejects a {@link Hello}. Later messages on the connection are ignored. */
   record Refusal(String reason) implements SessionProtocol {}
