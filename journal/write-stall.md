@@ -28,3 +28,7 @@ A wait is missed when the inspector gets no core in time, so a single wait just 
 it had: the JVM generating classes for a `VarHandle` during its first calls, or a thread sleeping on one of the JVM's own locks. The
 decorator now makes 1,000 accesses before it times any, and a sleep counts only if Java also calls the thread blocked or native. A stall
 logs its stack.
+
+**The comparison on a shared machine.** At a load average of 180 on 32 cores, the comparative check counted 12 and 332 writes in two
+runs whose direct measurement showed no wait. It had judged the cores idle, because it summed only the run's own processes. It now
+reads the whole machine's load too.

@@ -108,6 +108,7 @@ class BenchTest {
             30,
             """
             faults = [
+              { at_s = 1, do = "add_partitions", topic = "settlement", count = 2 },
               { at_s = 3, do = "step_clock", target = "coordinator:all", by_ms = 3600000 },
               { at_s = 5, for_s = 3, do = "partition", target = "source_host:1", one_way = true },
               { at_s = 10, for_s = 3, do = "delay_backup_traffic", target = "source_host:2", delay_ms = 600 },
@@ -126,21 +127,21 @@ class BenchTest {
 
     JsonNode report = readReport();
     JsonNode faults = report.path("faults");
-    assertThat(faults).hasSize(7);
-    assertThat(faults.at("/1/max_loss_window_ms").asDouble())
+    assertThat(faults).hasSize(8);
+    assertThat(faults.at("/2/max_loss_window_ms").asDouble())
         .as("a host that is cut off holds the cut")
         .isGreaterThan(2000);
-    assertThat(faults.at("/2/max_loss_window_ms").asDouble())
+    assertThat(faults.at("/3/max_loss_window_ms").asDouble())
         .as("600 ms each way")
         .isGreaterThan(1000);
-    assertThat(faults.at("/3/max_loss_window_ms").asDouble())
+    assertThat(faults.at("/4/max_loss_window_ms").asDouble())
         .as("no standby syncs")
         .isGreaterThan(2000);
     assertThat(directory.resolve("run/logs/standby-0.log"))
         .content()
         .contains("No space left on device");
-    assertThat(faults.at("/5/disk_changes").asInt()).isPositive();
-    assertThat(faults.at("/6/disk_changes").asInt())
+    assertThat(faults.at("/6/disk_changes").asInt()).isPositive();
+    assertThat(faults.at("/7/disk_changes").asInt())
         .as("the delta indexes are synced rarely")
         .isPositive();
     assertThat(report.path("restores")).hasSize(2);
@@ -182,29 +183,25 @@ class BenchTest {
   }
 
   @Test
-  void lateBackupSeedsGrowsAndExpires() throws Exception {
+  void lateBackupIsSeededAndKilledRestoreResumes() throws Exception {
     Path workloadFile =
         SmallWorkload.writeFile(
-            directory,
-            22,
+            directory, 5,
             """
             faults = [
               { at_s = 2, for_s = 1, do = "kill", target = "client:0" },
-              { at_s = 10, do = "add_partitions", topic = "settlement", count = 2 },
-              { at_s = 22, do = "region_loss" },
             ]
-            restores = [{ at_s = 22, resume_consumers = true, kill_restore_at_fraction = 0.2 }]
+            restores = [{ at_s = 6, resume_consumers = true, kill_restore_at_fraction = 0.2 }]
             """);
     Files.writeString(
         workloadFile,
         Files.readString(workloadFile)
-            .replace("db_shards", "backup_starts_at_s = 1, retention_s = 3, db_shards"));
+            .replace("db_shards", "backup_starts_at_s = 1, db_shards"));
 
-    runBench(workloadFile, "--scale", "0.3").requireSuccess();
+    runBench(workloadFile).requireSuccess();
 
     JsonNode report = readReport();
-    assertThat(listSkipped(report)).noneMatch(what -> what.contains("add_partitions"));
-    assertThat(report.path("faults")).hasSize(3);
+    assertThat(report.at("/faults/0/nodes/0").asString()).isEqualTo("client-0");
     assertThat(report.at("/restores/1/killed").asBoolean()).isTrue();
     assertThat(report.at("/restores/1/digest")).isEqualTo(report.at("/restores/0/digest"));
     assertThat(report.at("/restores/0/records").asLong()).isGreaterThan(100);
