@@ -186,7 +186,8 @@ class BenchTest {
   void lateBackupIsSeededAndKilledRestoreResumes() throws Exception {
     Path workloadFile =
         SmallWorkload.writeFile(
-            directory, 5,
+            directory,
+            5,
             """
             faults = [
               { at_s = 2, for_s = 1, do = "kill", target = "client:0" },
@@ -195,8 +196,7 @@ class BenchTest {
             """);
     Files.writeString(
         workloadFile,
-        Files.readString(workloadFile)
-            .replace("db_shards", "backup_starts_at_s = 1, db_shards"));
+        Files.readString(workloadFile).replace("db_shards", "backup_starts_at_s = 1, db_shards"));
 
     runBench(workloadFile).requireSuccess();
 

@@ -84,9 +84,13 @@ final class RestoreDrills {
   void runRestores(Schedule.Restore restore) throws IOException, InterruptedException {
     String label = " of the restore at " + restore.atS() + " s";
     LocalCluster cluster = context.cluster();
-if (observer.getSavedEpoch() == 0 && !context.isLoadRunning() && cluster.listNodes().stream().allMatch(context.nodeFaults()::isUnaffected)) {
-listener.onStage("Waiting for the first cut"); ClusterReadiness.awaitReady(cluster, cluster.listNodes()); }
-for (String selector : restore.getCuts()) {
+    if (observer.getSavedEpoch() == 0
+        && !context.isLoadRunning()
+        && cluster.listNodes().stream().allMatch(context.nodeFaults()::isUnaffected)) {
+      listener.onStage("Waiting for the first cut");
+      ClusterReadiness.awaitReady(cluster, cluster.listNodes());
+    }
+    for (String selector : restore.getCuts()) {
       if (context.listWorkingStandbys().size() < 2) {
         context
             .skipped()
