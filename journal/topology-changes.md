@@ -31,7 +31,8 @@ therefore defers the change until the new agent has connected.
 
 Giving each dialer a changing address would have touched every protocol class. `RedirectingNetwork` does it below them all, like name
 resolution. The old instance has the same name and certificate, and can still dial its peers. So each instance first states
-the address at which it listens, and peers hear only the configured one.
+the address at which it listens, and peers hear only the configured one. A node that dials a `link_address` also states the
+address that it expects, because the relay may still lead to the old instance.
 
 Hosts get the edited file at different times. That cannot form two Raft majorities, because the empty instance joins only after
 both peers have switched. If a peer's file is later reverted, its high-water mark for that name is far above the old instance's,

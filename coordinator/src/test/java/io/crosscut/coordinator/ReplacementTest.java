@@ -90,6 +90,19 @@ class ReplacementTest {
     assertThat(dialers.getFirst().getRefusal().orElseThrow()).contains("if it was replaced");
   }
 
+  @Test
+  void replacedStandbyRefusesWhatARelayStillSendsToIt() {
+    ObjectNode tree = Json.MAPPER.valueToTree(moveNode("/standby/0"));
+    tree.withObject("/standby/0")
+        .put("link_address", cluster.config.getStandby("standby-0").address().toString());
+    cluster.editedConfigs.put(replaced, Json.MAPPER.treeToValue(tree, ClusterConfig.class));
+    simulation.runFor(Duration.ofSeconds(1));
+    Map<String, CoordinatorReport> received = cluster.standbys.get("standby-0").reports;
+    received.clear();
+    simulation.runFor(LONGER_THAN_ALL_TIMEOUTS);
+    assertThat(received).containsOnlyKeys(peers);
+  }
+
   private ClusterConfig moveNode(String tablePointer) {
     ObjectNode tree = Json.MAPPER.valueToTree(cluster.config);
     tree.withObject(tablePointer).put("address", NEW_HOST + ":7000");

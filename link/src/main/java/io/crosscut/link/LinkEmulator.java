@@ -68,7 +68,7 @@ public final class LinkEmulator implements Closeable {
   /** Relays new connections to the standbys' addresses in {@code config}. */
   public void updateConfig(ClusterConfig config) {
     for (StandbyConfig standby : config.standbys()) {
-      if (!destinations.containsKey(standby.getAddressFromPrimary())) {
+      if (standby.linkAddress() != null && !destinations.containsKey(standby.linkAddress())) {
         listenForPrimary(standby);
       }
       destinations.put(standby.getAddressFromPrimary(), standby.address());

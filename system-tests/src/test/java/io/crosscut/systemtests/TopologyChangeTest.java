@@ -167,8 +167,6 @@ class TopologyChangeTest {
   private void replaceNodes(CrosscutProcess watch) throws Exception {
     editConfig(
         config -> {
-          config.remove("link");
-          config.withObject("/standby/0").remove("link_address");
           moveToNewHost(config.withObject("/standby/0"));
           moveToNewHost(config.withObject("/coordinator/0"));
         });

@@ -15,8 +15,10 @@ import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.SessionProtocol.InstanceAddress;
 import io.crosscut.core.protocol.SessionProtocol.Refusal;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ public final class RedirectingNetwork implements Network {
   private final Map<Address, String> namesByInitialAddress = new HashMap<>();
   private final Map<Connection, Instance> connectedInstances = new LinkedHashMap<>();
   private ClusterConfig config;
+  private final Set<Connection> refusedConnections = new HashSet<>();
   private Map<String, Instance> instances;
 
   /** A listening node, and the address at which this process reaches it. */
@@ -117,7 +120,7 @@ public final class RedirectingNetwork implements Network {
 
     @Override
     public void onMessage(Connection connection, Message message) {
-      if (!isReplaced(connection)) {
+      if (!isReplaced(connection) && !refusedConnections.contains(connection)) {
         super.onMessage(connection, message);
       }
     }
@@ -125,6 +128,7 @@ public final class RedirectingNetwork implements Network {
     @Override
     public void onClose(Connection connection) {
       connectedInstances.remove(connection);
+      refusedConnections.remove(connection);
       super.onClose(connection);
     }
   }
@@ -146,6 +150,10 @@ public final class RedirectingNetwork implements Network {
       }
       if (self != null) {
         connection.send(new InstanceAddress(self.name, self.address, config.getTimeline()));
+      }
+      // A relay can still lead to the replaced instance.
+      if (!peer.dialAddress.equals(peer.address)) {
+        connection.send(new InstanceAddress(peer.name, peer.address, config.getTimeline()));
       }
       super.onOpen(connection);
     }
@@ -170,20 +178,25 @@ public final class RedirectingNetwork implements Network {
     }
 
     private void identifyInstance(Connection connection, String name, Address address) {
-      Instance expected = instances.get(name);
-      if (expected != null) {
-        connectedInstances.put(connection, new Instance(name, address, expected.dialAddress));
-        if (isReplaced(connection)) {
-          connection.send(
-              new Refusal(
-                  "its configuration has '"
-                      + name
-                      + "' at "
-                      + expected.address
-                      + ", not at "
-                      + address
-                      + "; stop this instance if it was replaced, or update that configuration"));
-        }
+      boolean namesSelf = self != null && self.name.equals(name);
+      Instance expected = namesSelf ? self : instances.get(name);
+      if (expected == null) {
+        return;
+      }
+      if (!expected.address.equals(address)) {
+        refusedConnections.add(connection);
+        connection.send(
+            new Refusal(
+                "it knows '"
+                    + name
+                    + "' at "
+                    + expected.address
+                    + ", not at "
+                    + address
+                    + "; stop the old instance if it was replaced, and give all hosts the same"
+                    + " configuration"));
+      } else if (!namesSelf) {
+        connectedInstances.put(connection, expected);
       }
     }
   }

@@ -22,7 +22,10 @@ public sealed interface SessionProtocol extends Message {
     }
   }
 
-  /** Precedes the {@link Hello} of a coordinator or standby: the address at which it listens. */
+  /**
+   * Precedes a {@link Hello}: the address at which the sender listens, or at which the receiver
+   * must listen if it is reached through a {@code link_address}.
+   */
   record InstanceAddress(String name, Address address, int timeline) implements SessionProtocol {}
 
   /** Rejects a {@link Hello}. Later messages on the connection are ignored. */
