@@ -32,9 +32,11 @@ public final class StartupTraining {
             LocalCluster.create(
                 directory.resolve("cluster"),
                 ClusterPlan.fromWorkload(workload, null),
-                true,
+                /* withBackup= */ true,
+                /* withCertificates= */ false,
                 launcher)) {
       try {
+        issueCertificates(cluster.getConfigFile());
         exerciseCluster(cluster, workload, directory.resolve("restored"));
       } finally {
         Directories.deleteRecursively(cluster.getConfig().getControlDirectory());
@@ -42,6 +44,28 @@ public final class StartupTraining {
     }
     // The nodes have no way to stop other than the end of their process.
     System.exit(Main.EXIT_SUCCESS);
+  }
+
+  /**
+   * Uses another JVM. With the issuing classes in the cache, every process would verify the
+   * signature of Bouncy Castle's jars at its start.
+   */
+  private static void issueCertificates(Path configFile) throws IOException, InterruptedException {
+    int exitCode =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "certificates",
+                "issue",
+                "--config=" + configFile)
+            .inheritIO()
+            .start()
+            .waitFor();
+    if (exitCode != Main.EXIT_SUCCESS) {
+      throw new IOException("'certificates issue' exited with code " + exitCode);
+    }
   }
 
   private static void exerciseCluster(

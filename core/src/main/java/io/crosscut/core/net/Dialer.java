@@ -247,7 +247,10 @@ public final class Dialer {
 
     @Override
     public void onAuthenticationFailure(Connection failed, String reason) {
-      handleRefusal(failed, reason);
+      // A rotation ends working connections. The next attempt shows whether the peer has a new key.
+      if (!failed.equals(connection) || liveness == Liveness.UNCONFIRMED) {
+        handleRefusal(failed, reason);
+      }
     }
 
     @Override

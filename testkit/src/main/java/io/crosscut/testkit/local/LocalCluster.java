@@ -71,6 +71,17 @@ public final class LocalCluster implements Closeable {
   /** Writes the configuration of a new cluster into {@code directory}, and starts nothing. */
   public static LocalCluster create(
       Path directory, ClusterPlan plan, boolean withBackup, Launcher launcher) throws IOException {
+    return create(directory, plan, withBackup, withBackup, launcher);
+  }
+
+  /** Without {@code withCertificates}, the caller must issue them before it starts backup nodes. */
+  public static LocalCluster create(
+      Path directory,
+      ClusterPlan plan,
+      boolean withBackup,
+      boolean withCertificates,
+      Launcher launcher)
+      throws IOException {
     Path absoluteDirectory = directory.toAbsolutePath().normalize();
     PortReservation ports = new PortReservation();
     try {
@@ -79,7 +90,7 @@ public final class LocalCluster implements Closeable {
           new SystemDisk(),
           getConfigFile(absoluteDirectory),
           plan.createConfig(absoluteDirectory, ports, withBackup));
-      if (withBackup) {
+      if (withCertificates) {
         CertificateAuthority.issueMissing(ConfigFiles.read(getConfigFile(absoluteDirectory)));
       }
       return new LocalCluster(absoluteDirectory, launcher, ports);
