@@ -2,6 +2,7 @@ package io.crosscut.cli;
 
 import io.crosscut.agent.Agent;
 import io.crosscut.agent.AgentWatchdog;
+import io.crosscut.agent.SpareWarmUp;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
@@ -22,6 +23,10 @@ final class AgentCommand extends NodeCommand {
     return runEventLoop(
         clock,
         disk,
-        platform -> watchdog.start(platform.loop(), Agent.start(platform, config, name, source)));
+        platform -> {
+          Agent agent = Agent.start(platform, config, name, source);
+          watchdog.start(platform.loop(), agent);
+          SpareWarmUp.scheduleWarmUp(platform.loop(), agent);
+        });
   }
 }

@@ -3,6 +3,7 @@ package io.crosscut.standby;
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.net.Dialer;
 import io.crosscut.core.net.Endpoint;
+import io.crosscut.core.net.StripeSelector;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.ReplicationProtocol.HeldRange;
@@ -18,17 +19,20 @@ import io.crosscut.standby.store.NodeState;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The connections to another standby. Each purpose has its own, so that none queues behind another.
  */
 final class Peer {
   private static final long MAX_QUEUED_STATE_BYTES = 64 << 10;
+  private static final int REPAIR_CONNECTION_COUNT = 3;
 
   private final String name;
   private final Dialer stateDialer;
   private final FrameForwarder forwarder;
-  private final Dialer repairDialer;
+  private final StripeSelector<Dialer> repairSelector;
   private Topology sentTopology = Topology.NONE;
   private boolean catchingUp;
 
@@ -42,17 +46,18 @@ final class Peer {
 
     forwarder = new FrameForwarder(platform, endpoint, hello);
     stateDialer = new Dialer(platform, endpoint, hello, new StateListener());
-
-    repairDialer =
-        new Dialer(
-            platform,
-            endpoint,
-            hello,
-            message -> {
-              if (message instanceof RepairReply reply) {
-                repairListener.accept(this, reply);
-              }
-            });
+    Dialer.Listener replyListener =
+        message -> {
+          if (message instanceof RepairReply reply) {
+            repairListener.accept(this, reply);
+          }
+        };
+    repairSelector =
+        new StripeSelector<>(
+            Stream.generate(() -> new Dialer(platform, endpoint, hello, replyListener))
+                .limit(REPAIR_CONNECTION_COUNT)
+                .toList(),
+            Function.identity());
   }
 
   String getName() {
@@ -100,7 +105,7 @@ final class Peer {
   }
 
   void requestRepair(RepairRequest request) {
-    repairDialer.send(request);
+    repairSelector.selectStripe(0, _ -> true).ifPresent(dialer -> dialer.send(request));
   }
 
   private final class StateListener implements Dialer.Listener {

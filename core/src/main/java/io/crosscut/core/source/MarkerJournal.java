@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MarkerJournal implements Closeable {
   private static final String DIRECTORY_NAME = "markers";
-  private static final long SEGMENT_BYTES = 1 << 20;
+
+  /** Small, because a spare replays the retained segments when it takes over. */
+  private static final long SEGMENT_BYTES = 128 << 10;
 
   /** Every epoch that is a multiple of this has its position in memory. */
   private static final int INDEX_INTERVAL = 64;
