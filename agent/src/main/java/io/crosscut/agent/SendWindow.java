@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.agent.ReplicaGroup.Route;
+import io.crosscut.agent.ThirdCopyTracker.SentFrame;
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.net.Dialer;
 import io.crosscut.core.platform.Clock;
@@ -11,6 +12,7 @@ import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The frames that two standbys do not have yet. Each crosses the link once, unless its node goes
  * silent or stops forwarding, its connection closes, or frames sent much later are acknowledged
  * first. There is no plain timeout, because a congested link would then carry everything twice.
- * Overload also reorders frames, so that last cause has a budget.
+ * Overload also reorders frames, so early retransmissions have a budget.
  */
 final class SendWindow {
   static final long MAX_BYTES = 64 << 20;
@@ -33,8 +35,11 @@ final class SendWindow {
 
   private static final int MAX_BACKOFF_SHIFT = 4;
 
-  /** Covers one node's share of the frames in flight at a fault. */
-  private static final long MAX_BUDGET_BYTES = 8 << 20;
+  private static final long SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+  private static final long MAX_BUDGET_BYTES = 28 << 20;
+
+  /** The part of the budget that only a node's failure may use: one node's share of the window. */
+  private static final long RESERVED_BUDGET_BYTES = 24 << 20;
 
   private static final int SENT_BYTES_PER_BUDGET_BYTE = 50;
 
@@ -60,6 +65,7 @@ final class SendWindow {
 
   private final Clock clock;
   private final ReplicaGroup group;
+  private final List<ThirdCopyTracker> thirdCopyTrackers;
   private final Map<FrameKey, PendingFrame> frames = new LinkedHashMap<>();
   private final Deque<PendingFrame> unsentFrames = new ArrayDeque<>();
   private long byteCount;
@@ -71,6 +77,8 @@ final class SendWindow {
   SendWindow(Clock clock, ReplicaGroup group) {
     this.clock = clock;
     this.group = group;
+    thirdCopyTrackers =
+        group.getLinks().stream().map(link -> new ThirdCopyTracker(clock, link)).toList();
     deliveredSendTimeNanos = clock.getMonotonicNanos();
   }
 
@@ -139,6 +147,7 @@ final class SendWindow {
     // A congested node has the frame in its write queue, where a second one would not help.
     boolean secondCopyDue = group.hasUncongestedQuorum();
     group.getLinks().forEach(StandbyLink::resetForwardingDelay);
+    thirdCopyTrackers.forEach(ThirdCopyTracker::recordDelays);
     for (PendingFrame pending : frames.values()) {
       if (pending.route != null) {
         pending.singleCopyNanos += countCopies(pending) > 0 && secondCopyDue ? elapsedNanos : 0;
@@ -170,11 +179,19 @@ final class SendWindow {
       return false;
     }
     byteCount -= pending.frame.payload().length;
-    group.getLinks().forEach(link -> link.awaitFrame(pending::isStoredBy));
     if (pending.route == null) {
       unsentFrames.remove(pending);
     } else if (pending.sendCount == 1) {
       pending.route.link().recordDelivery();
+      SentFrame sent =
+          new SentFrame(
+              pending.route.link(),
+              pending.sentAtNanos,
+              clock.getMonotonicNanos(),
+              pending.epoch,
+              pending.frame.set(),
+              pending.frame.index());
+      thirdCopyTrackers.forEach(tracker -> tracker.addReplicatedFrame(sent));
       if (pending.sentAtNanos - deliveredSendTimeNanos > 0) {
         deliveredSendTimeNanos = pending.sentAtNanos;
       }
@@ -202,11 +219,13 @@ final class SendWindow {
     }
     link.recordDelay(forwardingStalled ? LOSS_TIMEOUT_NANOS : overtakenNanos);
     long timeoutNanos = LOSS_TIMEOUT_NANOS << Math.min(pending.sendCount - 1, MAX_BACKOFF_SHIFT);
-    if (ReplicaGroup.isSilent(link)
-        || forwardingStalled
+    boolean nodeFailed = ReplicaGroup.isSilent(link) || forwardingStalled;
+    if (link.isSilentFor(SILENCE_TIMEOUT_NANOS)
         || Math.max(overtakenNanos, pending.singleCopyNanos) > timeoutNanos) {
       requeueFrame(pending);
-    } else if (overtakenNanos > REORDERING_MARGIN_NANOS && budgetBytes > 0) {
+    } else if (nodeFailed
+        ? budgetBytes > 0
+        : overtakenNanos > REORDERING_MARGIN_NANOS && budgetBytes > RESERVED_BUDGET_BYTES) {
       budgetBytes -= pending.frame.payload().length;
       requeueFrame(pending);
     }

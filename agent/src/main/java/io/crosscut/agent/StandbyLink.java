@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,9 +57,7 @@ final class StandbyLink {
   private long deliveredAtNanos;
   private long silenceNanos;
   private long forwardingDelayNanos;
-  private long receivingDelayNanos;
   private long recentDelayNanos;
-  private @Nullable Predicate<StandbyLink> hasAwaitedFrame;
 
   StandbyLink(Platform platform, Endpoint standby, Hello hello) {
     this.clock = platform.clock();
@@ -158,13 +155,6 @@ final class StandbyLink {
     return clock.getMonotonicNanos() - deliveredAtNanos < nanos;
   }
 
-  /** Times the arrival of a frame that the other nodes have, unless one is being timed already. */
-  void awaitFrame(Predicate<StandbyLink> hasFrame) {
-    if (hasAwaitedFrame == null && !hasFrame.test(this)) {
-      hasAwaitedFrame = hasFrame;
-    }
-  }
-
   /** Returns the decaying maximum of the time by which this node was slower than the others. */
   long getRecentDelayNanos() {
     return recentDelayNanos;
@@ -176,18 +166,9 @@ final class StandbyLink {
 
   /** Updates the recent delay, {@code elapsedNanos} after the last call. */
   void updateRecentDelay(long elapsedNanos, long bestRoundTripNanos) {
-    if (hasAwaitedFrame == null
-        || hasAwaitedFrame.test(this)
-        || receivingDelayNanos >= MAX_DELAY_NANOS) {
-      hasAwaitedFrame = null;
-      receivingDelayNanos = 0;
-    } else {
-      receivingDelayNanos += elapsedNanos;
-    }
     recentDelayNanos = Math.max(0, recentDelayNanos - elapsedNanos / DELAY_DECAY_DIVISOR);
     recordDelay(silenceNanos);
     recordDelay(forwardingDelayNanos);
-    recordDelay(receivingDelayNanos);
     recordDelay(getRoundTripNanos() - bestRoundTripNanos);
   }
 

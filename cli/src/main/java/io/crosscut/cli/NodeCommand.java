@@ -64,10 +64,15 @@ abstract class NodeCommand implements Callable<Integer> {
     throw failure instanceof Exception exception ? exception : new IllegalStateException(failure);
   }
 
+  /** Returns the number of threads that take the socket work off the event loop. */
+  int getIoThreadCount() {
+    return 0;
+  }
+
   /** Runs {@code starter} on a new event loop, and returns the failure that ended the loop. */
   final Throwable runEventLoop(Clock clock, Disk disk, NodeStarter starter) {
     Credentials credentials = Credentials.loadNode(configOption.readConfig(), name);
-    SystemEventLoop loop = new SystemEventLoop();
+    SystemEventLoop loop = new SystemEventLoop(getIoThreadCount());
     loop.execute(
         () -> {
           try {

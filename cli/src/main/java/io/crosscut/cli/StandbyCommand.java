@@ -13,6 +13,14 @@ import picocli.CommandLine.Command;
     name = "standby",
     description = "Runs a standby node, which stores the backup and saves cuts.")
 final class StandbyCommand extends NodeCommand {
+  private static final int MAX_IO_THREAD_COUNT = 4;
+
+  /** Leaves one core each to the event loop and the store's writer. */
+  @Override
+  int getIoThreadCount() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 0, MAX_IO_THREAD_COUNT);
+  }
+
   @Override
   Throwable runNode(ClusterConfig config, Clock clock, Disk disk) {
     return runEventLoop(

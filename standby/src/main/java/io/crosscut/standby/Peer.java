@@ -1,9 +1,10 @@
 package io.crosscut.standby;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.net.Dialer;
 import io.crosscut.core.net.Endpoint;
-import io.crosscut.core.net.StripeSelector;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.ReplicationProtocol.HeldRange;
@@ -19,7 +20,6 @@ import io.crosscut.standby.store.NodeState;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -28,11 +28,13 @@ import java.util.stream.Stream;
 final class Peer {
   private static final long MAX_QUEUED_STATE_BYTES = 64 << 10;
   private static final int REPAIR_CONNECTION_COUNT = 3;
+  private static final long SATURATION_NANOS = MILLISECONDS.toNanos(10);
 
   private final String name;
   private final Dialer stateDialer;
   private final FrameForwarder forwarder;
-  private final StripeSelector<Dialer> repairSelector;
+  private final List<Dialer> repairDialers;
+  private int repairRotation;
   private Topology sentTopology = Topology.NONE;
   private boolean catchingUp;
 
@@ -52,12 +54,10 @@ final class Peer {
             repairListener.accept(this, reply);
           }
         };
-    repairSelector =
-        new StripeSelector<>(
-            Stream.generate(() -> new Dialer(platform, endpoint, hello, replyListener))
-                .limit(REPAIR_CONNECTION_COUNT)
-                .toList(),
-            Function.identity());
+    repairDialers =
+        Stream.generate(() -> new Dialer(platform, endpoint, hello, replyListener))
+            .limit(REPAIR_CONNECTION_COUNT)
+            .toList();
   }
 
   String getName() {
@@ -96,7 +96,9 @@ final class Peer {
    */
   static void forwardFrame(Frame frame, Collection<Peer> peers) {
     boolean saturated =
-        peers.stream().anyMatch(peer -> !peer.catchingUp && peer.forwarder.getQueueingNanos() > 0);
+        peers.stream()
+            .anyMatch(
+                peer -> !peer.catchingUp && peer.forwarder.getQueueingNanos() > SATURATION_NANOS);
     for (Peer peer : peers) {
       if (!peer.catchingUp || !saturated) {
         peer.forwarder.forwardFrame(frame);
@@ -105,7 +107,7 @@ final class Peer {
   }
 
   void requestRepair(RepairRequest request) {
-    repairSelector.selectStripe(0, _ -> true).ifPresent(dialer -> dialer.send(request));
+    repairDialers.get(Math.floorMod(repairRotation++, REPAIR_CONNECTION_COUNT)).send(request);
   }
 
   private final class StateListener implements Dialer.Listener {

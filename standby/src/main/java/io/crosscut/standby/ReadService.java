@@ -41,6 +41,10 @@ import java.util.stream.LongStream;
 public final class ReadService {
   private static final int THREAD_COUNT = 4;
   private static final int MAX_REPLY_BYTES = 1 << 20;
+
+  /** Larger, because a sequence has only one repair request outstanding. */
+  private static final int MAX_REPAIR_REPLY_BYTES = 3 << 20;
+
   private static final int MAX_REPLY_ITEMS = 512;
 
   /** A restore that began before a compaction ended keeps its input by reading it this often. */
@@ -54,8 +58,13 @@ public final class ReadService {
 
   private static final class ReplyBuilder<T> {
     final List<T> items = new ArrayList<>();
+    final int maxBytes;
     long byteCount;
     long failedEpoch;
+
+    ReplyBuilder(int maxBytes) {
+      this.maxBytes = maxBytes;
+    }
 
     boolean addItem(T item, long itemBytes) {
       items.add(item);
@@ -64,7 +73,7 @@ public final class ReadService {
     }
 
     boolean hasCapacity() {
-      return byteCount < MAX_REPLY_BYTES && items.size() < MAX_REPLY_ITEMS && failedEpoch == 0;
+      return byteCount < maxBytes && items.size() < MAX_REPLY_ITEMS && failedEpoch == 0;
     }
   }
 
@@ -141,6 +150,7 @@ public final class ReadService {
     Set<Long> baseEpochs = holdings.listBaseEpochs(sequence).tailSet(sequence.generation());
     this.<Delta>submitRead(
         sequence,
+        MAX_REPLY_BYTES,
         LongStream.range(0, Math.min(query.count(), MAX_REPLY_ITEMS))
             .map(index -> query.firstEpoch() + index)
             .takeWhile(epoch -> content.isStored(epoch) || baseEpochs.contains(epoch)),
@@ -164,6 +174,7 @@ public final class ReadService {
     }
     this.<Frame>submitRead(
         sequence,
+        MAX_REPLY_BYTES,
         LongStream.of(query.epoch()).filter(holdings.getSequence(sequence)::isStored),
         (reader, _, reply) ->
             reader.readFrames(query, frame -> reply.addItem(frame, frame.payload().length)),
@@ -177,6 +188,7 @@ public final class ReadService {
         plan ->
             this.<Frame>submitRead(
                 request.sequence(),
+                MAX_REPAIR_REPLY_BYTES,
                 plan.listEpochs(),
                 (reader, epoch, reply) ->
                     reader.readRepairFrames(
@@ -192,12 +204,16 @@ public final class ReadService {
   }
 
   private <T> void submitRead(
-      SequenceId sequence, LongStream epochs, DeltaRead<T> read, Consumer<List<T>> callback) {
+      SequenceId sequence,
+      int maxBytes,
+      LongStream epochs,
+      DeltaRead<T> read,
+      Consumer<List<T>> callback) {
     ReaderThread thread =
         Collections.min(threads, Comparator.comparingInt(candidate -> candidate.taskCount));
     thread.taskCount++;
     thread.worker.submit(
-        () -> buildReply(thread.reader, epochs.iterator(), read),
+        () -> buildReply(thread.reader, maxBytes, epochs.iterator(), read),
         reply -> {
           thread.taskCount--;
           if (reply.failedEpoch > 0) {
@@ -208,8 +224,9 @@ public final class ReadService {
   }
 
   private static <T> ReplyBuilder<T> buildReply(
-      StoreReader reader, Iterator<Long> epochs, DeltaRead<T> read) throws IOException {
-    ReplyBuilder<T> reply = new ReplyBuilder<>();
+      StoreReader reader, int maxBytes, Iterator<Long> epochs, DeltaRead<T> read)
+      throws IOException {
+    ReplyBuilder<T> reply = new ReplyBuilder<>(maxBytes);
     while (reply.hasCapacity() && epochs.hasNext()) {
       long epoch = epochs.next();
       try {

@@ -24,6 +24,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -32,7 +33,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One mutually authenticated TLS connection that carries messages in {@link WireCodec}'s form. */
+/**
+ * One mutually authenticated TLS connection that carries messages in {@link WireCodec}'s form.
+ * Netty's callbacks run on the channel's thread, and pass each event on to the event loop, which
+ * owns the other state.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
@@ -43,14 +48,18 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   private static final long MAX_UNSENT_KERNEL_BYTES = 256 << 10;
 
   private static final int MAX_READ_BYTES = 1 << 20;
+  private static final int MAX_UNDELIVERED_BYTES = 1 << 20;
   private static final long HANDSHAKE_TIMEOUT_MS = 10_000;
 
   private final SystemEventLoop loop;
   private final TlsConnections connections;
   private final ConnectionHandler handler;
-  private @Nullable Channel channel;
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong undeliveredBytes = new AtomicLong();
+  private volatile @Nullable Channel channel;
+  private @Nullable X509Certificate peerCertificate;
   private @Nullable PeerIdentity peerIdentity;
-  private long queuedBytes;
+  private boolean closing;
   private boolean closed;
 
   NettyConnection(SystemEventLoop loop, TlsConnections connections, ConnectionHandler handler) {
@@ -75,13 +84,13 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
             new LengthFieldBasedFrameDecoder(Message.MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
             this);
     if (!isClient) {
-      connections.addAcceptedHandshake(this);
+      loop.dispatchTask(() -> connections.addAcceptedHandshake(this));
     }
   }
 
   @Override
   public void send(Message message) {
-    if (channel == null || !channel.isActive()) {
+    if (channel == null || closing || !channel.isActive()) {
       return;
     }
     ByteBuf buffer;
@@ -92,15 +101,15 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
       return;
     }
     int byteCount = buffer.readableBytes();
-    queuedBytes += byteCount;
+    queuedBytes.addAndGet(byteCount);
     // The write completes when the kernel has accepted the message's last TLS record.
     channel
         .writeAndFlush(buffer)
         .addListener(
             write -> {
-              queuedBytes -= byteCount;
+              queuedBytes.addAndGet(-byteCount);
               if (!write.isSuccess()) {
-                closeAfterFailure(write.cause());
+                loop.dispatchTask(() -> closeAfterFailure(write.cause()));
               }
             });
   }
@@ -112,7 +121,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
 
   @Override
   public long getQueuedBytes() {
-    return queuedBytes;
+    return queuedBytes.get();
   }
 
   @Override
@@ -123,24 +132,36 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   /** Bypasses the TLS handler, whose close_notify would wait behind a blocked send queue. */
   @Override
   public void close() {
-    if (channel != null && channel.isOpen()) {
-      channel.pipeline().firstContext().close();
+    closing = true;
+    ChannelHandlerContext first = channel == null ? null : channel.pipeline().firstContext();
+    if (first != null) {
+      first.close();
     }
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    loop.runGuarded(() -> handler.onProgress(this));
+    loop.dispatchTask(() -> handler.onProgress(this));
   }
 
   @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    // Verified again, because trust.pem may have changed during the handshake.
+  public void userEventTriggered(ChannelHandlerContext context, Object event)
+      throws SSLPeerUnverifiedException {
     if (event instanceof SslHandshakeCompletionEvent handshake
         && handshake.isSuccess()
-        && verifyPeer()) {
+        && context.channel().isActive()) {
+      SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
+      X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
+      loop.dispatchTask(() -> finishHandshake(certificate));
+    }
+  }
+
+  private void finishHandshake(X509Certificate certificate) {
+    peerCertificate = certificate;
+    // Verified again, because trust.pem may have changed during the handshake.
+    if (verifyPeer()) {
       connections.addAuthenticated(this);
-      loop.runGuarded(() -> handler.onOpen(this));
+      handler.onOpen(this);
     }
   }
 
@@ -149,17 +170,13 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
    * open.
    */
   boolean verifyPeer() {
-    if (channel == null || !channel.isActive()) {
+    if (closing) {
       return false;
     }
-    SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
     try {
-      peerIdentity =
-          connections
-              .getCredentials()
-              .verifyPeer((X509Certificate) session.getPeerCertificates()[0]);
+      peerIdentity = connections.getCredentials().verifyPeer(requireNonNull(peerCertificate));
       return true;
-    } catch (CertificateException | SSLPeerUnverifiedException e) {
+    } catch (CertificateException e) {
       closeAfterFailure(e);
       return false;
     }
@@ -168,28 +185,48 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf body)
       throws CorruptDataException {
-    if (context.channel().isActive()) {
-      requireNonNull(peerIdentity, "a message preceded the end of the TLS handshake");
-      Message message = WireCodec.decodeBody(body, Message.class);
-      loop.runGuarded(() -> handler.onMessage(this, message));
+    if (!context.channel().isActive()) {
+      return;
+    }
+    int byteCount = body.readableBytes();
+    Message message = WireCodec.decodeBody(body, Message.class);
+    long backlogBytes = undeliveredBytes.getAndAdd(byteCount);
+    loop.dispatchTask(
+        () -> {
+          undeliveredBytes.addAndGet(-byteCount);
+          if (isAuthenticatedAndOpen()) {
+            handler.onMessage(this, message);
+          }
+        });
+    if (backlogBytes > MAX_UNDELIVERED_BYTES) {
+      // Reading resumes when the event loop has handled the messages before this task.
+      context.channel().config().setAutoRead(false);
+      loop.execute(() -> context.channel().config().setAutoRead(true));
     }
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (peerIdentity != null && context.channel().isActive()) {
-      loop.runGuarded(() -> handler.onProgress(this));
-    }
+    loop.dispatchTask(
+        () -> {
+          if (isAuthenticatedAndOpen()) {
+            handler.onProgress(this);
+          }
+        });
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    reportClosed();
+    loop.dispatchTask(this::reportClosed);
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    closeAfterFailure(cause);
+    loop.dispatchTask(() -> closeAfterFailure(cause));
+  }
+
+  private boolean isAuthenticatedAndOpen() {
+    return peerIdentity != null && !closing;
   }
 
   private void closeAfterFailure(Throwable failure) {
@@ -210,7 +247,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
       return;
     }
     if (authenticationFailure.isPresent()) {
-      loop.runGuarded(() -> handler.onAuthenticationFailure(this, authenticationFailure.get()));
+      handler.onAuthenticationFailure(this, authenticationFailure.get());
     } else if (failure instanceof CorruptDataException || !(failure instanceof IOException)) {
       LOGGER.warn(
           "closing the connection with {}: {}", channel.remoteAddress(), failure.getMessage());
@@ -227,6 +264,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   void reportClosed() {
     if (!closed) {
       closed = true;
+      closing = true;
       connections.removeConnection(this);
       loop.execute(() -> handler.onClose(this));
     }

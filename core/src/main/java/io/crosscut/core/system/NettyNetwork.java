@@ -77,7 +77,7 @@ final class NettyNetwork implements Network {
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(initializer)
             .connect(address.host(), address.port());
-    onFailure(attempt, _ -> connection.reportClosed());
+    onFailure(attempt, _ -> loop.dispatchTask(connection::reportClosed));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.

@@ -27,9 +27,23 @@ import java.util.function.Consumer;
 @SuppressWarnings("FutureReturnValueIgnored") // runGuarded reports every task's failure.
 public final class SystemEventLoop implements EventLoop, AutoCloseable {
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup("event-loop", 1);
+  private final EventLoopGroup ioGroup;
   private final Queue<ExecutorService> workerThreads = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile boolean closed;
+
+  /** Creates a loop whose own thread also serves the sockets. */
+  public SystemEventLoop() {
+    this(0);
+  }
+
+  /** Creates a loop with {@code ioThreadCount} further threads for sockets, TLS and decoding. */
+  public SystemEventLoop(int ioThreadCount) {
+    ioGroup =
+        ioThreadCount == 0
+            ? group
+            : NettyTransport.createEventLoopGroup("socket-io", ioThreadCount);
+  }
 
   /** Returns a platform with this loop, and with TLS connections that use {@code credentials}. */
   public Platform createPlatform(Clock clock, Disk disk, Credentials credentials) {
@@ -37,7 +51,7 @@ public final class SystemEventLoop implements EventLoop, AutoCloseable {
         new Platform(
             clock,
             this,
-            new NettyNetwork(this, group, credentials),
+            new NettyNetwork(this, ioGroup, credentials),
             disk,
             new SplittableRandom(new SecureRandom().nextLong())));
   }
@@ -85,7 +99,16 @@ public final class SystemEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  void runGuarded(Runnable task) {
+  /** Runs {@code task} on this loop: at once if the caller is its thread. */
+  void dispatchTask(Runnable task) {
+    if (group.next().inEventLoop()) {
+      runGuarded(task);
+    } else {
+      execute(task);
+    }
+  }
+
+  private void runGuarded(Runnable task) {
     if (closed || failure.isDone()) {
       return;
     }
@@ -115,6 +138,7 @@ public final class SystemEventLoop implements EventLoop, AutoCloseable {
   public void close() {
     closed = true;
     group.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    ioGroup.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     workerThreads.forEach(ExecutorService::close);
   }
 }

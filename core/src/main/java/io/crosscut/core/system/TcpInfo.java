@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.crosscut.core.platform.TcpState;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -28,10 +29,14 @@ final class TcpInfo {
 
   /** Empty if {@code channel} is closed, does not use epoll, or its kernel lacks the fields. */
   static Optional<TcpState> readState(Channel channel) {
-    return Optional.ofNullable(channel.isActive() ? channel.config().getOption(OPTION) : null)
-        .map(info -> info.order(ByteOrder.nativeOrder()))
-        .filter(info -> info.getLong(BYTES_ACKED_OFFSET) > 0)
-        .map(TcpInfo::decodeState);
+    try {
+      return Optional.ofNullable(channel.config().getOption(OPTION))
+          .map(info -> info.order(ByteOrder.nativeOrder()))
+          .filter(info -> info.getLong(BYTES_ACKED_OFFSET) > 0)
+          .map(TcpInfo::decodeState);
+    } catch (ChannelException closed) {
+      return Optional.empty();
+    }
   }
 
   private static TcpState decodeState(ByteBuffer info) {

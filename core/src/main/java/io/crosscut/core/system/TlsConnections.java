@@ -36,7 +36,7 @@ final class TlsConnections {
   private final FileReloader trustReloader =
       new FileReloader("trust.pem", Credentials::reloadTrust);
   private final FileReloader keyReloader = new FileReloader("key file", Credentials::reloadKey);
-  private Credentials credentials;
+  private volatile Credentials credentials;
 
   TlsConnections(EventLoop loop, Credentials credentials) {
     this.loop = loop;

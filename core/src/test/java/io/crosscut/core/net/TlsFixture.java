@@ -60,7 +60,7 @@ final class TlsFixture implements Closeable {
   }
 
   void startServer(ClusterConfig cluster, Acceptor.SessionFactory factory) {
-    Platform platform = createPlatform(Credentials.loadNode(cluster, "server"));
+    Platform platform = createPlatform(Credentials.loadNode(cluster, "server"), 2);
     CompletableFuture.runAsync(
             () ->
                 Acceptor.listen(
@@ -77,8 +77,8 @@ final class TlsFixture implements Closeable {
         request);
   }
 
-  private Platform createPlatform(Credentials credentials) {
-    loops.add(new SystemEventLoop());
+  private Platform createPlatform(Credentials credentials, int ioThreadCount) {
+    loops.add(new SystemEventLoop(ioThreadCount));
     return loops.getLast().createPlatform(new SystemClock(), new SystemDisk(), credentials);
   }
 
@@ -98,7 +98,7 @@ final class TlsFixture implements Closeable {
 
     Client(Credentials credentials, Endpoint peer, Hello hello, Message request) {
       this.request = request;
-      platform = createPlatform(credentials);
+      platform = createPlatform(credentials, 0);
       platform.loop().execute(() -> dialer = new Dialer(platform, peer, hello, this));
     }
 

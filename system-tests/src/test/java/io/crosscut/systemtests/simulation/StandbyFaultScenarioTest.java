@@ -3,6 +3,7 @@ package io.crosscut.systemtests.simulation;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.simulation.SharedLink;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.Simulation;
 import java.io.IOException;
@@ -90,6 +91,41 @@ final class StandbyFaultScenarioTest {
     long lastEpoch = checker.getSavedEpoch();
     system.runUntilReplicated(lastEpoch, TIMEOUT);
     RestoreCheck.checkAllStandbys(system, lastEpoch);
+  }
+
+  @Test
+  void staysFreshWhileOneStandbyIsCutOffFromItsPeers() {
+    simulation.getNetwork().partition(STANDBYS.subList(0, 1), STANDBYS.subList(1, 3));
+    simulation.runFor(FAULT_DURATION);
+    assertThat(getMaxLossWindow()).isLessThan(Duration.ofMillis(400));
+  }
+
+  @Test
+  void routesAroundAStandbyThatForwardsSlowly() {
+    simulation.getNetwork().limitBandwidth(STANDBYS.subList(0, 1), STANDBYS.subList(1, 3), 500_000);
+    simulation.runFor(FAULT_DURATION);
+    assertThat(getMaxLossWindow()).isLessThan(Duration.ofMillis(600));
+  }
+
+  @Test
+  void pausesInsteadOfRetransmittingWhileAllForwardingIsSlow() {
+    system.getNode("standby-2").getProcess().kill();
+    simulation.runFor(Duration.ofSeconds(1));
+    double faultFreeRatio = measureLinkBytesPerPayloadByte(() -> simulation.runFor(FAULT_DURATION));
+    double ratio =
+        measureLinkBytesPerPayloadByte(
+            () -> {
+              SharedLink link =
+                  simulation.getNetwork().limitBandwidth(STANDBYS, STANDBYS, 1_000_000);
+              simulation.runFor(FAULT_DURATION);
+              link.setBytesPerSecond(100_000_000);
+              simulation.runFor(Duration.ofSeconds(1));
+            });
+    assertThat(getMaxLossWindow()).isGreaterThan(Duration.ofSeconds(1));
+    assertThat(ratio).isLessThan(1.05 * faultFreeRatio);
+    assertThat(
+            Duration.ofNanos(checker.savedCuts.computeLossWindowNanos(checker.getAnnouncedEpoch())))
+        .isLessThan(Duration.ofMillis(180));
   }
 
   @Test
