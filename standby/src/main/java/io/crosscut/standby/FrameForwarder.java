@@ -26,7 +26,7 @@ final class FrameForwarder {
   /** Takes the frames that arrive before the agents have noticed the forwarding delay. */
   private static final long MAX_QUEUED_BYTES = 48 << 20;
 
-  private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+  private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(1);
   private static final long ROUND_TRIP_MAX_AGE_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_REPORTED_DELAY_NANOS = SECONDS.toNanos(1);

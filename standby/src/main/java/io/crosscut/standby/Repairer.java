@@ -82,18 +82,20 @@ final class Repairer {
     return repairedBytes;
   }
 
-  /** Returns whether this node lacks overdue deltas of a cut that is already saved. */
+  /** Returns whether cuts are being saved without this node, which lacks overdue deltas of them. */
   boolean isCatchingUp() {
-    return repairs.entrySet().stream()
-        .anyMatch(
-            entry ->
-                !entry.getKey().isBase()
-                    && writer
-                            .getHoldings()
-                            .getSequence(entry.getKey())
-                            .inventory()
-                            .getCompleteThrough()
-                        < Math.min(entry.getValue().overdueThroughEpoch, savedEpoch));
+    return peers.size() > 1
+        && clock.getMonotonicNanos() - savedAtNanos < STALLED_SAVING_NANOS
+        && repairs.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    !entry.getKey().isBase()
+                        && writer
+                                .getHoldings()
+                                .getSequence(entry.getKey())
+                                .inventory()
+                                .getCompleteThrough()
+                            < Math.min(entry.getValue().overdueThroughEpoch, savedEpoch));
   }
 
   void updatePeer(Peer peer, PeerState state) {
@@ -135,9 +137,9 @@ final class Repairer {
 
   /** Bounds the share of repair on a saturated network (rule 8), unless a cut may wait for it. */
   private long computePauseNanos() {
-    return peers.size() < 2 || clock.getMonotonicNanos() - savedAtNanos > STALLED_SAVING_NANOS
-        ? 0
-        : Math.clamp(forwardingDelayNanos - TARGET_FORWARDING_DELAY_NANOS, 0, STALLED_SAVING_NANOS);
+    return isCatchingUp()
+        ? Math.clamp(forwardingDelayNanos - TARGET_FORWARDING_DELAY_NANOS, 0, STALLED_SAVING_NANOS)
+        : 0;
   }
 
   private void checkSequences() {
