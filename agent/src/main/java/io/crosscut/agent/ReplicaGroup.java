@@ -145,7 +145,7 @@ final class ReplicaGroup {
   /**
    * Returns an idle connection to a node that {@code lacksFrame}. The slowest node is left out, so
    * that the other two get every frame without it. A frame that no node has waits while the
-   * remaining nodes are behind with forwarding.
+   * remaining nodes are behind with forwarding or storing.
    */
   Optional<Route> selectRoute(int frameBytes, Predicate<StandbyLink> lacksFrame) {
     List<StandbyLink> candidates = new ArrayList<>(links);
@@ -157,7 +157,10 @@ final class ReplicaGroup {
       slowLink.ifPresent(candidates::remove);
     }
     if (!stored) {
-      candidates.removeIf(link -> link.getForwardingDelayNanos() > MAX_FORWARDING_DELAY_NANOS);
+      candidates.removeIf(
+          link ->
+              link.getForwardingDelayNanos() > MAX_FORWARDING_DELAY_NANOS
+                  || link.getAcknowledgement().orElseThrow().diskCongested());
     }
     return routeSelector.selectStripe(frameBytes, route -> candidates.contains(route.link()));
   }

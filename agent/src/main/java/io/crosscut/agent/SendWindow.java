@@ -29,6 +29,7 @@ final class SendWindow {
   private static final int MAX_FRAME_COUNT = 2048;
   private static final long REORDERING_MARGIN_NANOS = MILLISECONDS.toNanos(200);
   private static final long FORWARDING_MARGIN_NANOS = MILLISECONDS.toNanos(80);
+  private static final long PROMPT_DELIVERY_MARGIN_NANOS = MILLISECONDS.toNanos(100);
 
   /** After this delay a frame is sent again whatever the budget. It doubles with each attempt. */
   private static final long LOSS_TIMEOUT_NANOS = SECONDS.toNanos(1);
@@ -146,12 +147,13 @@ final class SendWindow {
   void requeueLostFrames(long elapsedNanos) {
     // A congested node has the frame in its write queue, where a second one would not help.
     boolean secondCopyDue = group.hasUncongestedQuorum();
+    boolean hasPromptPair = hasPromptPair();
     group.getLinks().forEach(StandbyLink::resetForwardingDelay);
     thirdCopyTrackers.forEach(ThirdCopyTracker::recordDelays);
     for (PendingFrame pending : frames.values()) {
       if (pending.route != null) {
         pending.singleCopyNanos += countCopies(pending) > 0 && secondCopyDue ? elapsedNanos : 0;
-        checkFrame(pending, pending.route);
+        checkFrame(pending, pending.route, hasPromptPair);
       }
     }
   }
@@ -202,33 +204,47 @@ final class SendWindow {
   /**
    * Attributes the delay of {@code pending} to its node, and requeues it if it is probably lost.
    */
-  private void checkFrame(PendingFrame pending, Route route) {
+  private void checkFrame(PendingFrame pending, Route route, boolean hasPromptPair) {
     StandbyLink link = route.link();
+    boolean stored = pending.isStoredBy(link);
     long overtakenNanos = deliveredSendTimeNanos - pending.sentAtNanos;
-    boolean forwardingStalled = false;
-    if (pending.isStoredBy(link)) {
+    if (stored) {
       link.recordForwardingDelay(pending.singleCopyNanos);
-      forwardingStalled =
-          overtakenNanos > 0
-              && pending.singleCopyNanos > FORWARDING_MARGIN_NANOS
-              && !link.hasDeliveredWithin(FORWARDING_MARGIN_NANOS);
       overtakenNanos = Math.min(overtakenNanos, pending.singleCopyNanos);
     } else {
       // The frame may still be in its connection's queue.
       overtakenNanos -= 2 * route.dialer().getRoundTripNanos();
     }
+    boolean forwardingStalled =
+        stored
+            && hasPromptPair
+            && overtakenNanos > 0
+            && isStalled(pending, link, FORWARDING_MARGIN_NANOS);
     link.recordDelay(forwardingStalled ? LOSS_TIMEOUT_NANOS : overtakenNanos);
     long timeoutNanos = LOSS_TIMEOUT_NANOS << Math.min(pending.sendCount - 1, MAX_BACKOFF_SHIFT);
+    boolean timedOut =
+        link.isSilentFor(SILENCE_TIMEOUT_NANOS)
+            || overtakenNanos > timeoutNanos
+            || isStalled(pending, link, timeoutNanos);
     boolean nodeFailed = ReplicaGroup.isSilent(link) || forwardingStalled;
-    if (link.isSilentFor(SILENCE_TIMEOUT_NANOS)
-        || Math.max(overtakenNanos, pending.singleCopyNanos) > timeoutNanos) {
+    boolean overtaken = overtakenNanos > REORDERING_MARGIN_NANOS && (hasPromptPair || !stored);
+    if (timedOut) {
       requeueFrame(pending);
-    } else if (nodeFailed
-        ? budgetBytes > 0
-        : overtakenNanos > REORDERING_MARGIN_NANOS && budgetBytes > RESERVED_BUDGET_BYTES) {
+    } else if (nodeFailed ? budgetBytes > 0 : overtaken && budgetBytes > RESERVED_BUDGET_BYTES) {
       budgetBytes -= pending.frame.payload().length;
       requeueFrame(pending);
     }
+  }
+
+  private static boolean isStalled(PendingFrame pending, StandbyLink link, long nanos) {
+    return pending.singleCopyNanos > nanos && !link.hasDeliveredWithin(nanos);
+  }
+
+  /** Returns whether a frame that one node cannot forward would soon reach the other two. */
+  private boolean hasPromptPair() {
+    return group.getLinks().stream().noneMatch(ReplicaGroup::isSilent)
+        && clock.getMonotonicNanos() - deliveredSendTimeNanos
+            < group.findRoundTripNanos() + PROMPT_DELIVERY_MARGIN_NANOS;
   }
 
   private void requeueFrame(PendingFrame pending) {
