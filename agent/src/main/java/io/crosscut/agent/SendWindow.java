@@ -221,13 +221,16 @@ final class SendWindow {
             && overtakenNanos > 0
             && isStalled(pending, link, FORWARDING_MARGIN_NANOS);
     link.recordDelay(forwardingStalled ? LOSS_TIMEOUT_NANOS : overtakenNanos);
-    long timeoutNanos = LOSS_TIMEOUT_NANOS << Math.min(pending.sendCount - 1, MAX_BACKOFF_SHIFT);
+    // Without a prompt pair a stored frame is probably in a long queue, and peers can repair it.
+    boolean hasBetterRoute = hasPromptPair || !stored;
+    int backoffShift = hasBetterRoute ? pending.sendCount - 1 : pending.sendCount;
+    long timeoutNanos = LOSS_TIMEOUT_NANOS << Math.min(backoffShift, MAX_BACKOFF_SHIFT);
     boolean timedOut =
         link.isSilentFor(SILENCE_TIMEOUT_NANOS)
             || overtakenNanos > timeoutNanos
             || isStalled(pending, link, timeoutNanos);
     boolean nodeFailed = ReplicaGroup.isSilent(link) || forwardingStalled;
-    boolean overtaken = overtakenNanos > REORDERING_MARGIN_NANOS && (hasPromptPair || !stored);
+    boolean overtaken = overtakenNanos > REORDERING_MARGIN_NANOS && hasBetterRoute;
     if (timedOut) {
       requeueFrame(pending);
     } else if (nodeFailed ? budgetBytes > 0 : overtaken && budgetBytes > RESERVED_BUDGET_BYTES) {
