@@ -17,4 +17,7 @@ Reading the decoders for this found three more. Absent or null fields of a messa
 enforces the records' nullness. A frame's checksum does not cover its compression; the sizes must now imply it. A
 source name from the network became a directory name unchecked.
 
+After the fixes, a longer run found nothing: 15.9 million inputs at `-Dfuzz.scale=100` for the decoders of byte arrays,
+workloads and checksummed files, and 131,000 at scale 10 for logs, configurations, PEM files and the stand-ins.
+
 The fuzzer sends no mutated message to a running standby or coordinator, so their handlers are not covered.

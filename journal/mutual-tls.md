@@ -42,4 +42,5 @@ The guess that composite buffers would win was wrong. Both ends together use abo
 
 Only issuing uses Bouncy Castle. Yet a class-loading log showed `status` verifying the signatures of its jars before
 `main`: the training run had put `Issuer` into the ahead-of-time cache, and the JVM links cached classes at its start.
-The training run now issues its certificates in a second JVM.
+The training run now issues its certificates in a second JVM, and `config check` went from 1.6 to 0.6 s of user CPU
+time (three runs before and one after, under different load).

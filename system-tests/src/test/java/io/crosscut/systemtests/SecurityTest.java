@@ -28,6 +28,7 @@ import io.crosscut.core.protocol.ConsensusProtocol.ConsensusEnvelope;
 import io.crosscut.core.protocol.DecisionProtocol.DecisionRequest;
 import io.crosscut.core.protocol.DecisionProtocol.Fence;
 import io.crosscut.core.protocol.DecisionProtocol.ReleaseHold;
+import io.crosscut.core.protocol.EpochProtocol.StandbyBeacon;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
@@ -307,8 +308,11 @@ class SecurityTest {
 
     @Override
     public void onMessage(Message message) {
-      dialer.close();
-      answered.complete(true);
+      // A standby sends these to every coordinator, unasked.
+      if (!(message instanceof StandbyBeacon || message instanceof TopologyUpdate)) {
+        dialer.close();
+        answered.complete(true);
+      }
     }
 
     @Override
