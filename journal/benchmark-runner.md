@@ -84,3 +84,11 @@ ids of its writes and then deleted, and those ids are checked after the load.
 
 An agent's spare kills it when it is paused, which looks like a crash. The runner acts as the supervisor for exactly that case,
 an agent process that died from a SIGKILL which the runner did not send. Any other exit fails the run.
+
+## Failovers on a fixed schedule
+
+The failover workloads first had fixed times, 2 s after each restart. On a busy machine a coordinator needed up to 8 s to start, so the
+next faults hit the others before it had rejoined: 105 faults gave 6 changes of leader and windows of up to 57 s. That measured double
+failures, not failovers. Making every leader fault wait would have softened other people's schedules, so waiting is a key of the fault,
+`after_rejoin`. With it, 32 of one file's 35 faults fitted into the run, with a worst window of 715 ms (a tenth of the peak, load
+average above 60).

@@ -320,7 +320,7 @@ class BenchTest {
     Path runDirectory = directory.resolve("run");
     assertThat(listProcessesUsing(directory)).isEmpty();
     assertThat(new SystemDisk().listNames(runDirectory))
-        .containsExactly(ConfigFiles.FILE_NAME, "logs");
+        .containsExactly(ConfigFiles.FILE_NAME, "logs", "tls");
     assertThat(ConfigFiles.read(LocalCluster.getConfigFile(runDirectory)).getControlDirectory())
         .doesNotExist();
   }

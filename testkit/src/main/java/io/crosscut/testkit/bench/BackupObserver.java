@@ -1,5 +1,7 @@
 package io.crosscut.testkit.bench;
 
+import io.crosscut.core.config.Role;
+import io.crosscut.catalog.ClusterStatus.NodeStatus;
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.ClusterStatus;
 import io.crosscut.core.config.ClusterConfig;
@@ -72,7 +74,10 @@ public final class BackupObserver implements AutoCloseable {
     return statuses.findLeader();
   }
 
-  CutLog getCuts() {
+  /** Returns whether the latest status shows one leader and two followers. */
+public boolean areCoordinatorsWorking() { return findLatestStatus().stream().flatMap(status -> status.nodes().stream()).filter(node -> node.role() == Role.COORDINATOR).map(NodeStatus::state).sorted().toList().equals(List.of("follower", "follower", "leader")); }
+
+CutLog getCuts() {
     return cuts;
   }
 

@@ -1,5 +1,9 @@
 package io.crosscut.testkit.fault;
 
+import java.util.Objects;
+import java.time.Duration;
+import io.crosscut.testkit.bench.BackupObserver;
+import java.util.SplittableRandom;
 import io.crosscut.testkit.bench.BackgroundTasks;
 import io.crosscut.workload.Schedule.Fault;
 import java.io.IOException;
@@ -10,9 +14,14 @@ import java.util.function.Consumer;
 
 /** Applies a workload's faults at their times, in the file's order where the times are equal. */
 public final class FaultScheduler implements AutoCloseable {
-  private final FaultContext context;
+  
+
+/** Status may show the state before an undo for this long. */
+private static final Duration STATUS_DELAY = Duration.ofMillis(350);
+
+private final FaultContext context;
   private final StateSnapshots snapshots;
-  private final FaultActions actions;
+  private final FaultActions actions; private final SplittableRandom random;
   private final Consumer<AppliedFault> listener;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final List<AppliedFault> appliedFaults = new CopyOnWriteArrayList<>();
@@ -22,7 +31,7 @@ public final class FaultScheduler implements AutoCloseable {
 
   public FaultScheduler(FaultContext context, Consumer<AppliedFault> listener) {
     this.context = context;
-    this.listener = listener;
+    this.listener = listener; random = new SplittableRandom(context.workload().getSeed());
     snapshots = new StateSnapshots(context);
     actions = new FaultActions(context, snapshots);
   }
@@ -70,7 +79,8 @@ public final class FaultScheduler implements AutoCloseable {
             .toList()) {
       nextFaultS = fault.atS();
       context.timeline().sleepUntil(fault.atS());
-      AppliedFault applied = new AppliedFault(fault);
+      if (Objects.equals(fault.afterRejoin(), true) && !awaitRejoin()) { context.skipped().addItem(describeFault(fault), "the load ended while it waited for after_rejoin"); continue; }
+AppliedFault applied = new AppliedFault(fault);
       try {
         tasks.startTask(fault.action().toString(), actions.applyFault(applied));
         appliedFaults.add(applied);
@@ -81,4 +91,17 @@ public final class FaultScheduler implements AutoCloseable {
     }
     nextFaultS = Double.POSITIVE_INFINITY;
   }
+
+/** Returns false if the load ends first. */
+private boolean awaitRejoin() throws InterruptedException {
+for (boolean hasWaited = false; context.isLoadRunning(); hasWaited = true) {
+ long statusNanos = System.nanoTime() - STATUS_DELAY.toNanos();
+ BackupObserver observer = context.observer();
+ if (appliedFaults.stream().allMatch(earlier -> earlier.getUndoneNanos() < statusNanos) && (observer == null || observer.areCoordinatorsWorking())) {
+// Status changes at a fixed point of an epoch, and the fault must not.
+if (hasWaited) { Thread.sleep(random.nextLong(context.cluster().getConfig().getEpochInterval().toMillis())); }
+return true; }
+ Thread.sleep(10);
+}
+return false; }
 }
