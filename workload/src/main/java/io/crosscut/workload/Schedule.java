@@ -47,7 +47,7 @@ public record Schedule(List<Fault> faults, List<Restore> restores, List<Freshnes
    * @param target {@code coordinator}, {@code previous} or {@code KIND:SELECTOR}
    * @param from the targets on the other side of a partition; a kind without a selector means all
    * @param afterRejoin whether to wait until earlier faults are undone and all coordinators work
-* @param pauseMs empty, one duration, or {@code [min, max]}
+   * @param pauseMs empty, one duration, or {@code [min, max]}
    */
   public record Fault(
       double atS,
@@ -71,7 +71,8 @@ public record Schedule(List<Fault> faults, List<Restore> restores, List<Freshnes
       @Nullable Double mibS,
       @Nullable Double iops,
       @Nullable Double byMs,
-      @Nullable String topic, @Nullable Boolean afterRejoin) {
+      @Nullable String topic,
+      @Nullable Boolean afterRejoin) {
     Fault scale(double factor) {
       return new Fault(
           atS,
@@ -94,7 +95,9 @@ public record Schedule(List<Fault> faults, List<Restore> restores, List<Freshnes
           reorderPercent,
           Workload.multiply(mibS, factor),
           iops,
-          byMs, topic, afterRejoin);
+          byMs,
+          topic,
+          afterRejoin);
     }
   }
 

@@ -1,10 +1,10 @@
 package io.crosscut.testkit.bench;
 
-import io.crosscut.core.config.Role;
-import io.crosscut.catalog.ClusterStatus.NodeStatus;
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.ClusterStatus;
+import io.crosscut.catalog.ClusterStatus.NodeStatus;
 import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.Role;
 import io.crosscut.core.protocol.CatalogProtocol;
 import io.crosscut.workload.check.Interval;
 import io.crosscut.workload.check.Observations;
@@ -75,9 +75,17 @@ public final class BackupObserver implements AutoCloseable {
   }
 
   /** Returns whether the latest status shows one leader and two followers. */
-public boolean areCoordinatorsWorking() { return findLatestStatus().stream().flatMap(status -> status.nodes().stream()).filter(node -> node.role() == Role.COORDINATOR).map(NodeStatus::state).sorted().toList().equals(List.of("follower", "follower", "leader")); }
+  public boolean areCoordinatorsWorking() {
+    return findLatestStatus().stream()
+        .flatMap(status -> status.nodes().stream())
+        .filter(node -> node.role() == Role.COORDINATOR)
+        .map(NodeStatus::state)
+        .sorted()
+        .toList()
+        .equals(List.of("follower", "follower", "leader"));
+  }
 
-CutLog getCuts() {
+  CutLog getCuts() {
     return cuts;
   }
 

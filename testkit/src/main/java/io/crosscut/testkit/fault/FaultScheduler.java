@@ -1,27 +1,27 @@
 package io.crosscut.testkit.fault;
 
-import java.util.Objects;
-import java.time.Duration;
-import io.crosscut.testkit.bench.BackupObserver;
-import java.util.SplittableRandom;
 import io.crosscut.testkit.bench.BackgroundTasks;
+import io.crosscut.testkit.bench.BackupObserver;
 import io.crosscut.workload.Schedule.Fault;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** Applies a workload's faults at their times, in the file's order where the times are equal. */
 public final class FaultScheduler implements AutoCloseable {
-  
 
-/** Status may show the state before an undo for this long. */
-private static final Duration STATUS_DELAY = Duration.ofMillis(350);
+  /** Status may show the state before an undo for this long. */
+  private static final Duration STATUS_DELAY = Duration.ofMillis(350);
 
-private final FaultContext context;
+  private final FaultContext context;
   private final StateSnapshots snapshots;
-  private final FaultActions actions; private final SplittableRandom random;
+  private final FaultActions actions;
+  private final SplittableRandom random;
   private final Consumer<AppliedFault> listener;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final List<AppliedFault> appliedFaults = new CopyOnWriteArrayList<>();
@@ -31,7 +31,8 @@ private final FaultContext context;
 
   public FaultScheduler(FaultContext context, Consumer<AppliedFault> listener) {
     this.context = context;
-    this.listener = listener; random = new SplittableRandom(context.workload().getSeed());
+    this.listener = listener;
+    random = new SplittableRandom(context.workload().getSeed());
     snapshots = new StateSnapshots(context);
     actions = new FaultActions(context, snapshots);
   }
@@ -79,8 +80,13 @@ private final FaultContext context;
             .toList()) {
       nextFaultS = fault.atS();
       context.timeline().sleepUntil(fault.atS());
-      if (Objects.equals(fault.afterRejoin(), true) && !awaitRejoin()) { context.skipped().addItem(describeFault(fault), "the load ended while it waited for after_rejoin"); continue; }
-AppliedFault applied = new AppliedFault(fault);
+      if (Objects.equals(fault.afterRejoin(), true) && !awaitRejoin()) {
+        context
+            .skipped()
+            .addItem(describeFault(fault), "the load ended while it waited for after_rejoin");
+        continue;
+      }
+      AppliedFault applied = new AppliedFault(fault);
       try {
         tasks.startTask(fault.action().toString(), actions.applyFault(applied));
         appliedFaults.add(applied);
@@ -92,16 +98,22 @@ AppliedFault applied = new AppliedFault(fault);
     nextFaultS = Double.POSITIVE_INFINITY;
   }
 
-/** Returns false if the load ends first. */
-private boolean awaitRejoin() throws InterruptedException {
-for (boolean hasWaited = false; context.isLoadRunning(); hasWaited = true) {
- long statusNanos = System.nanoTime() - STATUS_DELAY.toNanos();
- BackupObserver observer = context.observer();
- if (appliedFaults.stream().allMatch(earlier -> earlier.getUndoneNanos() < statusNanos) && (observer == null || observer.areCoordinatorsWorking())) {
-// Status changes at a fixed point of an epoch, and the fault must not.
-if (hasWaited) { Thread.sleep(random.nextLong(context.cluster().getConfig().getEpochInterval().toMillis())); }
-return true; }
- Thread.sleep(10);
-}
-return false; }
+  /** Returns false if the load ends first. */
+  private boolean awaitRejoin() throws InterruptedException {
+    for (boolean hasWaited = false; context.isLoadRunning(); hasWaited = true) {
+      long statusNanos = System.nanoTime() - STATUS_DELAY.toNanos();
+      BackupObserver observer = context.observer();
+      if (appliedFaults.stream().allMatch(earlier -> earlier.getUndoneNanos() < statusNanos)
+          && (observer == null || observer.areCoordinatorsWorking())) {
+        // Status changes at a fixed point of an epoch, and the fault must not.
+        if (hasWaited) {
+          Thread.sleep(
+              random.nextLong(context.cluster().getConfig().getEpochInterval().toMillis()));
+        }
+        return true;
+      }
+      Thread.sleep(10);
+    }
+    return false;
+  }
 }
