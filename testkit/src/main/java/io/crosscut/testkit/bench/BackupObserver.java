@@ -48,7 +48,7 @@ public final class BackupObserver implements AutoCloseable {
     tasks.startPeriodicTask("announcements", Duration.ZERO, this::awaitAnnouncement);
     tasks.startPeriodicTask("status", STATUS_PERIOD, this::pollStatus);
     tasks.startPeriodicTask("cuts", LISTING_PERIOD, cuts::refreshCuts);
-    tasks.startPeriodicTask("progress", PROGRESS_PERIOD, this::pollHeldEpochs);
+    tasks.startPeriodicTask("progress", PROGRESS_PERIOD, this::pollReports);
   }
 
   /** Returns the newest announced cut; 0 if there is none. */
@@ -159,10 +159,15 @@ public final class BackupObserver implements AutoCloseable {
     }
   }
 
-  private void pollHeldEpochs() {
+  private void pollReports() {
     try {
+      List<CatalogProtocol.NodeReport> reports = catalog.readWatermark().reports();
+      reports.stream()
+          .flatMap(report -> report.coordinators().values().stream())
+          .filter(coordinator -> coordinator.state().equals("leader"))
+          .forEach(leader -> statuses.addLeaderTerm(leader.term()));
       Map<String, Long> epochsBySource =
-          catalog.readWatermark().reports().stream()
+          reports.stream()
               .flatMap(report -> report.sources().stream())
               .collect(
                   Collectors.toMap(

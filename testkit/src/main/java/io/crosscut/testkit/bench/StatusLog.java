@@ -6,6 +6,7 @@ import io.crosscut.catalog.ClusterStatus;
 import io.crosscut.catalog.ClusterStatus.NodeStatus;
 import io.crosscut.workload.check.Interval;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,7 +35,7 @@ final class StatusLog {
   private final NavigableMap<Long, Map<String, Long>> heldEpochsByTime = new TreeMap<>();
   private Set<String> reportedLeaders = Set.of();
   private @Nullable String leader;
-  private int leaderChangeCount;
+  private final Set<Long> leaderTerms = new HashSet<>();
 
   synchronized void addStatus(long nanos, ClusterStatus status) {
     Entry entry =
@@ -55,8 +56,7 @@ final class StatusLog {
             .map(NodeStatus::name)
             .collect(Collectors.toSet());
     for (String name : leaders) {
-      if ((leaders.size() == 1 || !reportedLeaders.contains(name)) && !name.equals(leader)) {
-        leaderChangeCount += leader == null ? 0 : 1;
+      if (leaders.size() == 1 || !reportedLeaders.contains(name)) {
         leader = name;
       }
     }
@@ -72,8 +72,12 @@ final class StatusLog {
     return Optional.ofNullable(leader);
   }
 
+  synchronized void addLeaderTerm(long term) {
+    leaderTerms.add(term);
+  }
+
   synchronized int getLeaderChangeCount() {
-    return leaderChangeCount;
+    return Math.max(0, leaderTerms.size() - 1);
   }
 
   /** Returns the parts of {@code interval} in which the status met {@code condition}, in order. */
