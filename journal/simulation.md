@@ -31,7 +31,7 @@ avoid counting it.
 In a first profile, CBOR took 3,232 of about 6,370 samples. Nine seeds in ten now pass messages by reference. I did not
 measure that gain alone. 1,200 seeds then took 243 s of CPU including JIT compilation, about 0.2 s each.
 
-## Mutants
+## Mutants of the first version
 
 `SEED_COUNT=3000 THREAD_COUNT=3 scripts/mutants/run` at commit 24d8050. The first eight are the design's.
 
@@ -60,7 +60,7 @@ it could not parse their output. I added a fault for each before running them ag
 - Rule 11 needs one stale peer, one lost disk and the third node down, in that order: one compound fault.
 - On a busy source, the log's fingerprint exposes an old disk even without the marker check: an idle source.
 
-## Findings
+## Findings of the first version
 
 Seeds 1 to 15,380 ran at commit 4a495a7, in about 7 minutes on 13 threads of a busy machine: 722 million events, 28 simulated
 hours, 974,750 cuts, 324,274 faults and 1,080 diverged sources. The slowest convergence took 8.2 s; I did not examine why.
@@ -89,3 +89,57 @@ writes after a break; all other dependencies still count.
 
 Reasoned but never seen: a reader counts a standby's answer for up to four seconds. If that standby is wiped and recovers
 from two stale peers within this time, the confirmed watermark is on one disk only.
+
+## Review of the life-cycle checker
+
+Commit 5333ffc replaced the checker, to cover generations, expiry and promotion. A model that had written neither version
+compared them. Verdict: it was weaker in the first six rows below. With the changes in the last column it is at least as
+strict on every schedule that the old one ran.
+
+| Subject | Verdict on 5333ffc | Now |
+|---|---|---|
+| Closure after a break | Weaker. Any missing write of that source only had to be flagged, also one from before the loss. A client also forgot such a write once it saw a newer one | Only a write outside the cut's lineage is excused, and that source's own break must flag the cut. Clients remember one write for each lineage |
+| Convergence clock | Weaker. Up to three consecutive waits of 15 s, of which only the last was reported | One budget of 15 s from the end of the faults |
+| Gaps | Weaker. A watermark could skip any epochs | A gap must end at the start of a generation |
+| Reseeds and breaks | Weaker. A needless reseed could hide lost deltas | Each needs a cause that the simulation has observed |
+| Divergence | Weaker. Nothing required the `diverged` report, or the wait for an operator | Both are required |
+| Unsaved deltas | Weaker. Their records were not compared | Compared when they are stored |
+| Break and promotion | Not in the old one, but excluding the pair hid every check | Both occur. Only the flag is excused, and only if no break was recorded before the fence |
+| A damaged frame counts as a copy | Sound, like a wiped disk: nobody can know in time. It is the one tolerated fault, and the final restore reads every frame of every node | Unchanged |
+| A source loses its disk only once a cut has it | Not weaker: the old faults began after cut 3. It marks a real limit, since only a marker on a standby can expose a loss | Documented. Several sources can lose their disks, repeatedly |
+
+Three failures were errors of the test:
+
+- **Slow convergence.** Seed 1259 of 5333ffc took 8.1 s, the only one above 4 s that a partial search of seeds 1 to 1,299 found; the seed
+  that took 11.6 s was not identified. The simulated worker charged all syncs of a task at once, here 31 x 267 ms, so a slow disk
+  delayed the agent for 8 s after the fault had ended. Each sync now takes the latency at its own start.
+- **A backlog limit below one round trip of writes** (seed 40) makes any backup reseed for ever. It is now 1.5 to 3 s of writes.
+- **A node had forgotten blob chunks** that were still on its disk, so the checker took a delta for complete while the node was
+  about to repair it. The final restore now waits for the node's own entry.
+
+## Bugs that the review found
+
+The first five came from reading, and the others from the new faults.
+
+| Bug | Fix |
+|---|---|
+| A wiped standby and a stale one vouched for a source's old disk, so the agent shipped other deltas for announced cuts | An agent starts only when two recovered nodes show a marker as new as their watermark, or all three answer |
+| A wiped standby and an unfenced one unsealed the old primary after a planned switchover | Only recovered nodes count |
+| While one source was down, the others filled the standbys with unsaved deltas. These never expire, so no cut was saved again | Above half of the limit, only the sources that the next cut lacks may ship |
+| A full catalog leader stopped expiry on the other two nodes | It ignores its own disk while its peers save without it |
+| A generation that only an unfenced node knew never expired, and kept that node's whole log | It is deleted once a later timeline's topology lacks it |
+| A seeding source's deltas filled the disk ahead of its base | They wait like those of any source that is ahead |
+| Frames that a full standby had dropped were resent only when later frames overtook them, and none follows the end of a base | A frame whose node was congested has a timeout |
+| After the loss of its directory, an agent retried for ever, because a snapshot at position 0 made the source look rebooted | The control block has a separate flag |
+| A manifest named a topology that no standby had received. Every node then disowned cuts that were already saved, so a promotion waited for ever | An unknown topology withholds only cuts above the watermark |
+| A spare resumed from acknowledgements up to 500 ms old, found that delta trimmed, and reseeded | It gives up only after it has heard two standbys for 1 s |
+
+**Still open.** The throttle leaves a quarter of the limit for catching up. The scenario's first parameters (a 1.5 MB limit and 45 s of
+outage, in which the manifests alone exceed that quarter) still stopped for good, and the committed ones stay within it. The log
+is freed only from its start, so one source's early burst retains everything behind it. A complete fix must either copy unsaved
+deltas forward, or discard them on all three nodes together and reseed. Neither was built.
+
+## Faster mutants
+
+One Maven build for each mutant became one `javac` call for the patched files. Pinned seeds would change with every commit, so a rare
+mutant names its fault types instead: "a restart lowers `open_epoch`" had needed 454 seeds, and needed 23 with crash loops alone.

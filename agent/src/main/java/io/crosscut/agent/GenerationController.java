@@ -252,7 +252,7 @@ final class GenerationController implements EpochFeed.Listener {
   private void openSnapshot(SourceHistory source, Generation.Cause cause) {
     stopGeneration();
     seedCause = cause;
-    if (!group.hasUncongestedQuorum()) {
+    if (!group.hasUncongestedQuorum() || !group.canExposeOldDisk(source.getFirstEpoch())) {
       return;
     }
     List<NewestMarker> markers =

@@ -45,8 +45,7 @@ final class HistoryGuard {
 
   /** Verifies that the source has lost nothing that {@code markers} or the journal refer to. */
   void verifyNoBreak(List<NewestMarker> markers) throws IOException {
-    for (NewestMarker marker :
-        knownIntact && source.isKnownIntact() ? List.<NewestMarker>of() : markers) {
+    for (NewestMarker marker : isSourceIntact() ? List.<NewestMarker>of() : markers) {
       verifyMarker(marker.epoch(), marker.hash());
     }
     MarkerEntry entry = journal.getLastEntry();
@@ -72,8 +71,12 @@ final class HistoryGuard {
     return Math.max(journal.getFirstEpoch(), journal.getGeneration()) - 1;
   }
 
-  private IOException createJournalError(String mismatch) {
-    return knownIntact
+  private boolean isSourceIntact() throws IOException {
+    return knownIntact && source.isKnownIntact();
+  }
+
+  private IOException createJournalError(String mismatch) throws IOException {
+    return isSourceIntact()
         ? new SourceTrimmedException(mismatch + "; the agent's data_directory was old or empty")
         : new SourceDivergedException(mismatch + "; the host had an old or empty disk");
   }

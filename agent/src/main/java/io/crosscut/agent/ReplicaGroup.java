@@ -69,6 +69,27 @@ final class ReplicaGroup {
     routeSelector.warmUpConnections();
   }
 
+  /** Returns whether two nodes are heard that have caught up with their peers (rule 11). */
+  boolean hasRecoveredQuorum() {
+    return listAcknowledgements().stream().filter(ack -> !ack.recovering()).count() >= QUORUM;
+  }
+
+  /**
+   * Returns whether the nodes that are heard have a marker as new as every announced cut from
+   * {@code firstEpoch} on, or all nodes are heard. Otherwise an old source disk could match all
+   * their markers (rule 12).
+   */
+  boolean canExposeOldDisk(long firstEpoch) {
+    List<Acknowledgement> acknowledgements = listAcknowledgements();
+    long savedEpoch =
+        acknowledgements.stream().mapToLong(Acknowledgement::savedEpoch).reduce(0, Math::max);
+    return acknowledgements.size() == links.size()
+        || (hasRecoveredQuorum()
+            && (savedEpoch < firstEpoch
+                || acknowledgements.stream()
+                    .anyMatch(ack -> ack.newestMarker().epoch() >= savedEpoch)));
+  }
+
   List<StandbyLink> getLinks() {
     return links;
   }

@@ -22,13 +22,13 @@ final class SealController {
 
   /** Follows the standbys' requests, and returns their ids. Call it with each report. */
   List<Long> updateSeal() {
-    List<Acknowledgement> acknowledgements = group.listAcknowledgements();
+
     List<Long> requestIds =
-        acknowledgements.stream()
+        group.listAcknowledgements().stream()
             .map(Acknowledgement::sealRequestId)
             .filter(id -> id != 0)
             .toList();
-    boolean unrequested = requestIds.isEmpty() && acknowledgements.size() >= ReplicaGroup.QUORUM;
+    boolean unrequested = requestIds.isEmpty() && group.hasRecoveredQuorum();
     unrequestedCount = unrequested ? Math.min(unrequestedCount + 1, UPDATES_BEFORE_UNSEALING) : 0;
     boolean requested = !requestIds.isEmpty();
     if ((requested || unrequestedCount == UPDATES_BEFORE_UNSEALING)

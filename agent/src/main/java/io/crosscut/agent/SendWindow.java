@@ -8,6 +8,7 @@ import io.crosscut.agent.ThirdCopyTracker.SentFrame;
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.net.Dialer;
 import io.crosscut.core.platform.Clock;
+import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -53,6 +54,9 @@ final class SendWindow {
     int sendCount;
     long sentAtNanos;
     long singleCopyNanos;
+
+    /** Its node was congested after it was sent. No later frame need follow to expose a loss. */
+    boolean mayBeDropped;
 
     PendingFrame(Frame frame, long epoch) {
       this.frame = frame;
@@ -152,7 +156,15 @@ final class SendWindow {
     thirdCopyTrackers.forEach(ThirdCopyTracker::recordDelays);
     for (PendingFrame pending : frames.values()) {
       if (pending.route != null) {
-        pending.singleCopyNanos += countCopies(pending) > 0 && secondCopyDue ? elapsedNanos : 0;
+        pending.mayBeDropped |=
+            pending
+                .route
+                .link()
+                .getAcknowledgement()
+                .filter(Acknowledgement::diskCongested)
+                .isPresent();
+        pending.singleCopyNanos +=
+            (pending.mayBeDropped || countCopies(pending) > 0) && secondCopyDue ? elapsedNanos : 0;
         checkFrame(pending, pending.route, hasPromptPair);
       }
     }
@@ -172,6 +184,7 @@ final class SendWindow {
       pending.sendCount++;
       pending.sentAtNanos = clock.getMonotonicNanos();
       pending.singleCopyNanos = 0;
+      pending.mayBeDropped = false;
       route.get().dialer().send(pending.frame);
     }
   }

@@ -29,6 +29,9 @@ final class Shipper implements StandbyLink.Listener {
 
   private static final int MAX_RESUME_REQUESTS = 6;
 
+  /** A spare's acknowledgements are old, so its predecessor may have released later deltas. */
+  private static final long STALE_ACKNOWLEDGEMENT_NANOS = SECONDS.toNanos(1);
+
   /**
    * A delta that was acknowledged frame by frame and stays incomplete this long has lost frames.
    */
@@ -48,11 +51,14 @@ final class Shipper implements StandbyLink.Listener {
   private final FrameSender sender;
   private final Runnable failureListener;
   private final long priorityLeadEpochs;
+  private boolean markersCompared;
   private boolean opening;
   private boolean closed;
   private long oldestResumeEpoch;
   private long sinceMaintenanceNanos;
   private int resumeRequestCount;
+  private long quorumHeardNanos;
+  private long unreadableEpoch = Long.MAX_VALUE;
   private long awaitedEpoch;
   private long incompleteNanos;
 
@@ -100,6 +106,8 @@ final class Shipper implements StandbyLink.Listener {
   /** Call this every {@link FrameSender#INTERVAL_NANOS}. */
   void runTimers() {
     sender.runTimers();
+    quorumHeardNanos =
+        group.hasRecoveredQuorum() ? quorumHeardNanos + FrameSender.INTERVAL_NANOS : 0;
     sinceMaintenanceNanos += FrameSender.INTERVAL_NANOS;
     if (sinceMaintenanceNanos >= MAINTENANCE_INTERVAL_NANOS) {
       sinceMaintenanceNanos = 0;
@@ -111,7 +119,12 @@ final class Shipper implements StandbyLink.Listener {
   public void onInventory(StandbyLink link, boolean first) {
     if (first) {
       verifyNewestMarker(link);
+    }
+    if (first || !markersCompared) {
       requestResumePoint();
+    }
+    if (needsSession() && findNewestCompleteEpoch() >= unreadableEpoch) {
+      skipUnreadableDelta(unreadableEpoch);
     }
     ClusterProgress progress = context.progress();
     progress.savedEpoch =
@@ -181,6 +194,10 @@ final class Shipper implements StandbyLink.Listener {
 
   /** The manifest before the first delta to send supplies the hash chains to continue from. */
   private void requestResumePoint() {
+    if (!markersCompared && group.canExposeOldDisk(sequence.generation())) {
+      markersCompared = true;
+      group.getLinks().forEach(this::verifyNewestMarker);
+    }
     if (!needsSession() || group.findReplicatedEpoch().isEmpty()) {
       return;
     }
@@ -244,15 +261,18 @@ final class Shipper implements StandbyLink.Listener {
   private void skipUnreadableDelta(long epoch) {
     sender.closeSession();
     if (access.getDivergence().isEmpty() && findNewestCompleteEpoch() >= epoch) {
+      unreadableEpoch = Long.MAX_VALUE;
       raiseOldestResumeEpoch(findNewestCompleteEpoch());
       requestResumePoint();
+    } else if (access.getDivergence().isEmpty() && quorumHeardNanos < STALE_ACKNOWLEDGEMENT_NANOS) {
+      unreadableEpoch = epoch;
     } else {
       reportFailure();
     }
   }
 
   private boolean needsSession() {
-    return getSendingEpoch() == 0 && !opening && !closed;
+    return markersCompared && getSendingEpoch() == 0 && !opening && !closed;
   }
 
   private void raiseOldestResumeEpoch(long epoch) {

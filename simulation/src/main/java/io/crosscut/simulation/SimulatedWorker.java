@@ -37,6 +37,16 @@ final class SimulatedWorker implements Worker {
     process.scheduleTask(random.nextLong(maxDelayNanos), tasks.element());
   }
 
+  /**
+   * Each sync takes the latency at its start, so that a slow disk delays no task after it has
+   * recovered.
+   */
+  private void runAfterSyncs(long syncCount, Runnable continuation) {
+    process.scheduleTask(
+        syncCount == 0 ? 0 : process.getHost().getDisk().getSyncLatencyNanos(),
+        syncCount <= 1 ? continuation : () -> runAfterSyncs(syncCount - 1, continuation));
+  }
+
   private <T> void runTask(Task<T> task, Consumer<T> callback) {
     SimulatedDisk disk = process.getHost().getDisk();
     long syncCountBefore = disk.getSyncCount();
@@ -46,8 +56,8 @@ final class SimulatedWorker implements Worker {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    process.scheduleTask(
-        (disk.getSyncCount() - syncCountBefore) * disk.getSyncLatencyNanos(),
+    runAfterSyncs(
+        disk.getSyncCount() - syncCountBefore,
         () -> {
           tasks.remove();
           if (!tasks.isEmpty()) {

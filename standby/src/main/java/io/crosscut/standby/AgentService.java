@@ -38,6 +38,7 @@ final class AgentService {
 
   private final RandomGenerator random;
   private final StoreWriter writer;
+  private final RecoveryGate gate;
   private final DiskBudget budget;
   private final ReadService readService;
   private final Consumer<Frame> frameListener;
@@ -49,11 +50,13 @@ final class AgentService {
   AgentService(
       Platform platform,
       StoreWriter writer,
+      RecoveryGate gate,
       DiskBudget budget,
       ReadService readService,
       Consumer<Frame> frameListener) {
     random = platform.random();
     this.writer = writer;
+    this.gate = gate;
     this.budget = budget;
     this.readService = readService;
     this.frameListener = frameListener;
@@ -126,6 +129,7 @@ final class AgentService {
     final Connection connection;
     boolean subscribed;
     boolean spare;
+    private boolean seeding;
     private @Nullable SequenceId subscribedBase;
 
     AgentSession(Hello agent, Connection connection) {
@@ -152,8 +156,11 @@ final class AgentService {
               !holdings.listBaseEpochs(sequence.getDeltas()).isEmpty(),
               holdings.getWatermark().epoch(),
               oldestSendingEpoch,
-              writer.isCongested(sequence) || budget.isFull(),
-              sealRequestId));
+              writer.isCongested(sequence)
+                  || budget.isFull()
+                  || (!sequence.isBase() && budget.isReservedForOthers(source, seeding)),
+              sealRequestId,
+              !gate.isOpen()));
     }
 
     @Override
@@ -163,6 +170,7 @@ final class AgentService {
         case AgentReport report -> {
           subscribed = true;
           spare = report.state() == AgentState.SPARE;
+          seeding = report.seeding() != null;
           if (!spare) {
             reports.addReport(agent.name(), report);
           }

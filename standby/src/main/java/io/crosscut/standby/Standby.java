@@ -91,7 +91,7 @@ public final class Standby {
     Compactor compactor = new Compactor(platform, layout, writer, readService, scrubber, budget);
     repairer = new Repairer(platform, writer, budget);
     gate = new RecoveryGate(platform.loop(), writer, config.standbys().size() - 1);
-    agents = new AgentService(platform, writer, budget, readService, this::acceptAgentFrame);
+    agents = new AgentService(platform, writer, gate, budget, readService, this::acceptAgentFrame);
     coordinators = new CoordinatorService(platform, self.name(), writer, gate);
     reportService =
         new ReportService(

@@ -115,7 +115,7 @@ public final class StandinSource implements Source {
   /** The control block lasts for one boot, and a service that loses records says so there. */
   @Override
   public boolean isKnownIntact() {
-    return getLog().getRetainPosition() > 0 && !getLog().isDiverged();
+    return getLog().hasRetainPosition() && !getLog().isDiverged();
   }
 
   @Override

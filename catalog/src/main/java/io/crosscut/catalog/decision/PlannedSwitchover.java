@@ -6,7 +6,6 @@ import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.WatermarkReader.Reading;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.platform.Clock;
-import io.crosscut.core.protocol.ClockReading;
 import io.crosscut.core.system.SystemClock;
 import java.io.Closeable;
 import java.io.IOException;
@@ -54,21 +53,15 @@ public final class PlannedSwitchover implements Closeable {
   private boolean isNewestCutFinal(SealEvidence evidence) throws IOException {
     Reading reading = catalog.readWatermark();
     long epoch = reading.watermark().epoch();
-    if (evidence.fenced()) {
-      if (!isCutSealed(epoch)) {
-        throw new UsageException(
-            "an unplanned promotion has fenced the standbys at cut "
-                + epoch
-                + "; finish it without --planned");
-      }
-      return true;
+    boolean isFinal =
+        evidence.coversReading(reading, clock.getMonotonicNanos()) && isCutSealed(epoch);
+    if (!isFinal && evidence.fenced()) {
+      throw new UsageException(
+          "an unplanned promotion has fenced the standbys at cut "
+              + epoch
+              + "; finish it without --planned");
     }
-    // An older cut may be sealed by a cancelled switchover, after which production resumed.
-    long nowNanos = clock.getMonotonicNanos();
-    return reading.confirmed()
-        && reading.computeProvenAgeNanos(nowNanos).orElse(Long.MAX_VALUE)
-            < ClockReading.subtractDriftMargin(nowNanos - evidence.acknowledgedAtNanos())
-        && isCutSealed(epoch);
+    return isFinal;
   }
 
   private boolean isCutSealed(long epoch) throws IOException {

@@ -83,6 +83,8 @@ public sealed interface ShippingProtocol extends Message {
    * @param oldestSendingEpoch the oldest epoch that any other working agent still has to send
    * @param diskCongested the node is full, or receives frames faster than it can store them
    * @param sealRequestId identifies the node's request to seal the source; 0 if there is none
+   * @param recovering the node has not caught up with its peers, so it may lack a watermark or a
+   *     fence
    */
   record Acknowledgement(
       SequenceId sequence,
@@ -92,7 +94,8 @@ public sealed interface ShippingProtocol extends Message {
       long savedEpoch,
       long oldestSendingEpoch,
       boolean diskCongested,
-      long sealRequestId)
+      long sealRequestId,
+      boolean recovering)
       implements ShippingProtocol {}
 
   /** Asks for acknowledgements of {@code base} on this connection. */

@@ -69,6 +69,10 @@ public final class Compactor {
 
   /** Returns whether the previous floor is done with, and {@code floorEpoch} frees enough. */
   public boolean isWorthCompacting(long floorEpoch) {
+    if (budget.isFull() && !writer.getHoldings().getMissingCuts().isEmpty()) {
+      // The peers save cuts without this node, so its own disk must not stop their expiry.
+      return budget.hasTwiceTheRetention(floorEpoch);
+    }
     ExpiryRules rules = new ExpiryRules(writer.getHoldings());
     return !isCompacting()
         && rules.listBuildableBases().isEmpty()

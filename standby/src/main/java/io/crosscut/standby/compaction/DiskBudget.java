@@ -7,6 +7,7 @@ import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
+import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.standby.StoreWriter;
 import io.crosscut.standby.store.Holdings;
 import io.crosscut.standby.store.StoreSnapshot;
@@ -85,6 +86,31 @@ public final class DiskBudget {
     return getUsedBytes() - scratchBytes.get() >= limitBytes - reservedBytes;
   }
 
+  /**
+   * Returns whether the deltas of {@code source} must wait for the other sources or, while it is
+   * {@code seeding}, for its base. Data that no saved cut contains never expires, so sources that
+   * run ahead would otherwise leave no space for the next cut.
+   */
+  public boolean isReservedForOthers(SourceHistory source, boolean seeding) {
+    Holdings holdings = writer.getHoldings();
+    long savedEpoch = holdings.getWatermark().epoch();
+    if (getUsedBytes() <= limitBytes / 2
+        || holdings.deltas().byteCount()
+                - writer.getDeltaBytesThrough(savedEpoch)
+                + holdings.getBaseBytes()
+            <= limitBytes / 2) {
+      return false;
+    }
+    long nextCutEpoch =
+        holdings.getTopology().listCurrentSources().stream()
+            .mapToLong(current -> current.generations().getLast().firstEpoch())
+            .reduce(savedEpoch + 1, Math::max);
+    return seeding
+        ? holdings.getSequence(source.getCurrentSequence()).inventory().getCompleteThrough()
+            >= nextCutEpoch
+        : holdings.getHeldEpochs(source).contains(nextCutEpoch);
+  }
+
   public boolean isExhausted() {
     return getUsedBytes() >= limitBytes;
   }
@@ -109,15 +135,20 @@ public final class DiskBudget {
         rewrittenBytes += base.getValue().byteCount();
       }
     }
-    boolean twiceTheRetention =
-        floorEpoch - holdings.getRetention().floorEpoch()
-            >= holdings.getWatermark().epoch() - floorEpoch;
-    if (expiredBytes >= rewrittenBytes && (twiceTheRetention || expiredBytes >= getBatchBytes())) {
+    if (expiredBytes >= rewrittenBytes
+        && (hasTwiceTheRetention(floorEpoch) || expiredBytes >= getBatchBytes())) {
       return true;
     }
     return isFull()
         ? expiredBytes > 0
         : getUsedBytes() > limitBytes / 2 && expiredBytes >= limitBytes / BATCHES_PER_LIMIT;
+  }
+
+  /** Returns whether {@code floorEpoch} would expire at least as many cuts as it retains. */
+  boolean hasTwiceTheRetention(long floorEpoch) {
+    Holdings holdings = writer.getHoldings();
+    return floorEpoch - holdings.getRetention().floorEpoch()
+        >= holdings.getWatermark().epoch() - floorEpoch;
   }
 
   /** Counts a change in the size of compaction's temporary files. Any thread may call it. */

@@ -94,7 +94,8 @@ public final class ExpiryRules {
     IntervalSet epochs = holdings.getTopology().getEpochsOf(generation);
     List<Long> missing = listMissingBaseEpochs(generation);
     if (epochs.isEmpty()) {
-      return 0;
+      // A promotion drops the generations that only an unfenced node knew.
+      return generation.timeline() < holdings.getTopology().timeline() ? Long.MAX_VALUE : 0;
     }
     if (epochs.getLast() < floorEpoch && missing.isEmpty()) {
       return Long.MAX_VALUE;

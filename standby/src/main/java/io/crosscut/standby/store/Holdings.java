@@ -100,8 +100,12 @@ public record Holdings(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> base
       lacking = lacking.unite(topology.getEpochsOf(source).subtract(held));
       if (source.timeline() == topology.timeline()
           && getNewestMarker(source).topologyEpoch() > topology.epoch()) {
-        // A change that this node has not received may add a source to the later cuts.
-        lacking = lacking.unite(IntervalSet.ofRange(topology.epoch() + 1, Topology.MAX_EPOCH));
+        // A change that this node has not received may add a source to the later cuts. It may never
+        // arrive, and cannot concern saved cuts, whose topology precedes their watermark.
+        long lastKnownEpoch =
+            getState().peerWatermarks().values().stream()
+                .reduce(Math.max(topology.epoch(), getWatermark().epoch()), Math::max);
+        lacking = lacking.unite(IntervalSet.ofRange(lastKnownEpoch + 1, Topology.MAX_EPOCH));
       }
     }
     return anyHeld.subtract(lacking);

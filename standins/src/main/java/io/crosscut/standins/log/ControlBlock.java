@@ -40,7 +40,9 @@ public interface ControlBlock {
     /** 1 while the service must refuse writes. It has the same writers as {@code OPEN_EPOCH}. */
     SEALED,
     /** 1 from before the service's check of {@code SEALED} until it has published its records. */
-    WRITING
+    WRITING,
+    /** 1 once an agent has stored {@code RETAIN_FROM}, for which 0 is a valid position. */
+    RETAIN_FROM_STORED
   }
 
   long load(Field field);

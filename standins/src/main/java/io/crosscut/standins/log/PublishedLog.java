@@ -116,6 +116,11 @@ public final class PublishedLog implements Closeable {
 
   public void setRetainPosition(long position) {
     control.store(Field.RETAIN_FROM, position);
+    control.store(Field.RETAIN_FROM_STORED, 1);
+  }
+
+  public boolean hasRetainPosition() {
+    return control.load(Field.RETAIN_FROM_STORED) != 0;
   }
 
   /** Returns a value that changes whenever the service comes back with another history. */

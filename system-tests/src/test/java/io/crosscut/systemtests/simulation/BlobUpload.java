@@ -9,6 +9,7 @@ import io.crosscut.simulation.Simulation;
 import io.crosscut.standins.store.BlobFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -25,8 +26,8 @@ final class BlobUpload {
   }
 
   private static final int MAX_BYTES = 3 * Frames.TARGET_BYTES;
-  private static final int PIECE_BYTES = 200_000;
-  private static final int RANDOM_BYTE_STRIDE = 64;
+  private static final int MIN_PIECE_BYTES = 200_000;
+  private static final int MAX_RANDOM_BYTES = 4096;
   private static final long MAX_PIECE_DELAY_NANOS = MILLISECONDS.toNanos(150);
 
   private final Simulation simulation;
@@ -34,23 +35,38 @@ final class BlobUpload {
   private final Consumer<BlobReference> committer;
   private final UUID id;
   private final byte[] content;
+  private final int pieceBytes;
   private BlobFiles.Writer writer;
 
   /** Passes the blob to {@code committer} once it is durable. */
-  BlobUpload(Simulation simulation, ModelService service, Consumer<BlobReference> committer) {
+  BlobUpload(
+      Simulation simulation,
+      ModelService service,
+      int byteCount,
+      Consumer<BlobReference> committer) {
     this.simulation = simulation;
     this.service = service;
     this.committer = committer;
     RandomGenerator random = simulation.getRandom();
     id = new UUID(random.nextLong(), random.nextLong());
-    content =
-        new byte
-            [random.nextInt(4) == 0
-                ? Frames.TARGET_BYTES * random.nextInt(3)
-                : random.nextInt(MAX_BYTES)];
-    for (int offset = 0; offset < content.length; offset += RANDOM_BYTE_STRIDE) {
+    content = createContent(id, byteCount);
+    pieceBytes = Math.max(MIN_PIECE_BYTES, byteCount / 4);
+  }
+
+  static int selectSize(RandomGenerator random) {
+    return random.nextInt(4) == 0
+        ? Frames.TARGET_BYTES * random.nextInt(3)
+        : random.nextInt(MAX_BYTES);
+  }
+
+  /** Returns compressible content that depends only on the arguments. */
+  static byte[] createContent(UUID id, int byteCount) {
+    RandomGenerator random = new SplittableRandom(id.getLeastSignificantBits());
+    byte[] content = new byte[byteCount];
+    for (int offset = 0; offset < byteCount; offset += 1 + byteCount / MAX_RANDOM_BYTES) {
       content[offset] = (byte) random.nextInt();
     }
+    return content;
   }
 
   void start() {
@@ -60,13 +76,13 @@ final class BlobUpload {
   private void writePiece(int offset) {
     if (offset < content.length) {
       ByteBuffer piece =
-          ByteBuffer.wrap(content, offset, Math.min(PIECE_BYTES, content.length - offset));
+          ByteBuffer.wrap(content, offset, Math.min(pieceBytes, content.length - offset));
       service.runUploadStep(
           _ -> writer.writeChunk(offset, piece),
           () ->
               simulation.schedule(
                   simulation.getRandom().nextLong(MAX_PIECE_DELAY_NANOS),
-                  () -> writePiece(offset + PIECE_BYTES)));
+                  () -> writePiece(offset + pieceBytes)));
       return;
     }
     switch (simulation.getRandom().nextInt(6)) {

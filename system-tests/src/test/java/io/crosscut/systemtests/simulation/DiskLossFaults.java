@@ -1,8 +1,9 @@
 package io.crosscut.systemtests.simulation;
 
 import io.crosscut.coordinator.Coordinator;
+import io.crosscut.core.config.NodeConfig.AgentConfig;
+import io.crosscut.core.platform.Disk;
 import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
-import io.crosscut.core.source.MarkerJournal;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
 import java.io.IOException;
@@ -70,7 +71,7 @@ final class DiskLossFaults {
   }
 
   private void recordCoordinatorDiskLoss() {
-    long openEpoch = listReports().mapToLong(CoordinatorReport::openEpoch).max().orElseThrow();
+    long openEpoch = listReports().mapToLong(CoordinatorReport::openEpoch).max().orElse(0);
     coordinatorRepaired =
         () ->
             listReports()
@@ -79,31 +80,40 @@ final class DiskLossFaults {
                         report.openEpoch() > openEpoch + 2 && !report.state().equals("recovering"));
   }
 
-  /**
-   * Returns false without a change after a break or a promotion, or if no cut has the source yet.
-   */
+  /** Returns false without a change unless {@link #isLossDetectable}. */
+  boolean tryLoseAgentDirectory(ExpectedSource source) {
+    if (!isLossDetectable(source)) {
+      return false;
+    }
+    SimulatedHost host = system.getPrimary().getHost(source);
+    AgentConfig agent = system.getPrimary().config.findAgentOf(source.name).orElseThrow();
+    system.getPrimary().nodes.stream()
+        .filter(node -> node.name.startsWith(agent.name()))
+        .forEach(node -> node.getProcess().kill());
+    try {
+      source.recordJournalLoss(system.getPrimary().readLastMarkerEpoch(source));
+      Disk disk = host.getDisk().openDirectly();
+      disk.deleteRecursively(agent.dataDirectory());
+      disk.syncDirectory(agent.dataDirectory().getParent());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return true;
+  }
+
+  /** Returns false without a change unless {@link #isLossDetectable}. */
   boolean tryLoseSourceDisk(ExpectedSource source) {
-    if (system.promoting
-        || system.findBrokenSource().isPresent()
-        || system
-            .checker
-            .expected
-            .getTopology()
-            .listSourcesAt(system.checker.getSavedEpoch())
-            .stream()
-            .noneMatch(saved -> saved.getName().equals(source.name))) {
+    if (!isLossDetectable(source)) {
       return false;
     }
     SimulatedHost host = system.getPrimary().getHost(source);
     try {
-      source.firstLineage.lastEpoch =
-          MarkerJournal.readLastEpoch(
-              host.getDisk().openDirectly(),
-              system.getPrimary().config.findAgentOf(source.name).orElseThrow().dataDirectory());
+      system.getPrimary().recordBreak(source);
+      replaceDisk(host);
+      system.getPrimary().restoreBlobs(source);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    replaceDisk(host);
     return true;
   }
 
@@ -122,12 +132,20 @@ final class DiskLossFaults {
     }
   }
 
+  /** Returns whether the announced cut has the present lineage. Only its markers expose a loss. */
+  private boolean isLossDetectable(ExpectedSource source) {
+    long epoch = system.checker.getAnnouncedEpoch();
+    return system.checker.expected.isInCut(source, epoch)
+        && system.checker.savedCuts.getContent(epoch).get(source).lineage().lastEpoch
+            == Long.MAX_VALUE;
+  }
+
   private Stream<CoordinatorReport> listReports() {
     return system.getPrimary().coordinators.values().stream().map(Coordinator::createReport);
   }
 
   private void replaceDisk(SimulatedHost host) {
-    if (system.simulation.getRandom().nextBoolean()) {
+    if (system.simulation.getRandom().nextBoolean() || !snapshots.containsKey(host.getName())) {
       host.wipeDisk();
     } else {
       host.rollBackDisk(snapshots.get(host.getName()));

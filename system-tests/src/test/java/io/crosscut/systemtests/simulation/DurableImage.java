@@ -52,6 +52,16 @@ final class DurableImage implements LogImage.Listener {
     return state;
   }
 
+  /** Returns whether the disk has a delta or a base below {@code epoch} that no hold needs. */
+  boolean hasDataBefore(long epoch) {
+    return deltas.hasManifestBefore(epoch)
+        || bases.values().stream()
+            .map(base -> base.id.baseEpoch())
+            .anyMatch(
+                baseEpoch ->
+                    baseEpoch < epoch && !expected.getRetention().heldEpochs().contains(baseEpoch));
+  }
+
   List<LogImage> listLogs() {
     return Stream.concat(Stream.of(deltas), bases.values().stream().map(base -> base.log)).toList();
   }
@@ -73,6 +83,15 @@ final class DurableImage implements LogImage.Listener {
       }
     }
     return heldCuts;
+  }
+
+  /** Returns the held cuts of which the node repairs no delta. */
+  IntervalSet findRepairedCuts() {
+    return getHeldCuts()
+        .subtract(
+            deltas
+                .findUnindexedEpochs(expected.getTopology())
+                .subtract(IntervalSet.ofRange(1, expected.getRetention().floorEpoch())));
   }
 
   /** Reads and verifies what was synced since the last call, and returns whether anything was. */

@@ -24,6 +24,7 @@ final class ExpectedBackup {
   private Topology topology = Topology.NONE;
   private Retention retention = Retention.NONE;
   private int compactedBaseCount;
+  private int multipartBaseCount;
 
   void addSource(ExpectedSource source) {
     sources.add(source);
@@ -45,11 +46,36 @@ final class ExpectedBackup {
     return compactedBaseCount;
   }
 
+  int getMultipartBaseCount() {
+    return multipartBaseCount;
+  }
+
+  ExpectedSource getSource(int timeline, String name) {
+    return sources.stream()
+        .filter(source -> source.timeline == timeline && source.name.equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  boolean isCutSealed(long epoch) {
+    return epoch > 0
+        && topology.listSourcesAt(epoch).stream()
+            .allMatch(source -> getVerifier(source.getSequenceAt(epoch)).isSealedAt(epoch));
+  }
+
+  boolean isInCut(ExpectedSource source, long epoch) {
+    return topology.listSourcesAt(epoch).stream()
+        .anyMatch(history -> history.hasIdentity(source.timeline, source.name));
+  }
+
   void acceptTopology(Topology stored) {
     Topology first =
         topologies.computeIfAbsent(List.of((long) stored.timeline(), stored.epoch()), _ -> stored);
     requireTrue(
         first.equals(stored), "rule 1: one version has the topologies %s and %s", first, stored);
+    stored
+        .sources()
+        .forEach(source -> getSource(source.timeline(), source.getName()).checkHistory(source));
     topology = topology.getNewest(stored);
   }
 
@@ -77,18 +103,21 @@ final class ExpectedBackup {
   void checkBase(SequenceId base, List<StoredDelta> parts) throws IOException {
     getVerifier(base.getDeltas()).checkBase(base, parts);
     compactedBaseCount += base.equals(base.getSeedBase()) ? 0 : 1;
+    multipartBaseCount += parts.size() > 1 ? 1 : 0;
   }
 
-  /** Returns the writes of saved cut {@code epoch} for every source of its timeline, by name. */
-  Map<String, Lineage.Prefix> restoreCut(long epoch) throws IOException {
+  /** Returns the writes of saved cut {@code epoch} for every source of its timeline. */
+  Map<ExpectedSource, Lineage.Prefix> restoreCut(long epoch) throws IOException {
     List<SourceHistory> cutSources = topology.listSourcesAt(epoch);
     int timeline = cutSources.isEmpty() ? 1 : cutSources.getFirst().timeline();
-    Map<String, Lineage.Prefix> content = new LinkedHashMap<>();
+    Map<ExpectedSource, Lineage.Prefix> content = new LinkedHashMap<>();
     sources.stream()
         .filter(source -> source.timeline == timeline)
-        .forEach(source -> content.put(source.name, new Lineage.Prefix(source.firstLineage, 0)));
+        .forEach(source -> content.put(source, new Lineage.Prefix(source.firstLineage, 0)));
     for (SourceHistory source : cutSources) {
-      content.put(source.getName(), getVerifier(source.getSequenceAt(epoch)).restoreThrough(epoch));
+      content.put(
+          getSource(timeline, source.getName()),
+          getVerifier(source.getSequenceAt(epoch)).restoreThrough(epoch));
     }
     return content;
   }
@@ -96,15 +125,6 @@ final class ExpectedBackup {
   private GenerationVerifier getVerifier(SequenceId sequence) {
     return verifiers.computeIfAbsent(
         sequence,
-        _ ->
-            new GenerationVerifier(
-                sequence,
-                sources.stream()
-                    .filter(
-                        source ->
-                            source.timeline == sequence.timeline()
-                                && source.name.equals(sequence.source()))
-                    .findFirst()
-                    .orElseThrow()));
+        _ -> new GenerationVerifier(sequence, getSource(sequence.timeline(), sequence.source())));
   }
 }

@@ -2,11 +2,17 @@ package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
+import io.crosscut.core.topology.Generation;
+import io.crosscut.core.topology.HistoryBreak;
+import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.core.topology.Topology;
 import io.crosscut.simulation.ModelState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /** The expected content of one source on one timeline. */
 final class ExpectedSource {
@@ -16,12 +22,18 @@ final class ExpectedSource {
   final int timeline;
   final Lineage firstLineage;
   private final List<Lineage.Prefix> snapshots = new ArrayList<>();
+  private final Set<Generation.Cause> justifiedCauses = EnumSet.of(Generation.Cause.ADDED);
   private Lineage lineage;
+  private int breakCount;
+  private boolean journalLost;
+  private long lostJournalEpoch;
+  private int acceptedBreakCount;
+  private int pendingReseedCount;
 
   ExpectedSource(String name, int timeline, List<Write> restoredWrites) {
     this.name = name;
     this.timeline = timeline;
-    firstLineage = new Lineage(restoredWrites, restoredWrites.size());
+    firstLineage = new Lineage(restoredWrites, restoredWrites.size(), 0);
     lineage = firstLineage;
   }
 
@@ -30,10 +42,89 @@ final class ExpectedSource {
   }
 
   boolean isBroken() {
-    return firstLineage.lastEpoch != Long.MAX_VALUE;
+    return breakCount > 0;
+  }
+
+  /** Ends the lineage, because the source loses its disk after journaling {@code lastEpoch}. */
+  void recordBreak(long lastEpoch) {
+    lineage.lastEpoch = Math.max(lastEpoch, lostJournalEpoch);
+    breakCount++;
+    acceptedBreakCount = pendingReseedCount > 0 ? breakCount : acceptedBreakCount;
+  }
+
+  /**
+   * Returns whether a break can be right. After a reboot, a lost journal looks like a lost disk.
+   */
+  private boolean mayHaveBreak() {
+    return isBroken() || journalLost;
+  }
+
+  boolean hasLostJournal() {
+    return journalLost;
+  }
+
+  void recordJournalLoss(long lastEpoch) {
+    lostJournalEpoch = Math.max(lostJournalEpoch, lastEpoch);
+    journalLost = true;
+    justifyCause(Generation.Cause.EXISTING_DATA);
+    justifyCause(Generation.Cause.BACKLOG_DROPPED);
+  }
+
+  void justifyCause(Generation.Cause cause) {
+    justifiedCauses.add(cause);
+  }
+
+  void beginReseedRequest() {
+    pendingReseedCount++;
+    acceptedBreakCount = breakCount;
+    justifyCause(Generation.Cause.OPERATOR_REQUEST);
+  }
+
+  void endReseedRequest() {
+    pendingReseedCount--;
+  }
+
+  /** Checks that no break or generation hides a failure of the backup itself. */
+  void checkHistory(SourceHistory history) {
+    requireTrue(
+        mayHaveBreak() || history.breaks().isEmpty(),
+        "rule 12: %s has lost nothing, but has the breaks %s",
+        name,
+        history.breaks());
+    Generation previous = history.generations().getFirst();
+    for (Generation generation : history.generations()) {
+      requireTrue(
+          generation.cause() == Generation.Cause.SEEDING_INTERRUPTED
+              ? !previous.startsEmpty()
+              : justifiedCauses.contains(generation.cause()),
+          "rule 13: nothing justifies %s of %s",
+          generation,
+          name);
+      previous = generation;
+    }
+  }
+
+  /**
+   * Checks that each break before {@code saved} is in the topology, and accepted by an operator.
+   */
+  void checkBreaksBefore(Lineage saved, long epoch, Topology topology) {
+    requireTrue(
+        saved.breakCount <= Math.min(acceptedBreakCount, listBreaks(topology).size()),
+        "rule 12: cut %d follows %d breaks of %s, but an operator has accepted %d and the topology"
+            + " has %s",
+        epoch,
+        saved.breakCount,
+        name,
+        acceptedBreakCount,
+        listBreaks(topology));
+  }
+
+  List<HistoryBreak> listBreaks(Topology topology) {
+    return topology.findSource(timeline, name).map(SourceHistory::breaks).orElse(List.of());
   }
 
   void appendWrite(Write write) {
+    write.lineage = lineage;
     write.logIndex = lineage.writes.size();
     lineage.writes.add(write);
   }
@@ -41,7 +132,13 @@ final class ExpectedSource {
   /** Removes the writes that a restarted service lacks. Without a break, nobody has seen them. */
   void truncateWrites(int recoveredCount) {
     if (lineage.lastEpoch != Long.MAX_VALUE) {
-      lineage = new Lineage(lineage.writes.subList(0, recoveredCount), 0);
+      // Every old disk dates from the first lineage.
+      lineage.successor =
+          new Lineage(
+              firstLineage.writes.subList(0, recoveredCount),
+              firstLineage.restoredCount,
+              breakCount);
+      lineage = lineage.successor;
     }
     while (lineage.writes.size() > recoveredCount) {
       Write lost = lineage.writes.removeLast();

@@ -16,12 +16,13 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Applies overlapping faults from a random subset of the types, so that runs differ in kind. */
+/** Applies overlapping faults at random times. */
 final class FaultInjector {
   private static final int MAX_DISK_OPERATIONS = 12;
   private static final int MAX_RECOVERY_DISK_OPERATIONS = 25;
-  private static final int RARE_TYPE_DIVISOR = 12;
+
   private static final long MAX_CRASH_INTERVAL_NANOS = MILLISECONDS.toNanos(80);
+  private static final long MAX_RESEED_INTERVAL_NANOS = MILLISECONDS.toNanos(600);
   private static final double MIN_DURATION_NANOS = 2e6;
   private static final double MAX_DURATION_NANOS = 4e9;
   private static final Duration NORMAL_SYNC_LATENCY = Duration.ofNanos(300_000);
@@ -32,9 +33,7 @@ final class FaultInjector {
   private final RandomGenerator random;
   private final DiskLossFaults diskLosses;
   private final OperatorActions operator;
-  private final PrimaryRegion primary;
-  private final List<String> hostNames;
-  private final List<FaultType> types = new ArrayList<>();
+  private final List<FaultType> types;
   private final List<Fault> activeFaults = new ArrayList<>();
   private final List<String> trace;
   private final long maxIntervalNanos;
@@ -45,31 +44,20 @@ final class FaultInjector {
       SimulatedSystem system,
       DiskLossFaults diskLosses,
       OperatorActions operator,
+      List<FaultType> types,
       Duration maxInterval,
       List<String> trace) {
     this.system = system;
     this.diskLosses = diskLosses;
     this.operator = operator;
     this.trace = trace;
-    primary = system.getPrimary();
+    this.types = types;
     simulation = system.simulation;
     network = simulation.getNetwork();
     random = simulation.getRandom();
-    hostNames =
-        Stream.of(primary.hosts, STANDBYS, SimulatedSystem.READERS).flatMap(List::stream).toList();
+
     maxIntervalNanos = maxInterval.toNanos();
-    int divisor = random.nextInt(2, 7);
-    while (types.isEmpty()) {
-      Stream.of(FaultType.values())
-          .filter(
-              type ->
-                  random.nextInt(
-                          type == FaultType.SOURCE_DISK_LOSS || type == FaultType.PROMOTION
-                              ? RARE_TYPE_DIVISOR
-                              : divisor)
-                      == 0)
-          .forEach(types::add);
-    }
+
     simulation.setFailureHandler(
         (process, cause) -> {
           if (!(cause instanceof IOException
@@ -123,6 +111,8 @@ final class FaultInjector {
   }
 
   private Optional<Fault> applyFault(FaultType type) {
+    PrimaryRegion primary = system.getPrimary();
+    List<String> hostNames = system.listHosts();
     SimulatedNode node = selectElement(system.listNodes());
     SimulatedHost host = node.host;
     SimulatedHost standby = simulation.getHost(selectElement(STANDBYS));
@@ -173,6 +163,7 @@ final class FaultInjector {
             yield new Fault(
                 sources + " to " + destinations, () -> network.heal(sources, destinations));
           }
+          case COORDINATOR_LINK_PARTITION -> partitionHosts(primary.coordinatorHosts, STANDBYS);
           case CONNECTION_RESET -> {
             List<String> hosts = selectHosts();
             network.resetConnections(hosts, hostNames);
@@ -183,17 +174,8 @@ final class FaultInjector {
             yield new Fault(
                 host.getName(), () -> host.getDisk().setSyncLatency(NORMAL_SYNC_LATENCY));
           }
-          case FULL_STANDBY_DISK -> {
-            standby
-                .getDisk()
-                .setCapacityBytes(standby.getDisk().getUsedBytes() + random.nextInt(4096));
-            yield new Fault(
-                standby.getName(),
-                () -> {
-                  standby.getDisk().setCapacityBytes(Long.MAX_VALUE);
-                  restartHost(standby);
-                });
-          }
+          case FULL_STANDBY_DISK -> limitFreeSpace(List.of(standby.getName()), 4096);
+          case ALL_STANDBY_DISKS_FILLING -> limitFreeSpace(STANDBYS, 100_000);
           case WALL_CLOCK_STEP -> {
             host.getClock().stepWallClock(Duration.ofHours(random.nextBoolean() ? 1 : -1));
             yield new Fault(host.getName(), () -> {});
@@ -211,14 +193,34 @@ final class FaultInjector {
               diskLosses.tryLoseSourceDisk(source)
                   ? createRestartFault(primary.getHost(source))
                   : null;
+          case SOURCE_DISK_LOSS_WITH_LATE_MARKER -> delayMarkersAcrossDiskLoss(source);
+          case AGENT_DIRECTORY_LOSS ->
+              diskLosses.tryLoseAgentDirectory(source)
+                  ? createRestartFault(primary.getHost(source))
+                  : null;
           case STORED_DATA_DAMAGE ->
               diskLosses.tryDamageFrame(standby)
                   ? new Fault(standby.getName(), operator.getOperator()::verifyStandbys)
                   : null;
           case HOLD -> operator.holdCut();
+          case LEASE -> operator.leaseCut();
           case OPERATOR_RESEED -> operator.reseedSource(source);
+          case REPEATED_RESEED -> {
+            simulation.schedule(
+                random.nextLong(MAX_RESEED_INTERVAL_NANOS),
+                () -> {
+                  if (!stopped) {
+                    operator.reseedSource(source);
+                  }
+                });
+            yield operator.reseedSource(source);
+          }
           case TOPOLOGY_GROWTH -> operator.growTopology();
           case PROMOTION -> operator.promoteTimeline();
+          case PROMOTION_WITH_UNFENCED_STANDBY -> promoteWithoutStandby(standby.getName(), source);
+          case PLANNED_SWITCHOVER -> operator.switchTimeline();
+          case CANCELLED_SWITCHOVER ->
+              new Fault("all sources", operator.getOperator().requestSeal());
         });
   }
 
@@ -247,7 +249,7 @@ final class FaultInjector {
   private Fault isolateStandbyUntilDiskLoss() {
     List<String> standbys = new ArrayList<>(STANDBYS);
     Collections.shuffle(standbys, random);
-    Fault isolation = partitionHosts(List.of(standbys.get(0)), hostNames);
+    Fault isolation = partitionHosts(List.of(standbys.get(0)), system.listHosts());
     return new Fault(
         standbys.toString(),
         () -> {
@@ -256,6 +258,56 @@ final class FaultInjector {
           if (!stopped && diskLosses.tryLoseStandbyDisk(victim)) {
             restartHost(victim);
             activateFault(FaultType.KILL, killNode(system.getNode(standbys.get(2))));
+          }
+        });
+  }
+
+  /** Delays the other sources' markers until {@code source} serves again with a lost disk. */
+  private Fault delayMarkersAcrossDiskLoss(ExpectedSource source) {
+    PrimaryRegion primary = system.getPrimary();
+    Fault partition =
+        partitionHosts(
+            primary.coordinatorHosts,
+            primary.sources.stream()
+                .filter(other -> !other.equals(source))
+                .map(other -> primary.getHost(other).getName())
+                .toList());
+    return new Fault(
+        source.name,
+        () -> {
+          if (!stopped
+              && primary.equals(system.getPrimary())
+              && diskLosses.tryLoseSourceDisk(source)) {
+            restartHost(primary.getHost(source));
+            activateFault(FaultType.PARTITION, partition);
+          } else {
+            partition.undo().run();
+          }
+        });
+  }
+
+  /** The old primary keeps reaching {@code standby}, and starts a generation that only it knows. */
+  private Fault promoteWithoutStandby(String standby, ExpectedSource source) {
+    Fault promotion = operator.promoteTimeline();
+    if (promotion == null) {
+      return null;
+    }
+    activateFault(FaultType.PROMOTION, promotion);
+    operator.reseedSource(source);
+    return partitionHosts(List.of(standby), SimulatedSystem.PROMOTION_HOSTS);
+  }
+
+  private Fault limitFreeSpace(List<String> names, int maxFreeBytes) {
+    List<SimulatedHost> hosts = names.stream().map(simulation::getHost).toList();
+    hosts.stream()
+        .map(SimulatedHost::getDisk)
+        .forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + random.nextInt(maxFreeBytes)));
+    return new Fault(
+        names.toString(),
+        () -> {
+          for (SimulatedHost host : hosts) {
+            host.getDisk().setCapacityBytes(Long.MAX_VALUE);
+            restartHost(host);
           }
         });
   }
@@ -288,7 +340,7 @@ final class FaultInjector {
   }
 
   private List<String> selectHosts() {
-    return hostNames.stream().filter(_ -> random.nextInt(3) == 0).toList();
+    return system.listHosts().stream().filter(_ -> random.nextInt(3) == 0).toList();
   }
 
   private <T> T selectElement(List<T> elements) {

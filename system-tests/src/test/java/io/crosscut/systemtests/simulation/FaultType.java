@@ -1,5 +1,11 @@
 package io.crosscut.systemtests.simulation;
 
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
 /** The faults and operator actions of a seeded run. */
 enum FaultType {
   KILL,
@@ -15,18 +21,50 @@ enum FaultType {
   PARTITION,
   ONE_WAY_PARTITION,
   STANDBY_REGION_PARTITION,
+  COORDINATOR_LINK_PARTITION,
   CONNECTION_RESET,
   SLOW_DISK,
   FULL_STANDBY_DISK,
+  ALL_STANDBY_DISKS_FILLING,
   WALL_CLOCK_STEP,
   STANDBY_DISK_LOSS,
   STANDBY_DISK_LOSS_WITH_STALE_PEER,
   COORDINATOR_DISK_LOSS,
   ALL_COORDINATOR_DISKS_LOSS,
   SOURCE_DISK_LOSS,
+  SOURCE_DISK_LOSS_WITH_LATE_MARKER,
+  AGENT_DIRECTORY_LOSS,
   STORED_DATA_DAMAGE,
   HOLD,
+  LEASE,
   OPERATOR_RESEED,
+  REPEATED_RESEED,
   TOPOLOGY_GROWTH,
-  PROMOTION
+  PROMOTION,
+  PROMOTION_WITH_UNFENCED_STANDBY,
+  PLANNED_SWITCHOVER,
+  CANCELLED_SWITCHOVER;
+
+  private static final int RARE_TYPE_DIVISOR = 16;
+  private static final Set<FaultType> RARE_TYPES =
+      EnumSet.of(
+          AGENT_DIRECTORY_LOSS,
+          SOURCE_DISK_LOSS,
+          SOURCE_DISK_LOSS_WITH_LATE_MARKER,
+          REPEATED_RESEED,
+          PROMOTION,
+          PROMOTION_WITH_UNFENCED_STANDBY,
+          PLANNED_SWITCHOVER);
+
+  /** Returns a random subset, so that runs differ in kind. */
+  static List<FaultType> selectTypes(RandomGenerator random) {
+    int divisor = random.nextInt(2, 7);
+    List<FaultType> types =
+        Stream.of(values())
+            .filter(
+                type ->
+                    random.nextInt(RARE_TYPES.contains(type) ? RARE_TYPE_DIVISOR : divisor) == 0)
+            .toList();
+    return types.isEmpty() ? selectTypes(random) : types;
+  }
 }

@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Compares what any standby stores of one generation with the source's history. */
 final class GenerationVerifier {
@@ -21,6 +23,7 @@ final class GenerationVerifier {
   private final ExpectedSource source;
   private final SourceTopology definition;
   private final Map<Long, FirstCopy> firstCopies = new HashMap<>();
+  private final Set<Long> sealedEpochs = new HashSet<>();
   private final List<Integer> recordCounts = new ArrayList<>();
   private final RecordRestorer restorer = new RecordRestorer(this::checkRecord);
   private Lineage lineage;
@@ -38,9 +41,7 @@ final class GenerationVerifier {
 
   void checkDelta(StoredDelta delta, boolean startsEmpty) throws IOException {
     long epoch = delta.manifest().getEpoch();
-    if (startsEmpty || snapshotIndex >= 0) {
-      checkNotSpliced(epoch);
-    }
+
     List<Long> identity = delta.computeIdentity();
     FirstCopy first = firstCopies.computeIfAbsent(epoch, _ -> new FirstCopy(delta, identity));
     requireTrue(
@@ -50,6 +51,20 @@ final class GenerationVerifier {
         sequence,
         first.identity(),
         identity);
+    if (delta.manifest().context().sealed()) {
+      sealedEpochs.add(epoch);
+    }
+    if (startsEmpty || snapshotIndex >= 0) {
+      checkNotSpliced(epoch);
+      while (firstCopies.containsKey(sequence.generation() + recordCounts.size())) {
+        restoreThrough(sequence.generation() + recordCounts.size());
+      }
+    }
+  }
+
+  /** Returns whether any copy of delta {@code epoch} says that the source was sealed. */
+  boolean isSealedAt(long epoch) {
+    return sealedEpochs.contains(epoch);
   }
 
   void checkBase(SequenceId base, List<StoredDelta> parts) throws IOException {

@@ -9,6 +9,7 @@ import java.util.List;
 /** The writes of one unbroken log, in order. A disk loss or a promotion branches off a new one. */
 final class Lineage {
   final List<Write> writes;
+  private final int inheritedCount;
 
   /** The leading writes that a restore supplied, and that the log therefore lacks. */
   final int restoredCount;
@@ -16,23 +17,35 @@ final class Lineage {
   /** The last marker that was journaled before the disk was lost. */
   long lastEpoch = Long.MAX_VALUE;
 
-  Lineage(List<Write> inheritedWrites, int restoredCount) {
+  /** The number of disk losses that precede this lineage on its timeline. */
+  final int breakCount;
+
+  /** The log that the service has written since it lost this one; otherwise null. */
+  Lineage successor;
+
+  Lineage(List<Write> inheritedWrites, int restoredCount, int breakCount) {
+    this.breakCount = breakCount;
     writes = new ArrayList<>(inheritedWrites);
+    inheritedCount = writes.size();
     this.restoredCount = restoredCount;
   }
 
-  List<BlobReference> listBlobs() throws IOException {
-    List<BlobReference> blobs = new ArrayList<>();
-    for (Write write : writes) {
-      BlobExtent.findReferences(write.mutations, 0, write.mutations.length, blobs::add);
-    }
-    return blobs;
+  Prefix getContent() {
+    return new Prefix(this, writes.size());
   }
 
   /** The first {@code count} writes of a lineage. */
   record Prefix(Lineage lineage, int count) {
     List<Write> getWrites() {
       return lineage.writes.subList(0, count);
+    }
+
+    List<BlobReference> listBlobs() throws IOException {
+      List<BlobReference> blobs = new ArrayList<>();
+      for (Write write : getWrites()) {
+        BlobExtent.findReferences(write.mutations, 0, write.mutations.length, blobs::add);
+      }
+      return blobs;
     }
 
     boolean contains(Write write) {
@@ -55,7 +68,10 @@ final class Lineage {
           return lineage.writes.get(index).acknowledgedAtNanos;
         }
       }
-      return Write.NEVER;
+      return lineage.successor == null
+          ? Write.NEVER
+          : new Prefix(lineage.successor, lineage.successor.inheritedCount)
+              .findOldestMissingAcknowledgementNanos();
     }
   }
 }

@@ -11,6 +11,7 @@ import io.crosscut.core.storage.AtomicFiles;
 import io.crosscut.core.storage.FileFormat;
 import io.crosscut.core.storage.LogReader;
 import io.crosscut.core.storage.RecordLog;
+import io.crosscut.core.topology.Topology;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.standby.store.StoreEntry;
 import io.crosscut.standby.store.StoreEntry.FrameEntry;
@@ -54,6 +55,7 @@ final class LogImage {
   private final List<StoredManifest> manifests = new ArrayList<>();
   private final List<StoredManifest> incompleteManifests = new ArrayList<>();
   private final Map<SequenceId, IntervalSet> completeEpochs = new LinkedHashMap<>();
+  private final Map<SequenceId, IntervalSet> indexedEpochs = new LinkedHashMap<>();
   private long startPosition;
   private long scannedPosition;
   private long damagedPosition = -1;
@@ -102,6 +104,25 @@ final class LogImage {
     return true;
   }
 
+  /** Returns whether the log still has a manifest of an epoch below {@code epoch}. */
+  boolean hasManifestBefore(long epoch) {
+    return manifests.stream().anyMatch(stored -> stored.manifest().getEpoch() < epoch);
+  }
+
+  /**
+   * Returns the complete deltas that the node still repairs, because it has forgotten the chunks of
+   * an upload.
+   */
+  IntervalSet findUnindexedEpochs(Topology topology) {
+    return completeEpochs.keySet().stream()
+        .map(
+            sequence ->
+                getCompleteEpochs(sequence)
+                    .intersect(topology.getEpochsOf(sequence))
+                    .subtract(indexedEpochs.getOrDefault(sequence, IntervalSet.EMPTY)))
+        .reduce(IntervalSet.EMPTY, IntervalSet::unite);
+  }
+
   boolean isDamaged() {
     return damagedPosition >= 0
         && frames.values().stream().anyMatch(frame -> frame.position() == damagedPosition);
@@ -137,7 +158,7 @@ final class LogImage {
     assembleDeltas(false);
   }
 
-  /** A {@code DeltaEntry} is the node's own claim, so nobody uses it. */
+  /** A {@code DeltaEntry} is the node's own claim, so it makes no delta complete. */
   private void addEntry(StoreEntry entry, long position) throws IOException {
     if (entry instanceof FrameEntry(Frame frame)) {
       frames.put(
@@ -147,6 +168,12 @@ final class LogImage {
         manifests.add(new StoredManifest(frame.sequence(), DeltaManifest.decode(frame)));
         incompleteManifests.add(manifests.getLast());
       }
+    }
+    if (entry instanceof StoreEntry.DeltaEntry indexed) {
+      indexedEpochs.merge(
+          indexed.sequence(),
+          IntervalSet.EMPTY.add(indexed.delta().manifest().getEpoch()),
+          IntervalSet::unite);
     }
     listener.acceptEntry(entry);
   }

@@ -11,9 +11,9 @@ import io.crosscut.core.source.MutationWriter;
 import io.crosscut.simulation.Simulation;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -24,6 +24,7 @@ import java.util.random.RandomGenerator;
  */
 final class ModelClient {
   private static final int KEY_COUNT = 16;
+  private static final int BASE_PART_BYTES = 16 << 20;
   private static final long MAX_LATENCY_NANOS = 500_000;
   private static final long REQUEST_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_UPLOAD_INTERVAL_NANOS = SECONDS.toNanos(4);
@@ -34,7 +35,7 @@ final class ModelClient {
   private final List<String> sources;
   private final Function<String, ModelService> services;
   private final CausalContext context;
-  private final Map<String, Write> newestSeenWrites = new TreeMap<>();
+  private final Map<Lineage, Write> newestSeenWrites = new LinkedHashMap<>();
   private long requestCount;
 
   /** {@code services} returns the latest run of the service with a name. */
@@ -50,6 +51,13 @@ final class ModelClient {
     this.services = services;
     random = simulation.getRandom();
     context = new CausalContext(config.clusterId(), config.getTimeline());
+  }
+
+  /** Uploads a blob that no write replaces, so that later bases of its source have two parts. */
+  void uploadLargeBlob() {
+    simulation.schedule(
+        MILLISECONDS.toNanos(random.nextInt(500, 2000)),
+        () -> uploadBlob(ByteBuffer.allocate(1), BASE_PART_BYTES));
   }
 
   void start() {
@@ -93,25 +101,28 @@ final class ModelClient {
     simulation.schedule(
         random.nextLong(MAX_UPLOAD_INTERVAL_NANOS),
         () -> {
-          String source = sources.get(random.nextInt(sources.size()));
-          ModelService service = services.apply(source);
-          new BlobUpload(
-                  simulation,
-                  service,
-                  blob -> {
-                    ByteWriter record = new ByteWriter();
-                    new MutationWriter(record).putBlob(createKey(), blob);
-                    sendWrite(
-                        source,
-                        service,
-                        record,
-                        () ->
-                            service.runUploadStep(
-                                blobs -> blobs.endUpload(blob.id(), true), () -> {}));
-                  })
-              .start();
+          uploadBlob(createKey(), BlobUpload.selectSize(random));
           scheduleUpload();
         });
+  }
+
+  private void uploadBlob(ByteBuffer key, int byteCount) {
+    String source = sources.get(random.nextInt(sources.size()));
+    ModelService service = services.apply(source);
+    new BlobUpload(
+            simulation,
+            service,
+            byteCount,
+            blob -> {
+              ByteWriter record = new ByteWriter();
+              new MutationWriter(record).putBlob(key, blob);
+              sendWrite(
+                  source,
+                  service,
+                  record,
+                  () -> service.runUploadStep(blobs -> blobs.endUpload(blob.id(), true), () -> {}));
+            })
+        .start();
   }
 
   private void sendWrite(
@@ -136,17 +147,14 @@ final class ModelClient {
               context.observeTimestamp(response.clock());
               if (response.write() != null) {
                 newestSeenWrites.merge(
-                    response.write().source, response.write(), ModelClient::selectNewerWrite);
+                    response.write().lineage, response.write(), ModelClient::selectNewerWrite);
               }
               continuation.run();
             });
   }
 
   private static Write selectNewerWrite(Write first, Write second) {
-    return first.appendedAtNanos > second.appendedAtNanos
-            || (first.appendedAtNanos == second.appendedAtNanos && first.logIndex > second.logIndex)
-        ? first
-        : second;
+    return first.logIndex > second.logIndex ? first : second;
   }
 
   private ByteBuffer createKey() {

@@ -44,6 +44,7 @@ final class ModelService {
   private CommitLog log;
   private FlushedState revealedState;
   private boolean committing;
+  private boolean sealed;
 
   ModelService(
       Simulation simulation,
@@ -66,9 +67,14 @@ final class ModelService {
                 recovered -> {
                   log = recovered;
                   new ServiceMaintenance(
-                          platform, standin, log, flushed, () -> revealedState, hasAgent)
+                          platform, standin, log, flushed, () -> revealedState, hasAgent, history)
                       .runRepeatedly();
                 }));
+  }
+
+  /** Returns whether the seal has refused the latest write. */
+  boolean isSealed() {
+    return sealed;
   }
 
   int getStreamCount() {
@@ -89,10 +95,13 @@ final class ModelService {
           }
           PendingWrite pending = new PendingWrite(write, callback);
           commitThread.submit(
-              () -> appendWrite(pending, token),
-              _ -> {
-                queuedWrites.add(pending);
-                commitWrites();
+              () -> tryAppendWrite(pending, token),
+              appended -> {
+                sealed = !appended;
+                if (appended) {
+                  queuedWrites.add(pending);
+                  commitWrites();
+                }
               });
         });
   }
@@ -142,7 +151,7 @@ final class ModelService {
     history.truncateWrites(revealedState.writeCount());
     history.getLineage().writes.forEach(this::revealWrite);
     List<UUID> committedBlobs =
-        history.getLineage().listBlobs().stream().map(BlobReference::id).toList();
+        history.getLineage().getContent().listBlobs().stream().map(BlobReference::id).toList();
     blobs.createDirectories();
     for (UUID blobId : blobs.listUploadIds()) {
       blobs.endUpload(blobId, committedBlobs.contains(blobId));
@@ -150,15 +159,18 @@ final class ModelService {
     return recovered;
   }
 
-  private long appendWrite(PendingWrite pending, HybridTimestamp token) throws IOException {
+  private boolean tryAppendWrite(PendingWrite pending, HybridTimestamp token) throws IOException {
+    if (!log.tryBeginWrites()) {
+      return false;
+    }
     Write write = pending.write();
     write.position =
         log.appendRecord(
             write.streamIndex, token, RequestIdentity.NONE, 0, ByteBuffer.wrap(write.mutations));
-    write.appendedAtNanos = simulation.getNowNanos();
+
     history.appendWrite(write);
     unrevealedWrites.put(write.position, pending);
-    return write.position;
+    return true;
   }
 
   private void commitWrites() {

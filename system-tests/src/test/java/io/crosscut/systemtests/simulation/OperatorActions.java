@@ -3,22 +3,31 @@ package io.crosscut.systemtests.simulation;
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
 import io.crosscut.core.protocol.DecisionProtocol.Promotion;
+import io.crosscut.simulation.SimulatedClusters;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
 /**
  * The life-cycle requests that a run mixes with its faults. Each returns null if it does not apply.
  */
 final class OperatorActions {
+  private static final Duration LOCAL_LATENCY = Duration.ofNanos(100_000);
+
   private final SimulatedSystem system;
   private final RandomGenerator random;
   private final List<SimulatedOperator> operators;
-  private final Set<Long> requestedHolds = new HashSet<>();
+  private final Set<Long> selectedEpochs = new HashSet<>();
   private boolean topologyGrown;
+  private boolean promoting;
+  private int pendingPromotionCount;
+  private Promotion promotion;
 
   OperatorActions(SimulatedSystem system) {
     this.system = system;
@@ -31,21 +40,32 @@ final class OperatorActions {
     return operators.getFirst();
   }
 
+  boolean isIdle() {
+    return pendingPromotionCount == 0 && operators.stream().allMatch(SimulatedOperator::isIdle);
+  }
+
+  Optional<Promotion> findPromotion() {
+    return Optional.ofNullable(promotion);
+  }
+
   /** Half of the holds stay until the end of the run. */
   Fault holdCut() {
-    long epoch = Math.max(1, system.checker.getAnnouncedEpoch() - random.nextInt(8));
-    if (!requestedHolds.add(epoch)) {
-      return null;
-    }
-    Runnable release = getOperator().holdCut(epoch);
-    return new Fault("cut " + epoch, random.nextBoolean() ? release : () -> {});
+    return keepRecentCut(
+        epoch -> {
+          Runnable release = getOperator().holdCut(epoch);
+          return random.nextBoolean() ? release : () -> {};
+        });
+  }
+
+  Fault leaseCut() {
+    return keepRecentCut(getOperator()::leaseCut);
   }
 
   Fault reseedSource(ExpectedSource source) {
-    if (!system.isInTopology(source)) {
+    if (!system.isInTopology(source) || !system.getPrimary().sources.contains(source)) {
       return null;
     }
-    getOperator().reseedSource(source.name);
+    getOperator().reseedSource(source);
     return new Fault(source.name, () -> {});
   }
 
@@ -58,37 +78,74 @@ final class OperatorActions {
     return new Fault("topology", () -> {});
   }
 
-  /**
-   * Starts two competing promotions while the primary keeps running. A break that its agent has not
-   * reported before the fence cannot be flagged, so a run has a break or a promotion, not both.
-   */
+  /** Starts two competing promotions while the primary keeps running. */
   Fault promoteTimeline() {
-    if (system.promoting || system.findBrokenSource().isPresent()) {
+    if (promoting) {
       return null;
     }
-    system.promoting = true;
-    operators.getFirst().promoteTimeline(new UUID(0, 1));
-    return new Fault("timeline 2", () -> operators.getLast().promoteTimeline(new UUID(0, 2)));
+    promoting = true;
+    pendingPromotionCount = 2;
+    // A distant operator leaves time for cuts and faults between the fence and the commit.
+    setOperatorLatency(
+        random.nextBoolean() ? LOCAL_LATENCY : Duration.ofMillis(random.nextInt(20, 80)));
+    getOperator().promoteTimeline(this::acceptPromotion);
+    return new Fault(
+        "timeline 2",
+        () -> {
+          setOperatorLatency(LOCAL_LATENCY);
+          operators.getLast().promoteTimeline(this::acceptPromotion);
+        });
   }
 
-  /** Returns the final cut, on which both promotions must agree. */
-  long awaitPromotions(Duration timeout) {
-    system.runUntil(
-        "both promotions have finished",
-        () -> operators.stream().allMatch(operator -> operator.getPromotion() != null),
-        timeout);
-    Promotion promotion = getOperator().getPromotion();
-    requireTrue(
-        promotion.equals(operators.getLast().getPromotion()),
-        "rule 16: the promotions %s and %s differ",
-        promotion,
-        operators.getLast().getPromotion());
+  /** Starts a planned switchover. */
+  Fault switchTimeline() {
+    if (promoting) {
+      return null;
+    }
+    promoting = true;
+    pendingPromotionCount = 1;
+    getOperator().switchTimeline(this::acceptPromotion);
+    return new Fault("timeline 2", () -> {});
+  }
+
+  private void setOperatorLatency(Duration latency) {
+    system
+        .simulation
+        .getNetwork()
+        .setLatency(
+            List.of(SimulatedSystem.READERS.getFirst()),
+            SimulatedClusters.STANDBYS,
+            latency,
+            LOCAL_LATENCY);
+  }
+
+  private Fault keepRecentCut(LongFunction<Runnable> request) {
+    long epoch = system.checker.getAnnouncedEpoch() - random.nextInt(8);
+    return system.checker.getAnnouncedWatermark().savedEpochs().contains(epoch)
+            && selectedEpochs.add(epoch)
+        ? new Fault("cut " + epoch, request.apply(epoch))
+        : null;
+  }
+
+  /** Starts the promoted services after the first promotion, with which any other must agree. */
+  private void acceptPromotion(Promotion result) {
+    pendingPromotionCount--;
+    if (promotion != null) {
+      requireTrue(
+          promotion.equals(result), "rule 16: the promotions %s and %s differ", promotion, result);
+      return;
+    }
+    promotion = result;
     long finalEpoch = promotion.finalWatermark().epoch();
     requireTrue(
         finalEpoch == system.checker.getSavedEpoch(),
         "rule 16: the final cut is %d, but the standbys show %d",
         finalEpoch,
         system.checker.getSavedEpoch());
-    return finalEpoch;
+    try {
+      system.startPromotedPrimary(finalEpoch);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

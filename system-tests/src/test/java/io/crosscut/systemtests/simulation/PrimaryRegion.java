@@ -1,7 +1,6 @@
 package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
-import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
 import io.crosscut.agent.Agent;
 import io.crosscut.coordinator.Coordinator;
@@ -12,6 +11,8 @@ import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.config.SourceTopology;
 import io.crosscut.core.platform.Address;
 import io.crosscut.core.source.BlobReference;
+import io.crosscut.core.source.MarkerJournal;
+import io.crosscut.core.topology.Generation;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.simulation.Simulation;
@@ -20,7 +21,6 @@ import io.crosscut.standins.log.ControlBlockDirectory;
 import io.crosscut.standins.store.BlobFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +35,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class PrimaryRegion {
   static final int INITIAL_STREAM_COUNT = 2;
   static final int MAX_STREAM_COUNT = 3;
+  private static final String PROMOTED_PREFIX = "promoted-";
+  static final List<String> PROMOTED_COORDINATOR_HOSTS =
+      SimulatedClusters.COORDINATORS.stream().map(name -> PROMOTED_PREFIX + name).toList();
 
   private static final Duration LINK_LATENCY = Duration.ofMillis(40);
   private static final Duration JITTER = Duration.ofMillis(1);
@@ -83,7 +86,12 @@ final class PrimaryRegion {
             .map(source -> source.name)
             .toList();
     for (int index = 0; index < parameters.clientCount(); index++) {
-      new ModelClient(simulation, config, parameters, activeSources, services::get).start();
+      ModelClient client =
+          new ModelClient(simulation, config, parameters, activeSources, services::get);
+      client.start();
+      if (index == 0 && parameters.hasBlobs() && simulation.getRandom().nextInt(6) == 0) {
+        client.uploadLargeBlob();
+      }
     }
   }
 
@@ -119,7 +127,8 @@ final class PrimaryRegion {
       tree.get(table)
           .forEach(
               node ->
-                  ((ObjectNode) node).put("address", "promoted-" + node.get("address").asString()));
+                  ((ObjectNode) node)
+                      .put("address", PROMOTED_PREFIX + node.get("address").asString()));
     }
     return Json.MAPPER.treeToValue(tree, ClusterConfig.class);
   }
@@ -138,27 +147,40 @@ final class PrimaryRegion {
     agentStarters.forEach(Runnable::run);
   }
 
-  /** Supplies the blob files that a restore would have written. */
-  void copyBlobsFrom(PrimaryRegion previous) throws IOException {
-    for (ExpectedSource source : sources) {
-      Path directory = config.getStandin(source.name).dataDirectory();
-      BlobFiles original =
-          new BlobFiles(previous.getHost(source).getDisk().openDirectly(), directory);
-      BlobFiles copy = new BlobFiles(getHost(source).getDisk().openDirectly(), directory);
-      copy.createDirectories();
-      for (BlobReference blob : source.getLineage().listBlobs()) {
-        ByteBuffer content = ByteBuffer.allocate((int) blob.size());
-        requireTrue(original.readBlob(blob.id(), 0, content), "blob %s is missing", blob.id());
-        try (BlobFiles.Writer writer = copy.openWriter(blob.id())) {
-          writer.writeChunk(0, content.flip());
-          writer.syncBlob();
-        }
+  /** Writes the blob files of the cut that {@code source} was restored from. */
+  void restoreBlobs(ExpectedSource source) throws IOException {
+    BlobFiles files =
+        new BlobFiles(
+            getHost(source).getDisk().openDirectly(),
+            config.getStandin(source.name).dataDirectory());
+    for (BlobReference blob :
+        new Lineage.Prefix(source.firstLineage, source.firstLineage.restoredCount).listBlobs()) {
+      files.createDirectories();
+      try (BlobFiles.Writer writer = files.openWriter(blob.id())) {
+        writer.writeChunk(
+            0, ByteBuffer.wrap(BlobUpload.createContent(blob.id(), (int) blob.size())));
+        writer.syncBlob();
       }
     }
   }
 
   ModelService getService(String source) {
     return services.get(source);
+  }
+
+  /** Call this just before the disk of {@code source} is replaced. */
+  void recordBreak(ExpectedSource source) throws IOException {
+    source.recordBreak(readLastMarkerEpoch(source));
+  }
+
+  long readLastMarkerEpoch(ExpectedSource source) throws IOException {
+    return MarkerJournal.readLastEpoch(
+        getHost(source).getDisk().openDirectly(),
+        config.findAgentOf(source.name).orElseThrow().dataDirectory());
+  }
+
+  boolean hasSealedService() {
+    return services.values().stream().anyMatch(ModelService::isSealed);
   }
 
   SimulatedHost getHost(ExpectedSource source) {
@@ -170,6 +192,10 @@ final class PrimaryRegion {
         new ExpectedSource(standin.name(), config.getTimeline(), restoredWrites);
     boolean addedLater = sources.size() >= parameters.sourceCount();
     sources.add(source);
+
+    if (parameters.hasExistingData() || source.timeline > 1) {
+      source.justifyCause(Generation.Cause.EXISTING_DATA);
+    }
     simulation
         .getNetwork()
         .setLatency(

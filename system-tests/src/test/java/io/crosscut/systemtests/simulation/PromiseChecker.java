@@ -40,6 +40,9 @@ final class PromiseChecker {
   /** The cuts whose hold the catalog has confirmed, and whose release nobody has requested. */
   final Set<Long> heldEpochs = new TreeSet<>();
 
+  /** Likewise for leases, which also stop the floor. */
+  final Set<Long> leasedEpochs = new TreeSet<>();
+
   private final Simulation simulation;
   private final ClusterConfig config;
   private final Map<String, Replica> replicas = new LinkedHashMap<>();
@@ -82,7 +85,7 @@ final class PromiseChecker {
     return replicas.values().stream()
         .allMatch(
             replica ->
-                getRestorableCuts().subtract(replica.image.getHeldCuts()).findFirstPresent(0)
+                getRestorableCuts().subtract(replica.image.findRepairedCuts()).findFirstPresent(0)
                     > epoch);
   }
 
@@ -121,6 +124,13 @@ final class PromiseChecker {
   /** Checks a reading that was requested when {@code earlier} had been announced. */
   void checkReading(WatermarkReader.Reading reading, Watermark earlier, long readerNanos) {
     Watermark watermark = reading.watermark();
+    if (!reading.confirmed()
+        && watermark.timeline() < saved.timeline()
+        && !announced.savedEpochs().contains(watermark.epoch())) {
+      // A node that has missed the fence can show a cut that was never announced, and that the
+      // promotion has dropped.
+      return;
+    }
     long lossWindowNanos = savedCuts.computeLossWindowNanos(watermark.epoch());
     reading
         .computeProvenAgeNanos(readerNanos)
@@ -200,7 +210,7 @@ final class PromiseChecker {
         expected.getRetention());
     for (IntervalSet.Range range : saved.savedEpochs().subtract(previousEpochs).listRanges()) {
       for (long epoch = range.first(); epoch <= range.last(); epoch++) {
-        savedCuts.addCut(epoch);
+        savedCuts.addCut(epoch, !saved.savedEpochs().contains(epoch - 1));
       }
     }
     requireTrue(
@@ -211,6 +221,10 @@ final class PromiseChecker {
         heldEpochs.stream().allMatch(restorable::contains),
         "rule 14: one of the held cuts %s has expired",
         heldEpochs);
+    requireTrue(
+        leasedEpochs.stream().allMatch(epoch -> epoch >= expected.getRetention().floorEpoch()),
+        "rule 14: the floor has passed one of the leased cuts %s",
+        leasedEpochs);
     savedCuts.checkExpiry(expected.getRetention().floorEpoch(), config.getRetention());
   }
 

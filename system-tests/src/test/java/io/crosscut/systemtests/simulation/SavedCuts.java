@@ -2,43 +2,59 @@ package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
+import io.crosscut.core.topology.HistoryBreak;
+import io.crosscut.core.topology.Topology;
 import io.crosscut.simulation.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The content of every saved cut, checked for closure and containment when it is added. */
 final class SavedCuts {
-  private record SavedCut(Map<String, Lineage.Prefix> content, long savedAtNanos) {}
+  private record SavedCut(Map<ExpectedSource, Lineage.Prefix> content, long savedAtNanos) {}
 
   private final Simulation simulation;
   private final ExpectedBackup expected;
   private final NavigableMap<Long, SavedCut> cuts = new TreeMap<>();
-  private long firstUnclosedEpoch = Long.MAX_VALUE;
+
+  /** For each source, the first cut that a break of it must flag. */
+  private final Map<ExpectedSource, Long> firstUnclosedEpochs = new LinkedHashMap<>();
 
   SavedCuts(Simulation simulation, ExpectedBackup expected) {
     this.simulation = simulation;
     this.expected = expected;
   }
 
-  void addCut(long epoch) throws IOException {
-    Map<String, Lineage.Prefix> content = expected.restoreCut(epoch);
-    Map<String, Lineage.Prefix> previous =
+  void addCut(long epoch, boolean followsGap) throws IOException {
+    requireTrue(
+        !followsGap || expected.getTopology().findNextGenerationEpoch(epoch - 1) == epoch,
+        "P3: a gap precedes cut %d, at which no generation starts",
+        epoch);
+    Map<ExpectedSource, Lineage.Prefix> content = expected.restoreCut(epoch);
+    Map<ExpectedSource, Lineage.Prefix> previous =
         cuts.lowerKey(epoch) == null ? Map.of() : cuts.lowerEntry(epoch).getValue().content();
     cuts.put(epoch, new SavedCut(content, simulation.getNowNanos()));
     content.forEach(
         (source, prefix) -> {
+          if (prefix.lineage().breakCount > 0) {
+            source.checkBreaksBefore(prefix.lineage(), epoch, expected.getTopology());
+            firstUnclosedEpochs.merge(source, epoch, Math::min);
+          }
           Lineage.Prefix before = previous.get(source);
           int checkedCount =
-              before != null && before.lineage().equals(prefix.lineage()) ? before.count() : 0;
+              before != null && before.lineage().equals(prefix.lineage())
+                  ? before.count()
+                  : prefix.lineage().restoredCount;
           requireTrue(
               checkedCount <= prefix.count(),
               "P3: cut %d lacks writes of %s that the cut before it has",
               epoch,
-              source);
+              source.name);
           prefix
               .getWrites()
               .subList(checkedCount, prefix.count())
@@ -46,7 +62,7 @@ final class SavedCuts {
         });
   }
 
-  Map<String, Lineage.Prefix> getContent(long epoch) {
+  Map<ExpectedSource, Lineage.Prefix> getContent(long epoch) {
     requireTrue(
         epoch == 0 || cuts.containsKey(epoch),
         "P1: cut %d was reported, but no disk has its watermark",
@@ -82,28 +98,60 @@ final class SavedCuts {
         floorEpoch);
   }
 
-  /** Checks that a break flags every cut that is not closed. */
-  void checkBreakIsFlagged() {
-    requireTrue(
-        firstUnclosedEpoch == Long.MAX_VALUE
-            || !expected.getTopology().listBreaksBefore(firstUnclosedEpoch).isEmpty(),
-        "rule 12: cut %d is not closed, and %s does not flag it",
-        firstUnclosedEpoch,
-        expected.getTopology().listBreaksBefore(Long.MAX_VALUE));
+  /**
+   * Checks that a source's own break flags every cut that it has left unclosed. A fence can precede
+   * the report of a break, which is then lost.
+   */
+  void checkBreaksAreFlagged() {
+    Topology topology = expected.getTopology();
+    firstUnclosedEpochs.forEach(
+        (source, epoch) -> {
+          List<HistoryBreak> breaks = source.listBreaks(topology);
+          requireTrue(
+              topology.listBreaksBefore(epoch).stream().anyMatch(breaks::contains)
+                  || (breaks.isEmpty() && source.timeline < topology.timeline()),
+              "rule 12: a break of %s must flag cut %d, but its breaks are %s",
+              source.name,
+              epoch,
+              breaks);
+        });
   }
 
-  private void checkDependencies(long epoch, Map<String, Lineage.Prefix> content, Write write) {
+  /**
+   * Checks that cut {@code epoch} has every acknowledged write of those of its sources that kept
+   * their disk.
+   */
+  void checkCutIsLossless(long epoch) {
+    getContent(epoch)
+        .forEach(
+            (source, prefix) ->
+                requireTrue(
+                    source.isBroken()
+                        || !expected.isInCut(source, epoch)
+                        || prefix.findOldestMissingAcknowledgementNanos() == Write.NEVER,
+                    "rule 16: cut %d ended a planned switchover, but lacks an acknowledged write of"
+                        + " %s",
+                    epoch,
+                    source.name));
+  }
+
+  private void checkDependencies(
+      long epoch, Map<ExpectedSource, Lineage.Prefix> content, Write write) {
+    int timeline = content.keySet().iterator().next().timeline;
     for (Write dependency : write.dependencies) {
-      Lineage.Prefix prefix = content.get(dependency.source);
-      if (prefix == null || !prefix.contains(dependency)) {
+      ExpectedSource source = expected.getSource(timeline, dependency.source);
+      Lineage.Prefix prefix = content.get(source);
+      if (!prefix.contains(dependency)) {
+        // Only a write on the other side of a break may be absent. A reboot without the journal
+        // lowers open_epoch, which is a break too.
         requireTrue(
-            expected.getSources().stream()
-                .anyMatch(source -> source.isBroken() && source.name.equals(dependency.source)),
+            (source.isBroken() && !prefix.lineage().getContent().contains(dependency))
+                || source.hasLostJournal(),
             "P2: cut %d has %s, but lacks its dependency %s",
             epoch,
             write,
             dependency);
-        firstUnclosedEpoch = Math.min(firstUnclosedEpoch, epoch);
+        firstUnclosedEpochs.merge(source, epoch, Math::min);
       }
     }
   }

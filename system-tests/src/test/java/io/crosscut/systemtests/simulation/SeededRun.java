@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.catalog.WatermarkReader;
 import io.crosscut.coordinator.Coordinator;
+import io.crosscut.core.protocol.DecisionProtocol.Promotion;
+import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,13 +28,15 @@ final class SeededRun {
       long writeCount,
       int faultCount,
       long convergenceMs,
-      boolean diverged,
+      long divergedSourceCount,
       boolean promoted,
       long seededGenerationCount,
-      int compactedBaseCount) {}
+      int compactedBaseCount,
+      int multipartBaseCount) {}
 
   private static final long SERIALIZING_SEED_INTERVAL = 10;
   private static final long LONG_RUN_SEED_INTERVAL = 500;
+  private static final long EXPIRY_CHECK_SEED_INTERVAL = 4;
   private static final int LONG_RUN_MS = 80_000;
   private static final long SNAPSHOT_EPOCH = 2;
   private static final Duration DELAY_AFTER_SNAPSHOT = Duration.ofMillis(300);
@@ -46,7 +50,7 @@ final class SeededRun {
   private final SystemParameters parameters;
   private final SimulatedSystem system;
   private final OperatorActions operator;
-  private long convergenceMs;
+
   private final List<String> trace = new ArrayList<>();
 
   private SeededRun(long seed) {
@@ -63,9 +67,11 @@ final class SeededRun {
 
   /**
    * Runs {@code seed}, and throws an {@link AssertionError} that lists its faults if a check fails.
+   *
+   * @param faultTypes empty for a random subset
    */
-  static Result runSeed(long seed) {
-    return new SeededRun(seed).runPhases();
+  static Result runSeed(long seed, List<FaultType> faultTypes) {
+    return new SeededRun(seed).runPhases(faultTypes);
   }
 
   /** A long run has enough epochs for Raft snapshots, store checkpoints and journal trimming. */
@@ -73,22 +79,26 @@ final class SeededRun {
     return seed % LONG_RUN_SEED_INTERVAL == LONG_RUN_SEED_INTERVAL - 1;
   }
 
-  private Result runPhases() {
+  private Result runPhases(List<FaultType> faultTypes) {
     try {
-      injectFaults();
-      if (system.promoting) {
-        system.startPromotedPrimary(operator.awaitPromotions(TIMEOUT));
-      } else {
-        system.findBrokenSource().ifPresent(this::reseedBrokenSource);
-        system.runUntil(
-            "the operator's requests have finished", operator.getOperator()::isIdle, TIMEOUT);
-      }
-      awaitFreshCut();
-      system.checker.savedCuts.checkBreakIsFlagged();
+      injectFaults(
+          faultTypes.isEmpty() ? FaultType.selectTypes(simulation.getRandom()) : faultTypes);
+      long convergenceMs = awaitConvergence().toMillis();
       repairDamage();
       long lastEpoch = system.checker.getSavedEpoch();
       system.runUntilReplicated(lastEpoch, TIMEOUT);
       RestoreCheck.checkAllStandbys(system, lastEpoch);
+      if (parameters.retentionS() != null
+          && (seed % EXPIRY_CHECK_SEED_INTERVAL == 0 || operator.findPromotion().isPresent())) {
+        system.runUntilFreed(lastEpoch, TIMEOUT);
+      }
+      system.checker.savedCuts.checkBreaksAreFlagged();
+      operator
+          .findPromotion()
+          .filter(Promotion::sealed)
+          .ifPresent(
+              promotion ->
+                  system.checker.savedCuts.checkCutIsLossless(promotion.finalWatermark().epoch()));
       return new Result(
           simulation.getScheduledEventCount(),
           NANOSECONDS.toMillis(simulation.getNowNanos()),
@@ -98,12 +108,13 @@ final class SeededRun {
               .sum(),
           trace.size(),
           convergenceMs,
-          system.findBrokenSource().isPresent(),
-          system.promoting,
+          system.checker.expected.getSources().stream().filter(ExpectedSource::isBroken).count(),
+          operator.findPromotion().isPresent(),
           system.checker.expected.getTopology().sources().stream()
               .mapToLong(source -> source.generations().size() - 1)
               .sum(),
-          system.checker.expected.getCompactedBaseCount());
+          system.checker.expected.getCompactedBaseCount(),
+          system.checker.expected.getMultipartBaseCount());
     } catch (AssertionError | IOException | RuntimeException e) {
       String message = String.valueOf(e.getMessage());
       throw new AssertionError(
@@ -117,7 +128,7 @@ final class SeededRun {
     }
   }
 
-  private void injectFaults() {
+  private void injectFaults(List<FaultType> faultTypes) {
     RandomGenerator random = simulation.getRandom();
     system.runUntilReplicated(SNAPSHOT_EPOCH, TIMEOUT);
     DiskLossFaults diskLosses = new DiskLossFaults(system);
@@ -128,37 +139,64 @@ final class SeededRun {
             system,
             diskLosses,
             operator,
+            faultTypes,
             Duration.ofMillis((isLongRun() ? 1600L : 200L) << random.nextInt(4)),
             trace);
     simulation.setPreemptionProbability(
         PREEMPTION_PROBABILITIES[random.nextInt(PREEMPTION_PROBABILITIES.length)]);
     injector.start();
     simulation.runFor(Duration.ofMillis(isLongRun() ? LONG_RUN_MS : random.nextInt(2000, 8000)));
+    if (operator.findPromotion().isPresent()) {
+      simulation.runFor(Duration.ofMillis(random.nextInt(3000)));
+    }
     injector.stop();
     simulation.setPreemptionProbability(0);
   }
 
-  private void awaitFreshCut() {
+  /**
+   * Returns the time from the end of the faults to a fresh cut. The operator reseeds a source only
+   * after it has been reported as diverged for {@link #OBSERVATION_TIME}, which does not count.
+   */
+  private Duration awaitConvergence() {
     long healedAtNanos = simulation.getNowNanos();
-    system.runUntil(
-        "an announced cut has every write from before the last fault ended, and is proven to be"
-            + " fresh",
-        () ->
-            hasCurrentLineages()
-                && system.checker.savedCuts.computeLossWindowNanos(
-                        system.checker.getAnnouncedEpoch())
-                    < simulation.getNowNanos() - healedAtNanos
-                && hasThreeWorkingCoordinators()
-                && isLatestReadingFresh(),
-        TIMEOUT);
-    convergenceMs = NANOSECONDS.toMillis(simulation.getNowNanos() - healedAtNanos);
+    Duration elapsed = Duration.ZERO;
+    while (true) {
+      long startNanos = simulation.getNowNanos();
+      system.runUntil(
+          "an announced cut has every write from before the last fault ended, and is proven to be"
+              + " fresh",
+          () ->
+              system.listDivergedSources().isEmpty()
+                  ? operator.isIdle() && hasConverged(healedAtNanos)
+                  : !operator.getOperator().isChangingTopology(),
+          TIMEOUT.minus(elapsed));
+      elapsed = elapsed.plusNanos(simulation.getNowNanos() - startNanos);
+      if (system.listDivergedSources().isEmpty()) {
+        return elapsed;
+      }
+      simulation.runFor(OBSERVATION_TIME);
+      system.listDivergedSources().forEach(operator::reseedSource);
+    }
   }
 
-  private boolean hasCurrentLineages() {
-    Map<String, Lineage.Prefix> content =
-        system.checker.savedCuts.getContent(system.checker.getAnnouncedEpoch());
+  private boolean hasConverged(long healedAtNanos) {
+    long epoch = system.checker.getAnnouncedEpoch();
+    Map<ExpectedSource, Lineage.Prefix> content = system.checker.savedCuts.getContent(epoch);
     return system.getPrimary().sources.stream()
-        .allMatch(source -> content.get(source.name).lineage().equals(source.getLineage()));
+            .allMatch(
+                source ->
+                    content.containsKey(source)
+                        && content.get(source).lineage().lastEpoch == Long.MAX_VALUE)
+        && system.checker.expected.getTopology().listCurrentSources().stream()
+            .allMatch(
+                source ->
+                    source.state() == SourceHistory.State.ACTIVE
+                        && source.generations().getLast().firstEpoch() <= epoch)
+        && system.checker.savedCuts.computeLossWindowNanos(epoch)
+            < simulation.getNowNanos() - healedAtNanos
+        && !system.getPrimary().hasSealedService()
+        && hasThreeWorkingCoordinators()
+        && isLatestReadingFresh();
   }
 
   /** A verification during the faults may not have reached the damaged node. */
@@ -185,17 +223,5 @@ final class SeededRun {
             .allMatch(
                 report ->
                     report.provenAgeNanos() != null && report.provenAgeNanos() < FRESH_AGE_NANOS);
-  }
-
-  /** A reseed that was requested during the faults may already have accepted the break. */
-  private void reseedBrokenSource(ExpectedSource source) {
-    system.runUntil(
-        "the standbys have the break of " + source.name,
-        () ->
-            system.checker.expected.getTopology().listBreaksBefore(Long.MAX_VALUE).stream()
-                .anyMatch(historyBreak -> historyBreak.source().equals(source.name)),
-        TIMEOUT);
-    simulation.runFor(OBSERVATION_TIME);
-    operator.getOperator().reseedSource(source.name);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
+import io.crosscut.core.topology.Generation;
 import io.crosscut.standins.backlog.ObsoleteBlob;
 import io.crosscut.standins.backlog.TrimmableState;
 import io.crosscut.standins.backlog.Trimmer;
@@ -24,6 +25,7 @@ final class ServiceMaintenance implements TrimmableState {
   private final CommitLog log;
   private final Supplier<FlushedState> revealedState;
   private final BooleanSupplier hasAgent;
+  private final ExpectedSource source;
   private final Trimmer trimmer;
   private final Worker thread;
   private FlushedState flushedState;
@@ -34,7 +36,9 @@ final class ServiceMaintenance implements TrimmableState {
       CommitLog log,
       FlushedState flushedState,
       Supplier<FlushedState> revealedState,
-      BooleanSupplier hasAgent) {
+      BooleanSupplier hasAgent,
+      ExpectedSource source) {
+    this.source = source;
     this.platform = platform;
     this.standin = standin;
     this.log = log;
@@ -69,8 +73,14 @@ final class ServiceMaintenance implements TrimmableState {
     flushedState = state;
   }
 
+  /** The trimmer calls this whenever it measures the backlog from {@code position}. */
   @Override
   public long readObsoleteBytes(long position) {
+    if (log.getCheckpoint().position() - position > standin.getBacklogLimitBytes()) {
+      source.justifyCause(Generation.Cause.BACKLOG_DROPPED);
+      // A log that is trimmed before the first marker looks like existing data.
+      source.justifyCause(Generation.Cause.EXISTING_DATA);
+    }
     return 0;
   }
 

@@ -1,9 +1,14 @@
 package io.crosscut.systemtests.simulation;
 
+import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.catalog.WatermarkReader;
 import io.crosscut.catalog.decision.DecisionSession;
+import io.crosscut.catalog.decision.LeaseRenewer;
+import io.crosscut.catalog.decision.SealEvidence;
+import io.crosscut.catalog.decision.SealRequester;
+import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.epoch.TopologyClient;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.Verification;
@@ -14,9 +19,10 @@ import io.crosscut.core.topology.TopologyChange;
 import io.crosscut.core.topology.TopologyChange.DefineSources;
 import io.crosscut.core.topology.TopologyChange.RequestReseed;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,13 +31,17 @@ import java.util.function.Supplier;
 /** Sends an operator's requests with the production clients, and checks their results. */
 final class SimulatedOperator {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final long SEAL_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   private final SimulatedSystem system;
+
+  /** The timeline of each unfinished topology change. A fenced timeline may never answer. */
+  private final List<Integer> changingTimelines = new ArrayList<>();
+
   private Platform platform;
   private DecisionSession decisions;
   private WatermarkReader reader;
   private int pendingCount;
-  private Promotion promotion;
 
   SimulatedOperator(SimulatedSystem system, String host) {
     this.system = system;
@@ -42,61 +52,68 @@ final class SimulatedOperator {
   }
 
   boolean isIdle() {
-    return pendingCount == 0;
+    return pendingCount == changingTimelines.size() && !isChangingTopology();
   }
 
-  /** Returns the result of {@link #promoteTimeline}, or null. */
-  Promotion getPromotion() {
-    return promotion;
+  boolean isChangingTopology() {
+    return changingTimelines.contains(system.getPrimary().config.getTimeline());
   }
 
   /** Holds a cut, and returns the action that releases it. A cut that has expired is refused. */
   Runnable holdCut(long epoch) {
-    CompletableFuture<Void> placed = new CompletableFuture<>();
-    sendRequest(
+    return keepCut(
+        epoch,
+        system.checker.heldEpochs,
         () -> getDecisions().holdCut(epoch),
-        _ -> {
-          system.checker.heldEpochs.add(epoch);
-          placed.complete(null);
-        },
-        () -> {});
-    return () -> {
-      var _ =
-          placed.thenRun(
-              () -> {
-                system.checker.heldEpochs.remove(epoch);
-                sendRequest(() -> getDecisions().releaseHold(epoch), _ -> {}, () -> {});
-              });
-    };
+        _ -> getDecisions().releaseHold(epoch));
+  }
+
+  /** Acts like {@link #holdCut} with a lease. */
+  Runnable leaseCut(long epoch) {
+    return keepCut(
+        epoch,
+        system.checker.leasedEpochs,
+        () -> getDecisions().acquireLease(epoch, "simulation"),
+        LeaseRenewer::releaseLease);
+  }
+
+  /** Seals the sources, and returns the action that cancels the request. */
+  Runnable requestSeal() {
+    int timeline = system.getPrimary().config.getTimeline();
+    CompletableFuture<SealRequester> requester =
+        CompletableFuture.supplyAsync(() -> getDecisions().requestSeal(timeline), platform.loop());
+    return () ->
+        sendRequest(() -> requester.thenCompose(SealRequester::cancelSeal), _ -> {}, () -> {});
   }
 
   void growTopology() {
-    changeTopology(_ -> DefineSources.fromConfig(system.getPrimary().config));
+    DefineSources change = DefineSources.fromConfig(system.getPrimary().config);
+    changeTopology(_ -> change, () -> {});
   }
 
-  void reseedSource(String source) {
+  void reseedSource(ExpectedSource source) {
+    source.beginReseedRequest();
     changeTopology(
         topology ->
             new RequestReseed(
-                source,
+                source.name,
                 topology
-                    .findSource(topology.timeline(), source)
+                    .findSource(source.timeline, source.name)
                     .orElseThrow()
                     .generations()
                     .getLast()
-                    .firstEpoch()));
+                    .firstEpoch()),
+        source::endReseedRequest);
   }
 
-  /** Repeats a promotion until it succeeds. */
-  void promoteTimeline(UUID ownerId) {
-    sendRequest(
-        () ->
-            getDecisions()
-                .promoteTimeline(
-                    new DecisionSession.PromotionRequest(
-                        2, ownerId, "simulation", null, Duration.ofSeconds(2))),
-        result -> promotion = result,
-        () -> promoteTimeline(ownerId));
+  /** Repeats an unplanned promotion until it succeeds. */
+  void promoteTimeline(Consumer<Promotion> callback) {
+    sendRequest(() -> requestPromotion(null), callback, () -> promoteTimeline(callback));
+  }
+
+  /** Repeats the steps of {@code PlannedSwitchover}, which blocks, until they succeed. */
+  void switchTimeline(Consumer<Promotion> callback) {
+    platform.loop().execute(() -> promoteWhenSealed(getDecisions().requestSeal(1), callback));
   }
 
   void verifyStandbys() {
@@ -112,17 +129,82 @@ final class SimulatedOperator {
     }
   }
 
-  private void changeTopology(Function<Topology, TopologyChange> factory) {
+  private void promoteWhenSealed(SealRequester requester, Consumer<Promotion> callback) {
+    Runnable retry =
+        () ->
+            platform
+                .loop()
+                .schedule(SEAL_POLL_INTERVAL_NANOS, () -> promoteWhenSealed(requester, callback));
+    Optional<SealEvidence> evidence = requester.findEvidence();
+    if (evidence.isEmpty()) {
+      retry.run();
+      return;
+    }
+    sendRequest(
+        () -> getReader().readWatermark(0, Duration.ZERO),
+        reading -> {
+          if (evidence.get().coversReading(reading, platform.clock().getMonotonicNanos())
+              && system.checker.expected.isCutSealed(reading.watermark().epoch())) {
+            sendRequest(
+                () -> requestPromotion(evidence.get()),
+                callback.andThen(_ -> sendRequest(requester::cancelSeal, _ -> {}, () -> {})),
+                retry);
+          } else {
+            retry.run();
+          }
+        },
+        retry);
+  }
+
+  private CompletableFuture<Promotion> requestPromotion(SealEvidence seal) {
+    return getDecisions()
+        .promoteTimeline(
+            new DecisionSession.PromotionRequest(
+                2, platform.clock().getBootId(), "simulation", seal, Duration.ofSeconds(2)));
+  }
+
+  /** Has {@code epoch} in {@code keptEpochs} from the grant until the request to release it. */
+  private <T, R> Runnable keepCut(
+      long epoch,
+      Set<Long> keptEpochs,
+      Supplier<CompletableFuture<T>> acquisition,
+      Function<T, CompletableFuture<R>> release) {
+    CompletableFuture<T> granted = new CompletableFuture<>();
+    sendRequest(
+        acquisition,
+        grant -> {
+          keptEpochs.add(epoch);
+          granted.complete(grant);
+        },
+        () -> {});
+    return () -> {
+      var _ =
+          granted.thenAccept(
+              grant -> {
+                keptEpochs.remove(epoch);
+                sendRequest(() -> release.apply(grant), _ -> {}, () -> {});
+              });
+    };
+  }
+
+  private void changeTopology(Function<Topology, TopologyChange> factory, Runnable callback) {
+    ClusterConfig config = system.getPrimary().config;
+    changingTimelines.add(config.getTimeline());
+    Runnable completion =
+        () -> {
+          changingTimelines.remove((Object) config.getTimeline());
+          callback.run();
+        };
     sendRequest(
         () ->
             TopologyClient.submitChange(
-                platform,
-                system.getPrimary().config,
-                TIMEOUT,
-                topology -> Optional.of(factory.apply(topology))),
-        _ -> {},
+                platform, config, TIMEOUT, topology -> Optional.of(factory.apply(topology))),
+        _ -> completion.run(),
         () -> {
-          throw new AssertionError("the coordinators refused a valid topology change");
+          requireTrue(
+              config.getTimeline() < system.getPrimary().config.getTimeline(),
+              "the coordinators refused a valid topology change");
+          completion.run();
         });
   }
 

@@ -4,15 +4,20 @@ import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 
 import io.crosscut.catalog.WatermarkReader;
 import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.config.SourceTopology;
+import io.crosscut.core.protocol.ShippingProtocol.AgentState;
+import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.simulation.Simulation;
 import io.crosscut.standby.Standby;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +27,13 @@ import java.util.stream.Stream;
 final class SimulatedSystem {
 
   static final List<String> READERS = List.of("reader-0", "reader-1");
+
+  /** The hosts from which a standby can learn of a promotion. */
+  static final List<String> PROMOTION_HOSTS =
+      Stream.of(STANDBYS, READERS, PrimaryRegion.PROMOTED_COORDINATOR_HOSTS)
+          .flatMap(List::stream)
+          .toList();
+
   static final boolean VERBOSE = Boolean.getBoolean("simulation.verbose");
 
   private static final Duration TIME_WITHOUT_BACKUP = Duration.ofSeconds(2);
@@ -34,7 +46,9 @@ final class SimulatedSystem {
               "io.crosscut.consensus",
               "io.crosscut.coordinator",
               "io.crosscut.core.epoch",
+              "io.crosscut.core.net",
               "io.crosscut.standby",
+              "io.crosscut.standins.backlog",
               "io.crosscut.standins.log")
           .forEach(name -> System.setProperty("org.slf4j.simpleLogger.log." + name, "off"));
     }
@@ -43,11 +57,13 @@ final class SimulatedSystem {
   final Simulation simulation;
   final PromiseChecker checker;
 
-  /** Whether an operator has started a promotion. */
-  boolean promoting;
-
   private final SystemParameters parameters;
   private final List<SimulatedNode> standbys;
+  private final Map<String, Standby> runningStandbys = new HashMap<>();
+
+  /** The newest timeline comes first. */
+  private final List<PrimaryRegion> regions = new ArrayList<>();
+
   private PrimaryRegion primary;
   private WatermarkReader.Reading latestReading;
 
@@ -69,7 +85,8 @@ final class SimulatedSystem {
                     new SimulatedNode(
                         name,
                         simulation.getHost(name),
-                        platform -> Standby.start(platform, config, name)))
+                        platform ->
+                            runningStandbys.put(name, Standby.start(platform, config, name))))
             .toList();
     for (String name : READERS) {
       simulation
@@ -89,27 +106,67 @@ final class SimulatedSystem {
 
   /** Starts services with the state of cut {@code finalEpoch} on new hosts, and backs them up. */
   void startPromotedPrimary(long finalEpoch) throws IOException {
-    PrimaryRegion previous = primary;
+
     startPrimary(
         checker.expected.getTopology().listSourcesAt(finalEpoch).stream()
             .map(source -> source.getDefinitionAt(finalEpoch))
             .toList(),
         2,
-        checker.savedCuts.getContent(finalEpoch));
-    primary.copyBlobsFrom(previous);
+        checker.savedCuts.getContent(finalEpoch).entrySet().stream()
+            .collect(Collectors.toMap(entry -> entry.getKey().name, Map.Entry::getValue)));
+    for (ExpectedSource source : primary.sources) {
+      primary.restoreBlobs(source);
+    }
     primary.startBackup(primary.config);
   }
 
   List<SimulatedNode> listNodes() {
-    return Stream.concat(primary.nodes.stream(), standbys.stream()).toList();
+    return Stream.concat(
+            regions.stream().flatMap(region -> region.nodes.stream()), standbys.stream())
+        .toList();
+  }
+
+  List<String> listHosts() {
+    return Stream.concat(regions.stream().map(region -> region.hosts), Stream.of(STANDBYS, READERS))
+        .flatMap(List::stream)
+        .toList();
   }
 
   SimulatedNode getNode(String name) {
     return listNodes().stream().filter(node -> node.name.equals(name)).findFirst().orElseThrow();
   }
 
-  Optional<ExpectedSource> findBrokenSource() {
-    return primary.sources.stream().filter(ExpectedSource::isBroken).findFirst();
+  /** Returns the sources that both the topology and their agent's report show as diverged. */
+  List<ExpectedSource> listDivergedSources() {
+    return primary.sources.stream()
+        .filter(
+            source ->
+                checker
+                    .expected
+                    .getTopology()
+                    .findSource(source.timeline, source.name)
+                    .filter(history -> history.state() == SourceHistory.State.DIVERGED)
+                    .isPresent())
+        .filter(
+            source ->
+                latestReading.reports().stream()
+                    .flatMap(report -> report.sources().stream())
+                    .anyMatch(
+                        report ->
+                            report.source().equals(source.name)
+                                && report.agent() != null
+                                && report.agent().state() == AgentState.DIVERGED))
+        .toList();
+  }
+
+  /** Edits {@code disk_limit_bytes} of a running standby. */
+  void setDiskLimit(String name, long limitBytes) {
+    StandbyConfig standby = primary.config.getStandby(name);
+    runningStandbys
+        .get(name)
+        .updateConfig(
+            primary.config,
+            new StandbyConfig(name, standby.address(), null, standby.dataDirectory(), limitBytes));
   }
 
   boolean isInTopology(ExpectedSource source) {
@@ -128,6 +185,19 @@ final class SimulatedSystem {
             checker.getAnnouncedEpoch() >= epoch
                 && checker.isFullyReplicated(
                     Math.max(epoch, checker.getRestorableCuts().findFirstPresent(epoch))),
+        timeout);
+  }
+
+  /**
+   * Runs until no standby has data from before cut {@code epoch}, or an orphaned lease stops the
+   * floor.
+   */
+  void runUntilFreed(long epoch, Duration timeout) {
+    runUntil(
+        "the standbys have deleted the data before cut " + epoch,
+        () ->
+            !checker.expected.getRetention().leasedEpochs().isEmpty()
+                || STANDBYS.stream().noneMatch(name -> checker.getImage(name).hasDataBefore(epoch)),
         timeout);
   }
 
@@ -158,6 +228,7 @@ final class SimulatedSystem {
             parameters,
             PrimaryRegion.createConfig(parameters, sources, timeline),
             restoredCut);
+    regions.addFirst(primary);
     primary.sources.forEach(checker.expected::addSource);
   }
 }

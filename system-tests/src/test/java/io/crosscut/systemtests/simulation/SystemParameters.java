@@ -29,24 +29,34 @@ record SystemParameters(
     Long backlogLimitBytes,
     boolean hasExistingData,
     boolean growsTopology) {
+  private static final int RECORD_OVERHEAD_BYTES = 60;
+
   static SystemParameters createRandom(RandomGenerator random, int epochIntervalMs) {
     int sourceCount = random.nextInt(2, 4);
     boolean hasBlobs = random.nextInt(4) == 0;
     boolean expires = random.nextBoolean();
+    int clientCount = random.nextInt(2, 5);
+    int maxThinkTimeMs = random.nextInt(5, 60);
+    int valueBytes = random.nextInt(8, 200);
+    // Two requests in three are writes, and each goes to one of at least two sources.
+    long sourceBytesPerSecond =
+        clientCount * 2000L / maxThinkTimeMs * (valueBytes + RECORD_OVERHEAD_BYTES) / 3;
     return new SystemParameters(
         epochIntervalMs,
         sourceCount,
         random.nextInt(2, sourceCount + 1),
         random.nextInt(3) == 0,
         hasBlobs,
-        random.nextInt(2, 5),
-        random.nextInt(5, 60),
-        random.nextInt(8, 200),
+        clientCount,
+        maxThinkTimeMs,
+        valueBytes,
         random.nextInt(1, 60),
         random.nextBoolean() ? 4_000_000 : 100_000_000,
         expires ? random.nextDouble(0.2, 1.5) : null,
-        expires && !hasBlobs && epochIntervalMs == 100 ? 2_000_000L : null,
-        random.nextInt(3) == 0 ? random.nextLong(6_000, 30_000) : null,
+        expires ? (hasBlobs ? 500_000_000L : 200_000_000L) / epochIntervalMs : null,
+        random.nextInt(3) == 0
+            ? random.nextLong(sourceBytesPerSecond * 3 / 2, sourceBytesPerSecond * 3)
+            : null,
         random.nextInt(6) == 0,
         random.nextInt(3) == 0);
   }

@@ -11,14 +11,15 @@ final class Write {
   final int streamIndex;
   final byte[] mutations;
 
-  /** The newest write of each source that the client had seen when it issued this one. */
+  /** The newest write of each lineage that the client had seen when it issued this one. */
   final List<Write> dependencies;
 
   /** The index in the source's history; -1 while the write is not part of it. */
   int logIndex = -1;
 
+  Lineage lineage;
   long position;
-  long appendedAtNanos;
+
   long acknowledgedAtNanos = NEVER;
   boolean revealed;
 

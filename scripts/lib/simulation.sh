@@ -1,0 +1,15 @@
+# shellcheck shell=bash
+
+# Builds the simulation's jars in system-tests/target/simulation, unless SIMULATION_CLASSPATH is set.
+build_simulation() {
+  [[ -z ${SIMULATION_CLASSPATH:-} ]] || return 0
+  rm -rf system-tests/target/simulation
+  mvn --batch-mode --quiet -Psimulation -pl system-tests -am -DskipTests package >&2
+  export SIMULATION_CLASSPATH="$PWD/system-tests/target/simulation/*"
+}
+
+# Runs seeds on class path $1. The other arguments are JVM options.
+run_seeds() {
+  "$JAVA_HOME/bin/java" -ea -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED \
+    --sun-misc-unsafe-memory-access=allow -cp "$@" io.crosscut.systemtests.simulation.SeedRunner
+}

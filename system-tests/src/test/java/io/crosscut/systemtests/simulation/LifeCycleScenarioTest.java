@@ -1,0 +1,213 @@
+package io.crosscut.systemtests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.simulation.SimulatedClusters;
+import io.crosscut.simulation.SimulatedDisk;
+import io.crosscut.simulation.SimulatedHost;
+import io.crosscut.simulation.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Fixed schedules that random faults reach too rarely, or that need a disk to stay small. */
+final class LifeCycleScenarioTest {
+  private static final long DISK_LIMIT_BYTES = 16_000_000;
+  private static final long BACKLOG_LIMIT_BYTES = 1_000_000;
+
+  /** The load writes more than {@link #DISK_LIMIT_BYTES} in this time, also without one source. */
+  private static final Duration DISK_FILLING_TIME = Duration.ofSeconds(25);
+
+  private static final Duration FAULT_DURATION = Duration.ofSeconds(3);
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private final Simulation simulation = new Simulation(1);
+  private SimulatedSystem system;
+  private OperatorActions operator;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesAfterOtherSourcesRanAheadForLongerThanTheDiskHolds(boolean losesDisk)
+      throws IOException {
+    startSystem(1);
+    ExpectedSource source = system.getPrimary().sources.getFirst();
+    if (losesDisk) {
+      system.getPrimary().recordBreak(source);
+      system.getPrimary().getHost(source).wipeDisk();
+    }
+    system.getPrimary().getHost(source).losePower();
+    simulation.runFor(DISK_FILLING_TIME);
+
+    system.listNodes().forEach(SimulatedNode::startIfStopped);
+    if (losesDisk) {
+      reseedWhenDiverged(source);
+    }
+    awaitFreshCut();
+  }
+
+  @Test
+  void savesCutsAsSpaceExpiresWhenTheRetentionExceedsTheDisk() {
+    startSystem(18);
+    system.runUntil(
+        "the standbys are full",
+        () -> getLossWindow().compareTo(FAULT_DURATION) > 0,
+        DISK_FILLING_TIME);
+    assertThat(system.getLatestReading().reports())
+        .allMatch(
+            report -> report.storage().full() && report.storage().usedBytes() <= DISK_LIMIT_BYTES);
+
+    system.runUntilReplicated(system.checker.getSavedEpoch() + 50, DISK_FILLING_TIME);
+  }
+
+  /** One of the three is the catalog's leader, which decides when the floor moves. */
+  @ParameterizedTest
+  @ValueSource(strings = {"standby-0", "standby-1", "standby-2"})
+  void expiresCutsWhileOneStandbyIsFull(String standby) {
+    startSystem(1);
+    system.setDiskLimit(standby, 1000);
+    simulation.runFor(FAULT_DURATION);
+    long epoch = system.checker.getSavedEpoch();
+    system.runUntil(
+        "cut " + epoch + " has expired",
+        () -> !system.checker.getRestorableCuts().contains(epoch),
+        TIMEOUT);
+
+    system.setDiskLimit(standby, DISK_LIMIT_BYTES);
+    awaitFreshCut();
+  }
+
+  @Test
+  void detectsOldSourceDiskWhileTheOnlyStandbyWithItsMarkersIsDown() throws IOException {
+    startSystem(60);
+    ExpectedSource source = system.getPrimary().sources.getFirst();
+    SimulatedHost host = system.getPrimary().getHost(source);
+    system.getNode("standby-1").getProcess().kill();
+    simulation.runFor(Duration.ofMillis(10));
+    SimulatedDisk.Snapshot oldDisk = host.getDisk().takeSnapshot();
+
+    simulation.runFor(Duration.ofSeconds(1));
+
+    system.getNode("standby-2").getProcess().kill();
+    wipeStandby("standby-0");
+    system.getPrimary().recordBreak(source);
+    host.rollBackDisk(oldDisk);
+    system.getPrimary().nodes.forEach(SimulatedNode::startIfStopped);
+    system.getNode("standby-1").startIfStopped();
+    simulation.runFor(FAULT_DURATION);
+
+    system.getNode("standby-2").startIfStopped();
+    reseedWhenDiverged(source);
+    awaitFreshCut();
+    system.checker.savedCuts.checkBreaksAreFlagged();
+  }
+
+  @Test
+  void staysSealedWhenAFencedStandbyLosesItsDisk() {
+    startSystem(60);
+    isolateFromPromotion("standby-2");
+    operator.switchTimeline();
+    system.runUntil(
+        "the switchover has finished", () -> operator.findPromotion().isPresent(), TIMEOUT);
+
+    system.getNode("standby-1").getProcess().kill();
+    wipeStandby("standby-0");
+    simulation.runFor(FAULT_DURATION);
+
+    system.checker.savedCuts.checkCutIsLossless(
+        operator.findPromotion().orElseThrow().finalWatermark().epoch());
+  }
+
+  @Test
+  void reseedsWithoutABreakWhenOnlyTheAgentLosesItsDirectory() {
+    startSystem(60);
+    ExpectedSource source = system.getPrimary().sources.getFirst();
+    assertThat(new DiskLossFaults(system).tryLoseAgentDirectory(source)).isTrue();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    system.listNodes().forEach(SimulatedNode::startIfStopped);
+    awaitFreshCut();
+    assertThat(source.listBreaks(system.checker.expected.getTopology())).isEmpty();
+  }
+
+  @Test
+  void freesAGenerationThatOnlyAnUnfencedStandbyKnew() {
+    startSystem(1);
+    isolateFromPromotion("standby-2");
+    operator.promoteTimeline();
+    operator.reseedSource(system.getPrimary().sources.getFirst());
+    simulation.runFor(FAULT_DURATION);
+
+    simulation.getNetwork().healAll();
+    awaitFreshCut();
+    system.runUntilFreed(system.checker.getSavedEpoch(), TIMEOUT);
+  }
+
+  @Test
+  void promotesWhenNoStandbyHasReceivedTheLastTopologyChange() {
+    startSystem(60);
+    simulation
+        .getNetwork()
+        .partition(system.getPrimary().coordinatorHosts, SimulatedClusters.STANDBYS);
+    operator.reseedSource(system.getPrimary().sources.getFirst());
+    simulation.runFor(Duration.ofSeconds(1));
+
+    operator.promoteTimeline();
+    system.runUntil(
+        "the promotion has finished", () -> operator.findPromotion().isPresent(), TIMEOUT);
+    awaitFreshCut();
+  }
+
+  private void isolateFromPromotion(String standby) {
+    simulation.getNetwork().partition(List.of(standby), SimulatedSystem.PROMOTION_HOSTS);
+  }
+
+  private void startSystem(double retentionS) {
+    simulation.getNetwork().setSerializationEnabled(false);
+    system =
+        new SimulatedSystem(
+            simulation,
+            new SystemParameters(
+                100,
+                3,
+                3,
+                false,
+                false,
+                2,
+                40,
+                16_000,
+                1,
+                4_000_000,
+                retentionS,
+                DISK_LIMIT_BYTES,
+                BACKLOG_LIMIT_BYTES,
+                false,
+                false));
+    operator = new OperatorActions(system);
+    system.runUntilReplicated(20, TIMEOUT);
+  }
+
+  private void wipeStandby(String name) {
+    simulation.getHost(name).wipeDisk();
+    system.checker.recordDiskLoss(name);
+    system.getNode(name).startIfStopped();
+  }
+
+  private void reseedWhenDiverged(ExpectedSource source) {
+    system.runUntil(
+        source.name + " is diverged", () -> system.listDivergedSources().contains(source), TIMEOUT);
+    operator.reseedSource(source);
+  }
+
+  private void awaitFreshCut() {
+    system.runUntil("the loss window is under 1 s", () -> getLossWindow().toSeconds() < 1, TIMEOUT);
+    system.runUntilReplicated(system.checker.getSavedEpoch(), TIMEOUT);
+  }
+
+  private Duration getLossWindow() {
+    return Duration.ofNanos(
+        system.checker.savedCuts.computeLossWindowNanos(system.checker.getAnnouncedEpoch()));
+  }
+}
