@@ -10,8 +10,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +22,17 @@ import org.jspecify.annotations.Nullable;
  * window, and the calling thread commits them in order.
  */
 final class RangeApplier implements Closeable {
-  /** A batch holds about 1 MiB of records. */
-  private static final int MAX_PENDING_BATCHES = 32;
+  /** At most about 32 MiB of records, and enough small deltas to copy several blobs at once. */
+  private static final int MAX_PENDING_FRAMES = 128;
+
+  /** More threads only contend on the profile counters of code that is not yet optimized. */
+  private static final Semaphore DECODER_PERMITS = new Semaphore(6, true);
 
   private record PendingBatch(
-      DecodedBatch batch, Future<Long> decoding, @Nullable DeltaManifest endedDelta) {}
+      DecodedBatch batch,
+      int frameCount,
+      Future<Long> decoding,
+      @Nullable DeltaManifest endedDelta) {}
 
   private final DeltaReader reader;
   private final SourceWriter writer;
@@ -32,6 +40,7 @@ final class RangeApplier implements Closeable {
   private final BlobCopier blobCopier;
   private final TaskScope decoders = new TaskScope(Executors.newVirtualThreadPerTaskExecutor());
   private final Deque<PendingBatch> pendingBatches = new ArrayDeque<>();
+  private int pendingFrameCount;
   private SourceProgress progress;
 
   RangeApplier(
@@ -74,16 +83,31 @@ final class RangeApplier implements Closeable {
               remainingSkipCount,
               blob -> blobCopier.startCopy(sequence, number, blob));
       Future<Long> decoding =
-          decoders.submitTask(() -> batch.addFrames(request.readContents(reader)));
+          decoders.submitTask(() -> decodeFrames(batch, request.readContents(reader)));
+      int frameCount = Math.max(1, request.endIndex() - request.firstIndex());
+      pendingFrameCount += frameCount;
       pendingBatches.addLast(
           new PendingBatch(
-              batch, decoding, request.endIndex() == frames.endIndex() ? manifest : null));
+              batch,
+              frameCount,
+              decoding,
+              request.endIndex() == frames.endIndex() ? manifest : null));
       if (remainingSkipCount > 0) {
         remainingSkipCount = Futures.awaitResult(decoding);
       }
-      if (pendingBatches.size() == MAX_PENDING_BATCHES) {
+      while (pendingFrameCount >= MAX_PENDING_FRAMES) {
         commitOldestBatch();
       }
+    }
+  }
+
+  private static long decodeFrames(DecodedBatch batch, List<byte[]> contents)
+      throws IOException, InterruptedException {
+    DECODER_PERMITS.acquire();
+    try {
+      return batch.addFrames(contents);
+    } finally {
+      DECODER_PERMITS.release();
     }
   }
 
@@ -91,6 +115,7 @@ final class RangeApplier implements Closeable {
     PendingBatch oldest = pendingBatches.getFirst();
     var _ = Futures.awaitResult(oldest.decoding());
     progress = oldest.batch().commitAfter(progress, oldest.endedDelta());
+    pendingFrameCount -= oldest.frameCount();
     pendingBatches.removeFirst().batch().close();
     progressListener.accept(progress);
     // Waiting for a finished task does not detect an interruption.

@@ -50,7 +50,8 @@ public final class RestoredStore implements SourceWriter, Closeable {
     options
         .setWriteBufferSize(64 << 20)
         .setLevel0FileNumCompactionTrigger(48)
-        .setMaxBackgroundJobs(16);
+        .setMaxBackgroundJobs(16)
+        .setMaxSubcompactions(8);
     if (!hasBlobs) {
       // The flush threads sort, instead of the one thread that commits.
       options.setMemTableConfig(new VectorMemTableConfig());
