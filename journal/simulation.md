@@ -127,7 +127,7 @@ The first five came from reading, and the others from the new faults.
 | A wiped standby and an unfenced one unsealed the old primary after a planned switchover | Only recovered nodes count |
 | While one source was down, the others filled the standbys with unsaved deltas. These never expire, so no cut was saved again | Above half of the limit, only the sources that the next cut lacks may ship |
 | A full catalog leader stopped expiry on the other two nodes | It ignores its own disk while its peers save without it |
-| A generation that only an unfenced node knew never expired, and kept that node's whole log | It is deleted once a later timeline's topology lacks it |
+| The base of a generation that only an unfenced node knew never expired | It is deleted once a later timeline's topology lacks it |
 | A seeding source's deltas filled the disk ahead of its base | They wait like those of any source that is ahead |
 | Frames that a full standby had dropped were resent only when later frames overtook them, and none follows the end of a base | A frame whose node was congested has a timeout |
 | After the loss of its directory, an agent retried for ever, because a snapshot at position 0 made the source look rebooted | The control block has a separate flag |

@@ -114,6 +114,8 @@ final class LifeCycleScenarioTest {
 
     system.getNode("standby-1").getProcess().kill();
     wipeStandby("standby-0");
+    simulation.getNetwork().resetConnections(List.of("standby-0"), List.of("standby-2"));
+    simulation.getNetwork().heal(List.of("standby-0"), List.of("standby-2"));
     simulation.runFor(FAULT_DURATION);
 
     system.checker.savedCuts.checkCutIsLossless(
@@ -136,8 +138,12 @@ final class LifeCycleScenarioTest {
   void freesAGenerationThatOnlyAnUnfencedStandbyKnew() {
     startSystem(1);
     isolateFromPromotion("standby-2");
-    operator.promoteTimeline();
+    simulation
+        .getNetwork()
+        .partition(system.getPrimary().coordinatorHosts, List.of("standby-0", "standby-1"));
     operator.reseedSource(system.getPrimary().sources.getFirst());
+    simulation.runFor(Duration.ofSeconds(1));
+    operator.promoteTimeline();
     simulation.runFor(FAULT_DURATION);
 
     simulation.getNetwork().healAll();
