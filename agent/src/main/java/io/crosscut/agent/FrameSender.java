@@ -63,7 +63,7 @@ final class FrameSender {
   /** Call this every {@link #INTERVAL_NANOS}. */
   void runTimers() {
     group.countSilence(INTERVAL_NANOS);
-    backgroundLimit.update(INTERVAL_NANOS, group.findRoundTripNanos(), window.getByteCount());
+    backgroundLimit.update(INTERVAL_NANOS, group.findLoadedRoundTripNanos(), window.getByteCount());
     group.getLinks().forEach(StandbyLink::refreshRoundTrip);
     window.requeueLostFrames(INTERVAL_NANOS);
     window.sendFrames();

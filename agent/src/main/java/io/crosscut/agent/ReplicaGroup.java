@@ -107,6 +107,10 @@ final class ReplicaGroup {
     return link.isSilentFor(SILENCE_THRESHOLD_NANOS);
   }
 
+  boolean hasSilentNode() {
+    return links.stream().anyMatch(ReplicaGroup::isSilent);
+  }
+
   int countCopies(long epoch, FrameSetId set, int index) {
     int count = 0;
     for (StandbyLink link : links) {
@@ -161,6 +165,16 @@ final class ReplicaGroup {
         .filter(nanos -> nanos > 0)
         .min()
         .orElse(0);
+  }
+
+  /** Adds the longest forwarding queue to the round trip, because either can be the bottleneck. */
+  long findLoadedRoundTripNanos() {
+    long roundTripNanos = findRoundTripNanos();
+    long forwardingNanos =
+        links.stream().mapToLong(StandbyLink::getForwardingDelayNanos).max().orElseThrow();
+    return roundTripNanos > 0 && forwardingNanos >= SLOW_NODE_MARGIN_NANOS
+        ? roundTripNanos + forwardingNanos
+        : roundTripNanos;
   }
 
   /**

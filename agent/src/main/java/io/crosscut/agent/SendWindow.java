@@ -230,10 +230,14 @@ final class SendWindow {
     }
     boolean forwardingStalled =
         stored
-            && hasPromptPair
             && overtakenNanos > 0
-            && isStalled(pending, link, FORWARDING_MARGIN_NANOS);
-    link.recordDelay(forwardingStalled ? LOSS_TIMEOUT_NANOS : overtakenNanos);
+            && !group.hasSilentNode()
+            && isStalled(
+                pending, link, hasPromptPair ? FORWARDING_MARGIN_NANOS : SILENCE_TIMEOUT_NANOS);
+    link.recordDelay(overtakenNanos);
+    if (forwardingStalled) {
+      link.recordFailure();
+    }
     // Without a prompt pair a stored frame is probably in a long queue, and peers can repair it.
     boolean hasBetterRoute = hasPromptPair || !stored;
     int backoffShift = hasBetterRoute ? pending.sendCount - 1 : pending.sendCount;
@@ -258,7 +262,7 @@ final class SendWindow {
 
   /** Returns whether a frame that one node cannot forward would soon reach the other two. */
   private boolean hasPromptPair() {
-    return group.getLinks().stream().noneMatch(ReplicaGroup::isSilent)
+    return !group.hasSilentNode()
         && clock.getMonotonicNanos() - deliveredSendTimeNanos
             < group.findRoundTripNanos() + PROMPT_DELIVERY_MARGIN_NANOS;
   }

@@ -41,7 +41,10 @@ final class StandbyLink {
   private static final int DATA_CONNECTION_COUNT = 4;
   private static final long MAX_QUEUED_CONTROL_BYTES = 1024;
   private static final long ROUND_TRIP_MAX_AGE_NANOS = MILLISECONDS.toNanos(100);
-  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Higher, so that a failed node stays worse than nodes that its share has overloaded. */
+  private static final long FAILURE_DELAY_NANOS = MILLISECONDS.toNanos(1250);
 
   /** A delay counts against a node for this many times its length. */
   private static final int DELAY_DECAY_DIVISOR = 4;
@@ -161,12 +164,19 @@ final class StandbyLink {
   }
 
   void recordDelay(long nanos) {
-    recentDelayNanos = Math.clamp(nanos, recentDelayNanos, MAX_DELAY_NANOS);
+    recentDelayNanos = Math.max(recentDelayNanos, Math.min(nanos, MAX_DELAY_NANOS));
+  }
+
+  void recordFailure() {
+    recentDelayNanos = FAILURE_DELAY_NANOS;
   }
 
   /** Updates the recent delay, {@code elapsedNanos} after the last call. */
   void updateRecentDelay(long elapsedNanos, long bestRoundTripNanos) {
     recentDelayNanos = Math.max(0, recentDelayNanos - elapsedNanos / DELAY_DECAY_DIVISOR);
+    if (silenceNanos > MAX_DELAY_NANOS) {
+      recordFailure();
+    }
     recordDelay(silenceNanos);
     recordDelay(forwardingDelayNanos);
     recordDelay(getRoundTripNanos() - bestRoundTripNanos);
