@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.simulation.SimulatedNetwork;
+import io.crosscut.simulation.SimulatedProcess;
 import io.crosscut.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,6 +39,7 @@ final class FaultInjector {
   private final List<String> trace;
   private final long maxIntervalNanos;
   private boolean stopped;
+  private boolean markersDelayed;
 
   /** Appends a line to {@code trace} for each change. */
   FaultInjector(
@@ -264,6 +266,14 @@ final class FaultInjector {
 
   /** Delays the other sources' markers until {@code source} serves again with a lost disk. */
   private Fault delayMarkersAcrossDiskLoss(ExpectedSource source) {
+    // A second loss would usually keep the cuts with late markers from being saved.
+    if (markersDelayed) {
+      return null;
+    }
+    markersDelayed = true;
+    // The pause keeps the source's later epochs out of the clients' tokens.
+    SimulatedProcess service = system.getNode(source.name).getProcess();
+    service.pause();
     PrimaryRegion primary = system.getPrimary();
     Fault partition =
         partitionHosts(
@@ -282,6 +292,7 @@ final class FaultInjector {
             activateFault(FaultType.PARTITION, partition);
           } else {
             partition.undo().run();
+            service.resume();
           }
         });
   }
