@@ -1,5 +1,7 @@
 package io.crosscut.standby;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Platform;
@@ -33,7 +35,7 @@ public final class StoreWriter {
   private record BatchResult(
       StoreSnapshot snapshot, IntervalSet candidates, List<HeldRange> claims) {}
 
-  private static final long MAX_QUEUED_DELTA_BYTES = 128 << 20;
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreWriter.class); private static final long MAX_QUEUED_DELTA_BYTES = 128 << 20;
   private static final long MAX_QUEUED_BASE_BYTES = 64 << 20;
 
   private final FrameStore deltaStore;
@@ -46,7 +48,7 @@ public final class StoreWriter {
   private int timeline;
   private Watermark knownWatermark = Watermark.NONE;
   private boolean needsBothPeers;
-  private Topology topology;
+  private Topology topology; private Topology refusedTopology = Topology.NONE;
   private Retention retention;
   private BatchResult lastBatch;
   private Holdings holdings;
@@ -156,12 +158,10 @@ public final class StoreWriter {
     }
   }
 
-  void adoptTopology(Topology committed) {
-    if (committed.isNewerThan(topology.timeline(), topology.epoch())) {
-      topology = committed;
-      deltaQueue.requestBatch();
-    }
-  }
+  /** Coordinators can recover a topology from an agent, which must not be able to redefine a cut. */
+void adoptTopology(Topology committed) { if (!committed.isNewerThan(topology.timeline(), topology.epoch()) || committed.equals(refusedTopology)) { return; }
+long epoch = holdings.getHeldCuts().intersect(holdings.getWatermark().savedEpochs()).getLast();
+if (committed.listSequencesThrough(epoch).equals(topology.listSequencesThrough(epoch))) { topology = committed; deltaQueue.requestBatch(); } else { refusedTopology = committed; LOGGER.error("refusing the topology of epoch {}, because it redefines saved cuts up to {}", committed.epoch(), epoch); } }
 
   void adoptRetention(Retention committed) {
     if (committed.version() > retention.version()) {

@@ -125,7 +125,10 @@ public record Topology(int timeline, long epoch, List<SourceHistory> sources) {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Returns the breaks that flag cut {@code cutEpoch} as possibly not closed. */
+  /** Returns the delta sequence of every generation that a cut up to {@code cutEpoch} needs. */
+public List<SequenceId> listSequencesThrough(long cutEpoch) { return sources.stream().flatMap(source -> source.generations().stream().map(source::getSequence)).filter(sequence -> sequence.generation() <= cutEpoch).toList(); }
+
+/** Returns the breaks that flag cut {@code cutEpoch} as possibly not closed. */
   public List<HistoryBreak> listBreaksBefore(long cutEpoch) {
     return sources.stream()
         .flatMap(source -> source.breaks().stream())
