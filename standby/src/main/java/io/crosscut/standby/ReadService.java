@@ -193,7 +193,9 @@ public final class ReadService {
                 (reader, epoch, reply) ->
                     reader.readRepairFrames(
                         plan, epoch, frame -> reply.addItem(frame, frame.payload().length)),
-                frames -> callback.accept(new RepairReply(request.sequence(), frames))));
+                frames ->
+                    callback.accept(
+                        new RepairReply(request.sequence(), request.stripe(), frames))));
   }
 
   private static Delta readCompactedDelta(StoreReader reader, Holdings holdings, SequenceId base)

@@ -22,14 +22,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches from peers the frames that forwarding did not deliver. A delta is overdue when some node
  * had its manifest longer ago than forwarding takes, and this node still lacks part of it. Each
- * sequence has one request outstanding, and the next follows when the reply is durable, so the
- * local disk sets the pace. While cuts are saved without this node, repair also yields to
+ * stripe of a sequence has one request outstanding, and the next follows when the reply is durable,
+ * so the local disk sets the pace. While cuts are saved without this node, repair also yields to
  * forwarding.
  */
 final class Repairer {
@@ -52,10 +53,21 @@ final class Repairer {
     final Deque<Sighting> sightings = new ArrayDeque<>();
     long expectedEpoch;
     long overdueThroughEpoch;
+    final List<Stripe> stripes =
+        IntStream.range(0, RepairRequest.STRIPE_COUNT).mapToObj(Stripe::new).toList();
+  }
+
+  private static final class Stripe {
+    final int index;
     int peerRotation;
     @Nullable Peer requestedFrom;
     long requestedAtNanos;
     boolean storing;
+
+    Stripe(int index) {
+      this.index = index;
+      peerRotation = index;
+    }
   }
 
   private final Clock clock;
@@ -104,10 +116,11 @@ final class Repairer {
 
   void acceptReply(Peer peer, RepairReply reply) {
     SequenceRepair repair = repairs.get(reply.sequence());
-    if (repair == null || repair.storing) {
+    if (repair == null || repair.stripes.get(reply.stripe()).storing) {
       return;
     }
-    repair.requestedFrom = null;
+    Stripe stripe = repair.stripes.get(reply.stripe());
+    stripe.requestedFrom = null;
     List<Frame> frames =
         reply.frames().stream()
             .filter(
@@ -115,7 +128,7 @@ final class Repairer {
                     frame.sequence().equals(reply.sequence()) && Frames.hasValidChecksum(frame))
             .toList();
     if (!frames.isEmpty()) {
-      repair.storing = true;
+      stripe.storing = true;
       if (frames.getFirst().set().getEpoch()
           <= writer.getHoldings().getSequence(reply.sequence()).inventory().getCompleteThrough()
               + 1) {
@@ -129,8 +142,8 @@ final class Repairer {
               loop.schedule(
                   computePauseNanos(),
                   () -> {
-                    repair.storing = false;
-                    requestFrames(reply.sequence(), repair, peer);
+                    stripe.storing = false;
+                    requestFrames(reply.sequence(), repair, stripe, peer);
                   }));
     }
   }
@@ -172,27 +185,31 @@ final class Repairer {
           }
           repair.overdueThroughEpoch =
               Math.min(repair.expectedEpoch, rules.findLastNeededEpoch(sequence));
-          boolean awaitingReply =
-              repair.requestedFrom != null
-                  && nowNanos - repair.requestedAtNanos < REPLY_TIMEOUT_NANOS
-                  && livePeers.contains(repair.requestedFrom);
-          if (!awaitingReply && !repair.storing && !livePeers.isEmpty()) {
-            requestFrames(
-                sequence,
-                repair,
-                livePeers.get(Math.floorMod(repair.peerRotation++, livePeers.size())));
+          for (Stripe stripe : repair.stripes) {
+            boolean awaitingReply =
+                stripe.requestedFrom != null
+                    && nowNanos - stripe.requestedAtNanos < REPLY_TIMEOUT_NANOS
+                    && livePeers.contains(stripe.requestedFrom);
+            if (!awaitingReply && !stripe.storing && !livePeers.isEmpty()) {
+              requestFrames(
+                  sequence,
+                  repair,
+                  stripe,
+                  livePeers.get(Math.floorMod(stripe.peerRotation++, livePeers.size())));
+            }
           }
         });
   }
 
-  private void requestFrames(SequenceId sequence, SequenceRepair repair, Peer peer) {
+  private void requestFrames(SequenceId sequence, SequenceRepair repair, Stripe stripe, Peer peer) {
     Inventory inventory = writer.getHoldings().getSequence(sequence).inventory();
     // A node that is full and behind the floor can free space only after it has a newer base.
     boolean hasSpace = sequence.isBase() ? !budget.isExhausted() : !budget.isFull();
     if (hasSpace && inventory.getCompleteThrough() < repair.overdueThroughEpoch) {
-      repair.requestedFrom = peer;
-      repair.requestedAtNanos = clock.getMonotonicNanos();
-      peer.requestRepair(new RepairRequest(sequence, inventory, repair.overdueThroughEpoch));
+      stripe.requestedFrom = peer;
+      stripe.requestedAtNanos = clock.getMonotonicNanos();
+      peer.requestRepair(
+          new RepairRequest(sequence, inventory, repair.overdueThroughEpoch, stripe.index));
     }
   }
 }

@@ -1,7 +1,5 @@
 package io.crosscut.standby;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Platform;
@@ -26,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Persists frames and what the node learns from others, and publishes what is durable. Bases have
@@ -35,7 +35,8 @@ public final class StoreWriter {
   private record BatchResult(
       StoreSnapshot snapshot, IntervalSet candidates, List<HeldRange> claims) {}
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(StoreWriter.class); private static final long MAX_QUEUED_DELTA_BYTES = 128 << 20;
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreWriter.class);
+  private static final long MAX_QUEUED_DELTA_BYTES = 128 << 20;
   private static final long MAX_QUEUED_BASE_BYTES = 64 << 20;
 
   private final FrameStore deltaStore;
@@ -48,7 +49,8 @@ public final class StoreWriter {
   private int timeline;
   private Watermark knownWatermark = Watermark.NONE;
   private boolean needsBothPeers;
-  private Topology topology; private Topology refusedTopology = Topology.NONE;
+  private Topology topology;
+  private Topology refusedTopology = Topology.NONE;
   private Retention retention;
   private BatchResult lastBatch;
   private Holdings holdings;
@@ -158,10 +160,26 @@ public final class StoreWriter {
     }
   }
 
-  /** Coordinators can recover a topology from an agent, which must not be able to redefine a cut. */
-void adoptTopology(Topology committed) { if (!committed.isNewerThan(topology.timeline(), topology.epoch()) || committed.equals(refusedTopology)) { return; }
-long epoch = holdings.getHeldCuts().intersect(holdings.getWatermark().savedEpochs()).getLast();
-if (committed.listSequencesThrough(epoch).equals(topology.listSequencesThrough(epoch))) { topology = committed; deltaQueue.requestBatch(); } else { refusedTopology = committed; LOGGER.error("refusing the topology of epoch {}, because it redefines saved cuts up to {}", committed.epoch(), epoch); } }
+  /**
+   * Coordinators can recover a topology from an agent, which must not be able to redefine a cut.
+   */
+  void adoptTopology(Topology committed) {
+    if (!committed.isNewerThan(topology.timeline(), topology.epoch())
+        || committed.equals(refusedTopology)) {
+      return;
+    }
+    long epoch = holdings.getHeldCuts().intersect(holdings.getWatermark().savedEpochs()).getLast();
+    if (committed.listSequencesThrough(epoch).equals(topology.listSequencesThrough(epoch))) {
+      topology = committed;
+      deltaQueue.requestBatch();
+    } else {
+      refusedTopology = committed;
+      LOGGER.error(
+          "refusing the topology of epoch {}, because it redefines saved cuts up to {}",
+          committed.epoch(),
+          epoch);
+    }
+  }
 
   void adoptRetention(Retention committed) {
     if (committed.version() > retention.version()) {

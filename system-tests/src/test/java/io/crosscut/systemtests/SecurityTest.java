@@ -120,7 +120,7 @@ class SecurityTest {
             new DecisionRequest(1, new ReleaseHold(1, 0)));
     List<Message> forbiddenRequests = new ArrayList<>(operatorRequests);
     forbiddenRequests.add(new DecisionRequest(1, new Fence(2, null)));
-    forbiddenRequests.add(new RepairRequest(own, Inventory.EMPTY, Topology.MAX_EPOCH));
+    forbiddenRequests.add(new RepairRequest(own, Inventory.EMPTY, Topology.MAX_EPOCH, 0));
     forbiddenRequests.add(new ConsensusEnvelope(new byte[1]));
 
     try (SystemEventLoop loop = new SystemEventLoop()) {

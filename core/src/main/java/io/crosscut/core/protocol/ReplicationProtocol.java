@@ -36,9 +36,17 @@ public sealed interface ReplicationProtocol extends Message {
   /**
    * Asks for the oldest frames of deltas up to {@code throughEpoch} that {@code inventory} lacks.
    */
-  record RepairRequest(SequenceId sequence, Inventory inventory, long throughEpoch)
-      implements ReplicationProtocol {}
+  record RepairRequest(SequenceId sequence, Inventory inventory, long throughEpoch, int stripe)
+      implements ReplicationProtocol {
+    /** Concurrent requests divide the epochs among themselves by their remainder. */
+    public static final int STRIPE_COUNT = 4;
+
+    public boolean coversEpoch(long epoch) {
+      return epoch % STRIPE_COUNT == stripe;
+    }
+  }
 
   /** A bounded number of the requested frames. */
-  record RepairReply(SequenceId sequence, List<Frame> frames) implements ReplicationProtocol {}
+  record RepairReply(SequenceId sequence, int stripe, List<Frame> frames)
+      implements ReplicationProtocol {}
 }

@@ -126,9 +126,14 @@ public record Topology(int timeline, long epoch, List<SourceHistory> sources) {
   }
 
   /** Returns the delta sequence of every generation that a cut up to {@code cutEpoch} needs. */
-public List<SequenceId> listSequencesThrough(long cutEpoch) { return sources.stream().flatMap(source -> source.generations().stream().map(source::getSequence)).filter(sequence -> sequence.generation() <= cutEpoch).toList(); }
+  public List<SequenceId> listSequencesThrough(long cutEpoch) {
+    return sources.stream()
+        .flatMap(source -> source.generations().stream().map(source::getSequence))
+        .filter(sequence -> sequence.generation() <= cutEpoch)
+        .toList();
+  }
 
-/** Returns the breaks that flag cut {@code cutEpoch} as possibly not closed. */
+  /** Returns the breaks that flag cut {@code cutEpoch} as possibly not closed. */
   public List<HistoryBreak> listBreaksBefore(long cutEpoch) {
     return sources.stream()
         .flatMap(source -> source.breaks().stream())

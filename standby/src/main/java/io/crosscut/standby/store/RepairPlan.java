@@ -17,9 +17,10 @@ public record RepairPlan(
   public LongStream listEpochs() {
     IntervalSet present = request.inventory().completeEpochs();
     return LongStream.iterate(
-        present.findFirstAbsent(1),
-        epoch -> epoch <= request.throughEpoch(),
-        epoch -> present.findFirstAbsent(findNextEpoch(epoch)));
+            present.findFirstAbsent(1),
+            epoch -> epoch <= request.throughEpoch(),
+            epoch -> present.findFirstAbsent(findNextEpoch(epoch)))
+        .filter(request::coversEpoch);
   }
 
   /** Returns the first epoch after {@code epoch} of which this node has any frame. */

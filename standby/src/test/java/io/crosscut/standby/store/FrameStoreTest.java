@@ -239,13 +239,16 @@ class FrameStoreTest {
 
   private List<Frame> repairFrom(String providerName, FrameStore provider, FrameStore requester)
       throws IOException {
-    RepairPlan plan =
-        provider.planRepair(new RepairRequest(SEQUENCE, getContent(requester).inventory(), 100));
     List<Frame> frames = new ArrayList<>();
     try (StoreReader reader =
         new StoreReader(disk, new StoreLayout(directory.resolve(providerName)))) {
-      for (long epoch : plan.listEpochs().toArray()) {
-        reader.readRepairFrames(plan, epoch, frames::add);
+      for (int stripe = 0; stripe < RepairRequest.STRIPE_COUNT; stripe++) {
+        RepairPlan plan =
+            provider.planRepair(
+                new RepairRequest(SEQUENCE, getContent(requester).inventory(), 100, stripe));
+        for (long epoch : plan.listEpochs().toArray()) {
+          reader.readRepairFrames(plan, epoch, frames::add);
+        }
       }
     }
     storeFrames(requester, frames);
