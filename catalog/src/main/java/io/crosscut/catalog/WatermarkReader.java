@@ -14,7 +14,6 @@ import io.crosscut.core.protocol.Watermark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -40,7 +39,7 @@ public final class WatermarkReader {
     public Retention getRetention() {
       return reports.stream()
           .map(report -> report.storage().retention())
-          .max(Comparator.comparingLong(Retention::version))
+          .max(Retention.OLDEST_FIRST)
           .orElseThrow();
     }
 

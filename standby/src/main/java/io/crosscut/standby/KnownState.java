@@ -34,12 +34,12 @@ record KnownState(
 
   /** Returns the state that follows {@code previous} with the watermark {@code saved}. */
   NodeState createNodeState(NodeState previous, Watermark saved) {
-    // A promotion can lower a peer's watermark, which must not look like an old disk.
-    Map<String, Long> peerWatermarks =
-        new TreeMap<>(
-            saved.timeline() == previous.watermark().timeline()
-                ? previous.peerWatermarks()
-                : Map.of());
+    Map<String, Long> peerWatermarks = new TreeMap<>(previous.peerWatermarks());
+    if (saved.timeline() != previous.watermark().timeline()) {
+      // A promotion can lower a peer's watermark to the final cut. Only an old disk has less.
+      long finalEpoch = previous.watermark().savedEpochs().intersect(saved.savedEpochs()).getLast();
+      peerWatermarks.replaceAll((_, epoch) -> Math.min(epoch, finalEpoch));
+    }
     peers.forEach(
         (name, peer) -> {
           if (peer.watermark().timeline() == saved.timeline()) {

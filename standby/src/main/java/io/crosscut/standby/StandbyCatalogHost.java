@@ -39,6 +39,11 @@ record StandbyCatalogHost(
   }
 
   @Override
+  public Retention getRetention() {
+    return writer.getRetention();
+  }
+
+  @Override
   public void applyRetention(Retention retention) {
     writer.adoptRetention(retention);
   }

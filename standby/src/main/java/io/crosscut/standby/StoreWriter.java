@@ -112,6 +112,11 @@ public final class StoreWriter {
     return topology;
   }
 
+  /** Returns the newest known retention, which may not be durable yet. */
+  Retention getRetention() {
+    return retention;
+  }
+
   boolean isCongested(SequenceId sequence) {
     return getQueue(sequence).isCongested();
   }
@@ -182,7 +187,7 @@ public final class StoreWriter {
   }
 
   void adoptRetention(Retention committed) {
-    if (committed.version() > retention.version()) {
+    if (committed.isNewerThan(retention)) {
       retention = committed;
       deltaQueue.requestBatch();
     }

@@ -1,6 +1,7 @@
 package io.crosscut.core.protocol;
 
 import io.crosscut.core.frame.IntervalSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -14,6 +15,14 @@ import java.util.TreeSet;
 public record Retention(
     long version, long floorEpoch, List<Long> heldEpochs, List<Long> leasedEpochs) {
   public static final Retention NONE = new Retention(0, 0, List.of(), List.of());
+
+  /** The floor comes first, because versions can repeat if two catalog members lose their logs. */
+  public static final Comparator<Retention> OLDEST_FIRST =
+      Comparator.comparingLong(Retention::floorEpoch).thenComparingLong(Retention::version);
+
+  public boolean isNewerThan(Retention other) {
+    return OLDEST_FIRST.compare(this, other) > 0;
+  }
 
   /** Returns the epochs at which a standby needs a base: the floor, and the kept cuts below it. */
   public NavigableSet<Long> listBaseEpochs() {

@@ -2,6 +2,7 @@ package io.crosscut.standby.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.crosscut.core.protocol.DecisionProtocol.LogOperation;
+import io.crosscut.core.protocol.Retention;
 import java.util.List;
 
 /**
@@ -15,6 +16,9 @@ sealed interface CatalogCommand {
 
   /** Applies an operator's valid request. */
   record Execute(long timeMs, LogOperation operation) implements CatalogCommand {}
+
+  /** Reinstates a committed state that the stores still have, after two members have lost it. */
+  record RecoverRetention(long timeMs, Retention retention) implements CatalogCommand {}
 
   /** Records the newest announced cut, removes lapsed leases and sets the floor. */
   record Tick(

@@ -22,6 +22,9 @@ public interface CatalogHost {
    */
   boolean isWorthCompacting(long floorEpoch);
 
+  /** Returns the newest committed state that this node has stored or received from a peer. */
+  Retention getRetention();
+
   /** Takes a committed state, which may be older than one passed before a restart. */
   void applyRetention(Retention retention);
 

@@ -11,6 +11,7 @@ import io.crosscut.core.protocol.DecisionProtocol.Outcome;
 import io.crosscut.core.protocol.DecisionProtocol.ReadCatalog;
 import io.crosscut.core.protocol.DecisionProtocol.Unavailable;
 import io.crosscut.standby.catalog.CatalogCommand.Execute;
+import io.crosscut.standby.catalog.CatalogCommand.RecoverRetention;
 import io.crosscut.standby.catalog.CatalogCommand.Tick;
 import io.crosscut.standby.catalog.CatalogState.RenewedLease;
 import java.time.Duration;
@@ -106,7 +107,11 @@ final class CatalogProposer {
       return;
     }
     Tick tick = createTick();
-    if (isTickDue(tick)) {
+    if (host.getRetention().isNewerThan(state.retention())) {
+      // A deposed leader also gets here, but cannot commit.
+      proposal = new Proposal(Optional.empty(), _ -> {});
+      log.accept(new RecoverRetention(tick.timeMs(), host.getRetention()), status.term());
+    } else if (isTickDue(tick)) {
       // Timed from the commit, so that ticks cannot starve requests when commits are slow.
       proposal = new Proposal(Optional.empty(), _ -> lastTickAtNanos = clock.getMonotonicNanos());
       log.accept(tick, status.term());

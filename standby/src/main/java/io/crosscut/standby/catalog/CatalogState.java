@@ -11,7 +11,7 @@ import java.util.TreeMap;
 /**
  * The replicated state of the catalog log. Its collections are never modified.
  *
- * @param version the number of applied commands
+ * @param version increases with each applied command
  * @param timeMs the catalog time of the last command
  * @param holdVersions by held epoch, the version at which the hold was last placed
  */

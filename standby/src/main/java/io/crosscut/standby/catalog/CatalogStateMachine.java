@@ -14,6 +14,7 @@ import io.crosscut.core.protocol.DecisionProtocol.ReleaseHold;
 import io.crosscut.core.protocol.DecisionProtocol.ReleaseLease;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.standby.catalog.CatalogCommand.Execute;
+import io.crosscut.standby.catalog.CatalogCommand.RecoverRetention;
 import io.crosscut.standby.catalog.CatalogCommand.Tick;
 import io.crosscut.standby.catalog.CatalogState.RenewedLease;
 import java.io.IOException;
@@ -45,6 +46,22 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
             announcements.addSample(tick.timeMs(), tick.announcedEpoch(), tick.retentionMs());
         tick.lapsedLeaseIds().forEach(leasesById::remove);
         floorEpoch = tick.floorEpoch();
+      }
+      case RecoverRetention(long timeMs, Retention recovered) -> {
+        version = Math.max(version, recovered.version() + 1);
+        floorEpoch = recovered.floorEpoch();
+        retention =
+            new Retention(version, floorEpoch, recovered.heldEpochs(), recovered.leasedEpochs());
+        holdVersions.clear();
+        recovered.heldEpochs().forEach(epoch -> holdVersions.put(epoch, recovered.version()));
+        // The lease ids are lost. These leases lapse after their owners have renewed the real ones.
+        leasesById.clear();
+        for (long epoch : recovered.leasedEpochs()) {
+          leasesById.put(
+              epoch,
+              new RenewedLease(
+                  new LeaseGrant(epoch, epoch, floorEpoch, "recovered lease"), timeMs));
+        }
       }
       case Execute(_, ReadCatalog _) -> {}
       case Execute(_, PlaceHold hold) -> holdVersions.put(hold.epoch(), version);

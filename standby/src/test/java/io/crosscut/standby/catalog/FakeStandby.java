@@ -73,8 +73,13 @@ final class FakeStandby implements CatalogHost {
   }
 
   @Override
+  public Retention getRetention() {
+    return retention;
+  }
+
+  @Override
   public void applyRetention(Retention committed) {
-    retention = committed.version() > retention.version() ? committed : retention;
+    retention = committed.isNewerThan(retention) ? committed : retention;
     retentionListener.accept(committed);
   }
 

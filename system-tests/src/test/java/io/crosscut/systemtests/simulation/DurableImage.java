@@ -85,9 +85,13 @@ final class DurableImage implements LogImage.Listener {
     return heldCuts;
   }
 
-  /** Returns the held cuts of which the node repairs no delta. */
+  /**
+   * Returns the held cuts that the node knows as saved, and of which it repairs no delta. Frames
+   * can arrive before their topology, but the watermark cannot.
+   */
   IntervalSet findRepairedCuts() {
     return getHeldCuts()
+        .intersect(state.watermark().savedEpochs())
         .subtract(
             deltas
                 .findUnindexedEpochs(expected.getTopology())

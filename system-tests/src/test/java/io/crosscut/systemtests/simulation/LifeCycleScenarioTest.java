@@ -69,11 +69,7 @@ final class LifeCycleScenarioTest {
     startSystem(1);
     system.setDiskLimit(standby, 1000);
     simulation.runFor(FAULT_DURATION);
-    long epoch = system.checker.getSavedEpoch();
-    system.runUntil(
-        "cut " + epoch + " has expired",
-        () -> !system.checker.getRestorableCuts().contains(epoch),
-        TIMEOUT);
+    awaitExpiry(system.checker.getSavedEpoch());
 
     system.setDiskLimit(standby, DISK_LIMIT_BYTES);
     awaitFreshCut();
@@ -164,6 +160,65 @@ final class LifeCycleScenarioTest {
     system.runUntil(
         "the promotion has finished", () -> operator.findPromotion().isPresent(), TIMEOUT);
     awaitFreshCut();
+  }
+
+  @Test
+  void keepsTheFloorAndTheHoldsWhenTwoCatalogMembersLoseTheirLogs() throws IOException {
+    startSystem(1);
+    system.getNode("standby-2").getProcess().kill();
+    long heldEpoch = system.checker.getAnnouncedEpoch();
+    operator.getOperator().holdCut(heldEpoch);
+    awaitExpiry(heldEpoch + 1);
+    assertThat(system.checker.heldEpochs).containsExactly(heldEpoch);
+
+    for (String name : List.of("standby-0", "standby-1")) {
+      system.getNode(name).getProcess().kill();
+      simulation
+          .getHost(name)
+          .getDisk()
+          .openDirectly()
+          .deleteRecursively(
+              system.getPrimary().config.getStandby(name).dataDirectory().resolve("catalog"));
+    }
+    system.listNodes().forEach(SimulatedNode::startIfStopped);
+    operator.getOperator().holdCut(heldEpoch + 1);
+    system.runUntil("the catalog has answered", operator::isIdle, TIMEOUT);
+
+    assertThat(system.checker.heldEpochs).containsExactly(heldEpoch);
+    awaitExpiry(system.checker.getSavedEpoch());
+  }
+
+  @Test
+  void exposesAStandbyDiskFromBeforeAPromotion() {
+    startSystem(60);
+    SimulatedNode victim = system.getNode("standby-1");
+    SimulatedDisk.Snapshot oldDisk = victim.host.getDisk().takeSnapshot();
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.getNetwork().partition(List.of("standby-0"), List.of(victim.name));
+    operator.promoteTimeline();
+    system.runUntil(
+        "the promotion has finished", () -> operator.findPromotion().isPresent(), TIMEOUT);
+    system.runUntilReplicated(system.checker.getSavedEpoch() + 1, TIMEOUT);
+    system.getNode("standby-0").getProcess().kill();
+    simulation.runFor(FAULT_DURATION);
+
+    system.getNode("standby-2").getProcess().kill();
+    victim.host.rollBackDisk(oldDisk);
+    system.checker.recordDiskLoss(victim.name);
+    simulation.getNetwork().healAll();
+    simulation.getNetwork().partition(system.getPrimary().hosts, SimulatedClusters.STANDBYS);
+    victim.startIfStopped();
+    system.getNode("standby-0").startIfStopped();
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(system.getLatestReading().confirmed()).isFalse();
+  }
+
+  private void awaitExpiry(long epoch) {
+    system.runUntil(
+        "cut " + epoch + " has expired",
+        () -> system.checker.expected.getRetention().floorEpoch() > epoch,
+        TIMEOUT);
   }
 
   private void isolateFromPromotion(String standby) {

@@ -5,14 +5,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.catalog.WatermarkReader;
 import io.crosscut.coordinator.Coordinator;
+import io.crosscut.core.protocol.CatalogProtocol.Verify;
 import io.crosscut.core.protocol.DecisionProtocol.Promotion;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -202,7 +205,16 @@ final class SeededRun {
   /** A verification during the faults may not have reached the damaged node. */
   private void repairDamage() {
     if (trace.stream().anyMatch(line -> line.contains(FaultType.STORED_DATA_DAMAGE.name()))) {
-      operator.getOperator().verifyStandbys();
+      Set<Integer> unverifiedIndexes = new HashSet<>(Set.of(0, 1, 2));
+      for (int index : List.of(0, 1, 2)) {
+        operator
+            .getOperator()
+            .awaitVerification(
+                index,
+                new Verify(simulation.getRandom().nextLong()),
+                () -> unverifiedIndexes.remove(index));
+      }
+      system.runUntil("every standby has verified its store", unverifiedIndexes::isEmpty, TIMEOUT);
       simulation.runFor(OBSERVATION_TIME);
     }
   }

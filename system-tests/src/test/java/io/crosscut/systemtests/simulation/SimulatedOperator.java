@@ -31,7 +31,7 @@ import java.util.function.Supplier;
 /** Sends an operator's requests with the production clients, and checks their results. */
 final class SimulatedOperator {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final long SEAL_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   private final SimulatedSystem system;
 
@@ -119,14 +119,28 @@ final class SimulatedOperator {
   void verifyStandbys() {
     for (int index : List.of(0, 1, 2)) {
       sendRequest(
-          () ->
-              getReader()
-                  .getNodes()
-                  .get(index)
-                  .sendQuery(new Verify(platform.random().nextLong()), Verification.class, TIMEOUT),
+          () -> requestVerification(index, new Verify(platform.random().nextLong())),
           _ -> {},
           () -> {});
     }
+  }
+
+  /** Starts a verification of one standby, and repeats the request until it has finished. */
+  void awaitVerification(int standbyIndex, Verify query, Runnable callback) {
+    Runnable retry =
+        () ->
+            platform
+                .loop()
+                .schedule(
+                    POLL_INTERVAL_NANOS, () -> awaitVerification(standbyIndex, query, callback));
+    sendRequest(
+        () -> requestVerification(standbyIndex, query),
+        verification -> (verification.finished() ? callback : retry).run(),
+        retry);
+  }
+
+  private CompletableFuture<Verification> requestVerification(int standbyIndex, Verify query) {
+    return getReader().getNodes().get(standbyIndex).sendQuery(query, Verification.class, TIMEOUT);
   }
 
   private void promoteWhenSealed(SealRequester requester, Consumer<Promotion> callback) {
@@ -134,7 +148,7 @@ final class SimulatedOperator {
         () ->
             platform
                 .loop()
-                .schedule(SEAL_POLL_INTERVAL_NANOS, () -> promoteWhenSealed(requester, callback));
+                .schedule(POLL_INTERVAL_NANOS, () -> promoteWhenSealed(requester, callback));
     Optional<SealEvidence> evidence = requester.findEvidence();
     if (evidence.isEmpty()) {
       retry.run();
