@@ -143,3 +143,39 @@ deltas forward, or discard them on all three nodes together and reseed. Neither 
 
 One Maven build for each mutant became one `javac` call for the patched files. Pinned seeds would change with every commit, so a rare
 mutant names its fault types instead: "a restart lowers `open_epoch`" had needed 454 seeds, and needed 23 with crash loops alone.
+
+## Second reading of the tightened checker
+
+A model that had not written commit d3d2d89 read its changes to the checker classes. Verdict: accepted. It found no check that is weaker
+on a schedule that ran before. There are three new excuses, each for a schedule that is new too:
+
+- An unconfirmed reading of a fenced timeline is skipped if its cut was never announced. Its age is then not checked.
+- After the loss of an agent directory, any missing dependency on that source only has to be flagged, for the rest of the run.
+  That is wider than its cause, a reboot without the journal.
+- A break that a fence has overtaken needs no flag. This is a real limit of P2, and is documented.
+
+One new check hid a bug: a break that occurred during a pending reseed request counted as accepted. `RequestReseed` named only the
+generation, and the client repeats it every 100 ms, so a duplicate could turn a later `DIVERGED` into `RESEED_REQUESTED`. The request
+now says whether the operator saw a break, and the checker accepts only the breaks that the operator saw.
+
+## Seeds 1 to 24,000
+
+At commit d3d2d89, 18 seeds failed. Most changes shift a seed's schedule, so a pass after a fix proves little: seeds 4085 and 9578
+passed after unrelated fixes. Each cause was therefore confirmed as the last column says.
+
+| Seeds | Cause | Fix | Evidence |
+|---|---|---|---|
+| 5198, 6163, 7279, 12084, 13281, 15504, 16646, 18529, 23887 | A second standby lost its disk when the first had regained its cuts, but not the catalog log. The catalog went back, and its new versions overwrote the stored floor and holds. Status had shown the first node as `up` | Stores order retention by floor, then version. A leader that is behind its store first commits `RecoverRetention`. Status shows `repairing` until the catalog has caught up | All nine propose that command and pass, with the injector unchanged. A scenario fails without the fix |
+| 4644 | A promotion erased the peers' recorded watermarks, so a disk from before it looked intact, and the announced cuts went back | They are lowered to the final cut instead | A scenario gives the same failure without the fix |
+| 4085 | The same double loss erased a promotion's record. The competing operator was refused, safely, for ever | Injector: after a fence, "repaired" includes the catalog log, as the guarantees assume | 336 refusals on the unchanged commit |
+| 8797, 13878, 21690, 23033 | Test error. The final `verify` was sent once, even to a node that was down, and before its repair had completed the damaged delta | It follows replication, and must finish on every node | All four pass. The cause is inferred from the fault lists of the first three |
+| 9578 | Test error. A restarted node had the frames of cut 36, but not yet its topology | The final restore also waits for the node's own watermark | The node had topology 23; the seed passes with the test's change alone |
+| 14124, 19265 | **Open:** the standbys fill up with deltas that complete no cut, as described above. In 19265 two leases whose release had timed out also stopped the floor | None. The simulated operator now repeats a release, and 19265 then fails like 14124 | The floor equals the watermark, and the lacking source has sent 300 or more later epochs |
+
+My first plan for the catalog was to exclude the double loss from all runs, since the guarantees do. But no operator could
+see that the first node was unrepaired, and the result was a wrong answer, so the product changed. The stores remain a second line of
+defense only: a hold is confirmed when Raft commits it, up to one exchange of peer states before a second store has it.
+
+For the open failure, the throttle acts one round trip late, and a send window of 2,048 frames is a large part of a 6.7 MB limit. That is
+my reading, not a measurement. Dropping early frames on the standby would cost a retransmission timeout for each batch, so the
+agent would need an epoch limit in the acknowledgement. It was not built.

@@ -340,6 +340,9 @@ final class StatusBuilder {
                 0,
                 report.watermark().epoch() + 1 - report.storage().missingCuts().findFirstPresent(0))
             * config.getEpochInterval().toNanos();
-    return lagNanos > config.getEpochInterval().toNanos() + OVERDUE_MARGIN_NANOS ? "repairing" : UP;
+    return report.storage().catalogRecovering()
+            || lagNanos > config.getEpochInterval().toNanos() + OVERDUE_MARGIN_NANOS
+        ? "repairing"
+        : UP;
   }
 }

@@ -96,7 +96,7 @@ class StatusBuilderTest {
         false,
         WATERMARK,
         10,
-        new StorageReport(1, 1, Retention.NONE, IntervalSet.EMPTY, 0, 1, false, false),
+        new StorageReport(1, 1, Retention.NONE, IntervalSet.EMPTY, 0, 1, false, false, false),
         provenAgeMs == null ? null : MILLISECONDS.toNanos(provenAgeMs),
         5L,
         List.of(

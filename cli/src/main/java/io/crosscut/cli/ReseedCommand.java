@@ -38,6 +38,14 @@ final class ReseedCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Topology topology =
         coordinatorOptions.commitChange(configOption.readConfig(), this::createChange).after();
+    if (topology.findSource(topology.timeline(), source).orElseThrow().state()
+        == SourceHistory.State.DIVERGED) {
+      throw new IOException(
+          "source '"
+              + source
+              + "' diverged during the request; see 'crosscut status', then repeat the command to"
+              + " accept the break");
+    }
     reportOption.printReport(
         new Summary(source, topology.epoch()),
         _ -> "The reseed of '" + source + "' is requested. 'crosscut status' shows its progress.");
@@ -57,6 +65,6 @@ final class ReseedCommand implements Callable<Integer> {
                             + topology.listCurrentSources().stream()
                                 .map(SourceHistory::getName)
                                 .toList()));
-    return Optional.of(new RequestReseed(source, history.generations().getLast().firstEpoch()));
+    return Optional.of(RequestReseed.fromHistory(history));
   }
 }

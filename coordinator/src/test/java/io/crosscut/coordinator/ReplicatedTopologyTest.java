@@ -70,10 +70,29 @@ class ReplicatedTopologyTest {
   }
 
   @Test
+  void duplicateReseedRequestDoesNotAcceptALaterBreak() {
+    String source = getSource("agent-0");
+    RequestReseed request =
+        RequestReseed.fromHistory(agent.topology.findSource(1, source).orElseThrow());
+    commitChange(request);
+    agent.feed.sendChange(new ReportBreak(source, 1, 1, "lost disk"));
+    cluster.runUntilEpochsOpen(5);
+
+    SourceHistory history = commitChange(request).findSource(1, source).orElseThrow();
+    assertThat(history.state()).isEqualTo(SourceHistory.State.DIVERGED);
+    assertThat(
+            commitChange(RequestReseed.fromHistory(history))
+                .findSource(1, source)
+                .orElseThrow()
+                .state())
+        .isEqualTo(SourceHistory.State.RESEED_REQUESTED);
+  }
+
+  @Test
   void agentChangesOnlyItsOwnSourceAndCannotReseed() {
     Topology initial = agent.topology;
     agent.feed.sendChange(new ReportBreak(getSource("agent-1"), 1, 1, "another source"));
-    agent.feed.sendChange(new RequestReseed(getSource("agent-0"), 1));
+    agent.feed.sendChange(new RequestReseed(getSource("agent-0"), 1, true));
     agent.feed.sendChange(new ReportBreak(getSource("agent-0"), 1, 1, "x".repeat(5 << 20)));
     assertAllNodesHave(initial);
 
@@ -87,7 +106,7 @@ class ReplicatedTopologyTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void recoversTheTopologyAfterAllDisksAreLost(boolean fromStandbys) {
-    Topology topology = commitChange(new RequestReseed(getSource("agent-0"), 1));
+    Topology topology = commitChange(new RequestReseed(getSource("agent-0"), 1, true));
     assertAllNodesHave(topology);
     COORDINATORS.forEach(name -> simulation.getHost(name).wipeDisk());
     if (fromStandbys) {

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ final class ReportService {
   private final CoordinatorService coordinators;
   private final DiskBudget budget;
   private final Compactor compactor;
+  private final BooleanSupplier catalogRecovering;
   private final Topology configuredTopology;
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
   private long nextWaiterId;
@@ -52,7 +54,8 @@ final class ReportService {
       AgentService agents,
       CoordinatorService coordinators,
       DiskBudget budget,
-      Compactor compactor) {
+      Compactor compactor,
+      BooleanSupplier catalogRecovering) {
     this.platform = platform;
     this.nodeName = nodeName;
     this.writer = writer;
@@ -61,6 +64,7 @@ final class ReportService {
     this.coordinators = coordinators;
     this.budget = budget;
     this.compactor = compactor;
+    this.catalogRecovering = catalogRecovering;
     configuredTopology = Topology.fromConfig(config);
   }
 
@@ -128,7 +132,8 @@ final class ReportService {
             budget.getUsedBytes(),
             budget.getLimitBytes(),
             budget.isFull(),
-            compactor.isCompacting()),
+            compactor.isCompacting(),
+            catalogRecovering.getAsBoolean()),
         evidence == null ? null : computeProvenAgeNanos(evidence),
         evidence == null
             ? null

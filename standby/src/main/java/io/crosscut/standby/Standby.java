@@ -95,7 +95,16 @@ public final class Standby {
     coordinators = new CoordinatorService(platform, self.name(), writer, gate);
     reportService =
         new ReportService(
-            platform, config, self.name(), writer, gate, agents, coordinators, budget, compactor);
+            platform,
+            config,
+            self.name(),
+            writer,
+            gate,
+            agents,
+            coordinators,
+            budget,
+            compactor,
+            this::isCatalogRecovering);
     Hello hello = Hello.create(config, Role.STANDBY, self.name());
     catalog =
         new CatalogService(
@@ -120,6 +129,10 @@ public final class Standby {
   public void updateConfig(ClusterConfig edited, StandbyConfig editedSelf) {
     catalog.updateConfig(edited);
     budget.updateConfig(editedSelf);
+  }
+
+  public boolean isCatalogRecovering() {
+    return catalog.isRecovering();
   }
 
   private void publishHoldings() {

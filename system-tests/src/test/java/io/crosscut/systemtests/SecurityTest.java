@@ -143,7 +143,7 @@ class SecurityTest {
       for (NodeConfig.CoordinatorConfig node : config.coordinators()) {
         for (Message request :
             List.of(
-                new ChangeTopology(new RequestReseed(other.source(), other.generation())),
+                new ChangeTopology(new RequestReseed(other.source(), other.generation(), true)),
                 new TopologyUpdate(new Topology(2, 1, topology.sources())))) {
           new Requester(
                   loop,

@@ -83,6 +83,7 @@ public sealed interface CatalogProtocol extends Message {
    *
    * @param missingCuts the restorable cuts that the node does not hold
    * @param full the node stores no new data
+   * @param catalogRecovering the node has not caught up with the catalog log
    */
   record StorageReport(
       int topologyTimeline,
@@ -92,7 +93,8 @@ public sealed interface CatalogProtocol extends Message {
       long usedBytes,
       long limitBytes,
       boolean full,
-      boolean compacting) {}
+      boolean compacting,
+      boolean catalogRecovering) {}
 
   /**
    * One source as a standby sees it.

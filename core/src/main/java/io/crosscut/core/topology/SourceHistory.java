@@ -141,7 +141,10 @@ public record SourceHistory(
                           report.lastClosedEpoch(),
                           report.detail())),
                   State.DIVERGED);
-      case RequestReseed _ -> addEvents(List.of(), List.of(), State.RESEED_REQUESTED);
+      case RequestReseed request ->
+          isCurrentGenerationBroken() && Boolean.FALSE.equals(request.acceptsBreak())
+              ? this
+              : addEvents(List.of(), List.of(), State.RESEED_REQUESTED);
     };
   }
 

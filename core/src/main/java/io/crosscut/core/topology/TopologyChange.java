@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.SourceTopology;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A request to change the {@link Topology}. Repeating one has no effect. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
@@ -49,6 +50,19 @@ public sealed interface TopologyChange {
   record ReportBreak(String source, long generation, long lastClosedEpoch, String detail)
       implements SourceChange {}
 
-  /** From an operator only: makes the agent start a generation, also after a break. */
-  record RequestReseed(String source, long generation) implements SourceChange {}
+  /**
+   * From an operator only: makes the agent start a generation.
+   *
+   * @param acceptsBreak false if the operator saw no break in {@code generation}, so that a delayed
+   *     duplicate cannot accept one; null, in older logs, means true
+   */
+  record RequestReseed(String source, long generation, @Nullable Boolean acceptsBreak)
+      implements SourceChange {
+    public static RequestReseed fromHistory(SourceHistory history) {
+      return new RequestReseed(
+          history.getName(),
+          history.generations().getLast().firstEpoch(),
+          history.isCurrentGenerationBroken());
+    }
+  }
 }

@@ -52,6 +52,7 @@ public final class CatalogService {
   private final CatalogProposer proposer;
   private final GroupMember<CatalogState> member;
   private CatalogState appliedState = CatalogState.INITIAL;
+  private boolean recovering = true;
 
   /** Recovers the log under the node's data directory, which the caller has locked. */
   public CatalogService(
@@ -84,6 +85,11 @@ public final class CatalogService {
               proposer.proposeNextCommand();
               fenceController.removeUnusedSeal();
             });
+  }
+
+  /** Returns whether this member has yet to catch up with its peers after its start. */
+  public boolean isRecovering() {
+    return recovering;
   }
 
   /** Applies an edited configuration. */
@@ -144,6 +150,7 @@ public final class CatalogService {
                   promotion.location()));
     }
     appliedState = state;
+    recovering = status.state() == MemberStatus.State.RECOVERING;
     proposer.acceptChange(status, state);
   }
 }

@@ -4,6 +4,7 @@ import io.crosscut.coordinator.Coordinator;
 import io.crosscut.core.config.NodeConfig.AgentConfig;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
+import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 final class DiskLossFaults {
   private final SimulatedSystem system;
   private final Map<String, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
+  private final Map<String, BooleanSupplier> catalogRepairChecks = new HashMap<>();
   private BooleanSupplier coordinatorRepaired = () -> true;
 
   /**
@@ -39,9 +41,16 @@ final class DiskLossFaults {
 
   /** Returns false without a change if a standby is still being repaired. */
   boolean tryLoseStandbyDisk(SimulatedHost host) {
-    if (!system.checker.areStandbysRepaired()) {
+    // Retention must survive even a second loss of the catalog log. A promotion has no other copy.
+    catalogRepairChecks.values().removeIf(BooleanSupplier::getAsBoolean);
+    boolean isPromotionEndangered =
+        !catalogRepairChecks.keySet().stream().allMatch(host.getName()::equals)
+            && SimulatedClusters.STANDBYS.stream()
+                .anyMatch(name -> system.checker.getImage(name).getState().timeline() > 1);
+    if (!system.checker.areStandbysRepaired() || isPromotionEndangered) {
       return false;
     }
+    catalogRepairChecks.put(host.getName(), system.createCatalogRepairCheck(host.getName()));
     replaceDisk(host);
     system.checker.recordDiskLoss(host.getName());
     return true;

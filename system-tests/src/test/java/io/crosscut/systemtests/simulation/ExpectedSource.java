@@ -28,7 +28,6 @@ final class ExpectedSource {
   private boolean journalLost;
   private long lostJournalEpoch;
   private int acceptedBreakCount;
-  private int pendingReseedCount;
 
   ExpectedSource(String name, int timeline, List<Write> restoredWrites) {
     this.name = name;
@@ -49,7 +48,6 @@ final class ExpectedSource {
   void recordBreak(long lastEpoch) {
     lineage.lastEpoch = Math.max(lastEpoch, lostJournalEpoch);
     breakCount++;
-    acceptedBreakCount = pendingReseedCount > 0 ? breakCount : acceptedBreakCount;
   }
 
   /**
@@ -74,14 +72,11 @@ final class ExpectedSource {
     justifiedCauses.add(cause);
   }
 
-  void beginReseedRequest() {
-    pendingReseedCount++;
-    acceptedBreakCount = breakCount;
+  /** An operator accepts only the breaks in the {@code history} that it has seen. */
+  void recordReseedRequest(SourceHistory history) {
+    acceptedBreakCount =
+        Math.max(acceptedBreakCount, Math.min(breakCount, history.breaks().size()));
     justifyCause(Generation.Cause.OPERATOR_REQUEST);
-  }
-
-  void endReseedRequest() {
-    pendingReseedCount--;
   }
 
   /** Checks that no break or generation hides a failure of the backup itself. */

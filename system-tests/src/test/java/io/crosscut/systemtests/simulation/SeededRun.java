@@ -205,6 +205,8 @@ final class SeededRun {
   /** A verification during the faults may not have reached the damaged node. */
   private void repairDamage() {
     if (trace.stream().anyMatch(line -> line.contains(FaultType.STORED_DATA_DAMAGE.name()))) {
+      // A verification reads only complete deltas, and the damaged frame's may still lack others.
+      system.runUntilReplicated(system.checker.getSavedEpoch(), TIMEOUT);
       Set<Integer> unverifiedIndexes = new HashSet<>(Set.of(0, 1, 2));
       for (int index : List.of(0, 1, 2)) {
         operator

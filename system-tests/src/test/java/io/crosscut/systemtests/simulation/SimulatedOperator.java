@@ -14,6 +14,7 @@ import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.Verification;
 import io.crosscut.core.protocol.CatalogProtocol.Verify;
 import io.crosscut.core.protocol.DecisionProtocol.Promotion;
+import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.topology.Topology;
 import io.crosscut.core.topology.TopologyChange;
 import io.crosscut.core.topology.TopologyChange.DefineSources;
@@ -88,22 +89,16 @@ final class SimulatedOperator {
 
   void growTopology() {
     DefineSources change = DefineSources.fromConfig(system.getPrimary().config);
-    changeTopology(_ -> change, () -> {});
+    changeTopology(_ -> change);
   }
 
   void reseedSource(ExpectedSource source) {
-    source.beginReseedRequest();
     changeTopology(
-        topology ->
-            new RequestReseed(
-                source.name,
-                topology
-                    .findSource(source.timeline, source.name)
-                    .orElseThrow()
-                    .generations()
-                    .getLast()
-                    .firstEpoch()),
-        source::endReseedRequest);
+        topology -> {
+          SourceHistory history = topology.findSource(source.timeline, source.name).orElseThrow();
+          source.recordReseedRequest(history);
+          return RequestReseed.fromHistory(history);
+        });
   }
 
   /** Repeats an unplanned promotion until it succeeds. */
@@ -196,19 +191,19 @@ final class SimulatedOperator {
           granted.thenAccept(
               grant -> {
                 keptEpochs.remove(epoch);
-                sendRequest(() -> release.apply(grant), _ -> {}, () -> {});
+                repeatUntilSuccess(() -> release.apply(grant));
               });
     };
   }
 
-  private void changeTopology(Function<Topology, TopologyChange> factory, Runnable callback) {
+  private <T> void repeatUntilSuccess(Supplier<CompletableFuture<T>> request) {
+    sendRequest(request, _ -> {}, () -> repeatUntilSuccess(request));
+  }
+
+  private void changeTopology(Function<Topology, TopologyChange> factory) {
     ClusterConfig config = system.getPrimary().config;
     changingTimelines.add(config.getTimeline());
-    Runnable completion =
-        () -> {
-          changingTimelines.remove((Object) config.getTimeline());
-          callback.run();
-        };
+    Runnable completion = () -> changingTimelines.remove((Object) config.getTimeline());
     sendRequest(
         () ->
             TopologyClient.submitChange(

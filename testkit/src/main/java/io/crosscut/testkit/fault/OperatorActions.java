@@ -98,10 +98,7 @@ final class OperatorActions {
                 topology
                     .findSource(topology.timeline(), source)
                     .filter(history -> history.state() == SourceHistory.State.DIVERGED)
-                    .map(
-                        history ->
-                            new TopologyChange.RequestReseed(
-                                source, history.generations().getLast().firstEpoch())));
+                    .map(TopologyChange.RequestReseed::fromHistory));
     return !result.after().equals(result.before());
   }
 
