@@ -45,3 +45,61 @@ nothing wrong. Exposing it probably takes a standby that is ahead of the others 
   cuts now go first, and the others in the order of their trailing zero bits.
 - **A sound bound was taken for a useful one.** That run counted all 13,061 status lines as checked. Lines with loose bounds are
   now `undecided`, and too many of them make the promise `incomplete`.
+
+## On separate machines
+
+Commit 27efc14 ran once on 16 virtual machines with 72 cores, in two sites with a round trip of 80 ms: three coordinators, five
+source hosts with 112 streams, three recorders, a load generator, three standbys and the observer. Background load was about 25,000
+writes a second, 6% of the peak, because a standby had only 8 GiB. Before the region's loss it rose to 200,000. Power loss dropped
+unsynced writes, and partitions dropped packets. The machines' processors can differ in speed by a factor of two.
+
+**All five promises held,** over 373,998 recorded operations, 28,417 status lines and the markers of 1,297 of 5,239 cuts. No process
+exited unless a fault caused it, and none logged an error.
+
+| Promise | Cases | Violations |
+|---|---|---|
+| P1 | 1,196,478 | 0 |
+| P2 | 3,958,490 | 0 |
+| P3 | 54,018 | 0 |
+| P4 | 82,916 | 0; 334 of 28,083 ages were undecided |
+| P5 | 156,333 | 0 |
+
+Times are in milliseconds. The loss window's bounds are wide where the cut's own markers were not sampled.
+
+| Fault | Worst loss window | Highest reported age | Write latency, p99 |
+|---|---|---|---|
+| None | 151 to 518 | 246 | 20 |
+| Every wall clock steps by an hour | 131 to 523 | 240 | 23 |
+| Each coordinator loses power, in turn | 130 to 725 | 407 | 23 |
+| Each coordinator is cut off, two of them one way | 341 to 505 | 563 | 26 |
+| A standby is wiped | 226 to 525 | 324 | 20 |
+| A standby loses power, is cut off, or is paused | 141 to 597 | 309 | 28 |
+| One agent is killed, and another hangs | 780 to 864 | 929 | 25 |
+| A source is cut off from the backup for 8 s | 8,628 to 8,711 | 8,743 | 24 |
+| The link is down for 10.8 s | 11,554 to 11,637 | 11,672 | 24 |
+| Two standbys are cut off for 7.7 s, then all three lose power | 8,055 to 8,283 | 8,175 | 18 |
+| One service is paused, and another killed | 120 to 496 | 261 | Not compared |
+| Three source hosts lose power, in turn | 7,972 to 8,055 | 8,634 | Not compared |
+| All sources and coordinators lose power | 9,391 to 9,474 | 10,877 | Not compared |
+
+Three cuts were each restored from two pairs of standbys, with identical dumps. Then two standbys' disks were slowed, all standbys and
+the primary region lost power, and only the slow two returned. They restored the newest cut ever announced (10.2 million dump lines)
+and two earlier ones, and refused the next. By hand, `promote` then gave that newest cut with the same dump, and `verify` found both intact.
+
+The run does not show:
+
+- Freshness or latency under faults at the peak. The hung agent leaves little margin even at this load.
+- That no single write waited between 5 and 250 ms. The median latency stayed between 5.6 and 7.5 ms, against 7.5 ms before the faults.
+- Expiry, compaction, holds, seeding, a source's lost disk, damaged data, `follow` or `restore --time`.
+
+That last omission matters. Seeds 1 to 24,000 of the simulation ran meanwhile on d3d2d89, which has the same backup code, and 18 failed.
+Eight of them broke P1 or rule 14 after two standbys had lost their disks in quick succession.
+
+## Review of two changed tests
+
+- **b01e691, the authorization test ignores beacons: as strict.** Neither ignored message type answers any of the test's requests. A forbidden
+  request must still end in a closed connection, and an operator's must still be answered.
+- **`write_stall`: stricter in two changes, weaker in one.** The 250 ms limit on saturated CPUs (52c3728) replaced a skipped check, and the direct
+  measurement is new. But a6227cc, after two failed runs, let unrelated processes' load select that limit too. The direct measurement does not
+  make up for it, since it times only the control block: a wait of 5 to 250 ms elsewhere, such as behind the agent's fsync, now passes on a
+  busy machine. A run is evidence for P5 only if its `skipped` list lacks `write_stall check of waits below 250 ms`.
