@@ -147,6 +147,13 @@ final class ReplicaGroup {
         >= QUORUM;
   }
 
+  /** Returns the most agents that any node sees competing for it, and at least 1. */
+  int countBackloggedAgents() {
+    return listAcknowledgements().stream()
+        .mapToInt(Acknowledgement::backloggedCount)
+        .reduce(1, Math::max);
+  }
+
   /** Returns the oldest epoch that another agent is sending, by the best informed working node. */
   long findOldestSendingEpoch() {
     return links.stream()

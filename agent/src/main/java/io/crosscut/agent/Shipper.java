@@ -27,6 +27,7 @@ final class Shipper implements StandbyLink.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Shipper.class);
   private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
+  private static final long MIN_WINDOW_BYTES = 14 << 20;
   private static final int MAX_RESUME_REQUESTS = 6;
 
   /** A spare's acknowledgements are old, so its predecessor may have released later deltas. */
@@ -297,8 +298,11 @@ final class Shipper implements StandbyLink.Listener {
     if (!group.hasUncongestedQuorum()) {
       return 0;
     }
+    // Several full windows at once would overflow the queues of the standbys.
+    long shareBytes =
+        Math.max(MIN_WINDOW_BYTES, SendWindow.MAX_BYTES / group.countBackloggedAgents());
     return epoch > 0 && epoch - priorityLeadEpochs <= group.findOldestSendingEpoch()
-        ? SendWindow.MAX_BYTES
-        : sender.getBackgroundLimitBytes();
+        ? shareBytes
+        : Math.min(shareBytes, sender.getBackgroundLimitBytes());
   }
 }

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class AgentService {
   private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
   private static final int ROUNDS_PER_SPARE_ACKNOWLEDGEMENT = 20;
+  private static final int BACKLOG_SPREAD_EPOCHS = 8;
   private static final long MAX_QUEUED_BYTES = 64 << 10;
 
   private final RandomGenerator random;
@@ -105,6 +106,9 @@ final class AgentService {
             .sorted(Comparator.comparingLong(agent -> agent.getValue().sendingEpoch()))
             .limit(2)
             .toList();
+    int backloggedCount =
+        countBackloggedAgents(
+            twoOldestSenders.isEmpty() ? 0 : twoOldestSenders.getFirst().getValue().sendingEpoch());
     for (AgentSession session : sessions) {
       if (session.isFenced()) {
         session.connection.close();
@@ -119,9 +123,26 @@ final class AgentService {
                 .orElse(Long.MAX_VALUE);
         session
             .findSource()
-            .ifPresent(source -> session.sendAcknowledgement(source, oldestSendingEpoch));
+            .ifPresent(
+                source -> session.sendAcknowledgement(source, oldestSendingEpoch, backloggedCount));
       }
     }
+  }
+
+  /** An agent that is not heard counts, because after an outage all of them return together. */
+  private int countBackloggedAgents(long oldestSendingEpoch) {
+    Map<String, AgentReport> recent = getReports();
+    return (int)
+        writer.getTopology().listCurrentSources().stream()
+            .map(source -> Optional.ofNullable(recent.get(source.agent())))
+            .filter(
+                report ->
+                    report.isEmpty()
+                        || report.get().sendingEpoch()
+                            < Math.min(
+                                report.get().markerEpoch(),
+                                oldestSendingEpoch + BACKLOG_SPREAD_EPOCHS))
+            .count();
   }
 
   private final class AgentSession implements Acceptor.Session {
@@ -145,7 +166,7 @@ final class AgentService {
       return writer.getTopology().findSourceOfAgent(agent.timeline(), agent.name());
     }
 
-    void sendAcknowledgement(SourceHistory source, long oldestSendingEpoch) {
+    void sendAcknowledgement(SourceHistory source, long oldestSendingEpoch, int backloggedCount) {
       Holdings holdings = writer.getHoldings();
       SequenceId sequence = requireNonNullElse(subscribedBase, source.getCurrentSequence());
       connection.send(
@@ -156,6 +177,7 @@ final class AgentService {
               !holdings.listBaseEpochs(sequence.getDeltas()).isEmpty(),
               holdings.getWatermark().epoch(),
               oldestSendingEpoch,
+              backloggedCount,
               writer.isCongested(sequence)
                   || budget.isFull()
                   || (!sequence.isBase() && budget.isReservedForOthers(source, seeding)),

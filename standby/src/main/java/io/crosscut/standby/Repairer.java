@@ -43,7 +43,7 @@ final class Repairer {
   private static final long STALLED_SAVING_NANOS = MILLISECONDS.toNanos(250);
 
   /** Forwarding that takes longer shows a saturated network. */
-  private static final long TARGET_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(40);
+  private static final long TARGET_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(25);
 
   private record PeerProgress(Peer peer, PeerState state, long receivedAtNanos) {}
 
@@ -96,8 +96,11 @@ final class Repairer {
 
   /** Returns whether cuts are being saved without this node, which lacks overdue deltas of them. */
   boolean isCatchingUp() {
+    return clock.getMonotonicNanos() - savedAtNanos < STALLED_SAVING_NANOS && isBehindBothPeers();
+  }
+
+  private boolean isBehindBothPeers() {
     return peers.size() > 1
-        && clock.getMonotonicNanos() - savedAtNanos < STALLED_SAVING_NANOS
         && repairs.entrySet().stream()
             .anyMatch(
                 entry ->
@@ -148,10 +151,13 @@ final class Repairer {
     }
   }
 
-  /** Bounds the share of repair on a saturated network (rule 8), unless a cut may wait for it. */
+  /** Bounds the share of repair in an overloaded group (rule 8), also while saving stalls. */
   private long computePauseNanos() {
-    return isCatchingUp()
-        ? Math.clamp(forwardingDelayNanos - TARGET_FORWARDING_DELAY_NANOS, 0, STALLED_SAVING_NANOS)
+    return isBehindBothPeers()
+        ? Math.clamp(
+            RepairRequest.STRIPE_COUNT * (forwardingDelayNanos - TARGET_FORWARDING_DELAY_NANOS),
+            0,
+            STALLED_SAVING_NANOS)
         : 0;
   }
 

@@ -81,6 +81,7 @@ public sealed interface ShippingProtocol extends Message {
    * @param sequence that base, or else the deltas of the source's newest generation
    * @param hasBase the node has a complete base of that generation
    * @param oldestSendingEpoch the oldest epoch that any other working agent still has to send
+   * @param backloggedCount the agents that have, or may have, a backlog of about the oldest epochs
    * @param diskCongested the node is full, or receives frames faster than it can store them
    * @param sealRequestId identifies the node's request to seal the source; 0 if there is none
    * @param recovering the node has not caught up with its peers, so it may lack a watermark or a
@@ -93,6 +94,7 @@ public sealed interface ShippingProtocol extends Message {
       boolean hasBase,
       long savedEpoch,
       long oldestSendingEpoch,
+      int backloggedCount,
       boolean diskCongested,
       long sealRequestId,
       boolean recovering)
