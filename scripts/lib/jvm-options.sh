@@ -31,11 +31,6 @@ set_jvm_options() {
       return
       ;;
   esac
-  if [[ $1 =~ ^(agent|coordinator|standby)$ ]]; then
-    # These nodes are busiest just after a start or takeover, when code that collects profiles for
-    # the optimizing compiler is slowest. Measurements: journal/fault-recovery.md.
-    jvm_options+=(-XX:TieredStopAtLevel=1)
-  fi
   if ((core_count <= 2)); then
     # A dozen optimizing compilers and concurrent collectors would take both cores.
     jvm_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xms64m -Xmn32m)
