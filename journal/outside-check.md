@@ -94,6 +94,8 @@ The run does not show:
 
 That last omission matters. Seeds 1 to 24,000 of the simulation ran meanwhile on d3d2d89, which has the same backup code, and 18 failed.
 Eight of them broke P1 or rule 14 after two standbys had lost their disks in quick succession.
+On ddd6a18, which addresses that, 22,997 seeds passed and 3 failed, none on P1 to P3: 8712 and 18702 stalled with all standbys full,
+and 3123 failed the check of a reseed's cause. Seeds 13,001 to 14,000 did not finish, on a machine that got little CPU time.
 
 ## Review of two changed tests
 
