@@ -179,3 +179,10 @@ defense only: a hold is confirmed when Raft commits it, up to one exchange of pe
 For the open failure, the throttle acts one round trip late, and a send window of 2,048 frames is a large part of a 6.7 MB limit. That is
 my reading, not a measurement. Dropping early frames on the standby would cost a retransmission timeout for each batch, so the
 agent would need an epoch limit in the acknowledgement. It was not built.
+
+## A read across a promotion
+
+490 seeds with only standby and source disk losses, standby partitions, holds, reseeds and promotions gave two failures (31051 and 31432):
+a reader announced a cut that the promotion had dropped. It had seen the cut on one node, and counted the new timeline's
+watermark as a confirmation, because a later timeline includes any earlier watermark. It now continues with that later watermark.
+Both seeds pass with this change alone. A fixed scenario that I tried also passed without the fix, so there is no regression test yet.

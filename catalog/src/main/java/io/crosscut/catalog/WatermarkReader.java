@@ -85,24 +85,28 @@ public final class WatermarkReader {
   public CompletableFuture<Reading> readWatermark(long awaitedEpoch, Duration maxWait) {
     long requestedAtNanos = platform.clock().getMonotonicNanos();
     return collectReports(new ReadReport(Watermark.NONE, awaitedEpoch, maxWait.toMillis()), QUORUM)
+        .thenCompose(reports -> confirmReports(reports, requestedAtNanos));
+  }
+
+  private CompletableFuture<Reading> confirmReports(
+      List<NodeReport> reports, long requestedAtNanos) {
+    Watermark newest =
+        reports.stream().map(NodeReport::watermark).reduce(Watermark.NONE, Watermark::getMaximum);
+    if (reports.size() < QUORUM
+        || reports.stream().allMatch(report -> report.watermark().includes(newest))) {
+      return CompletableFuture.completedFuture(
+          new Reading(newest, reports.size() >= QUORUM, reports, requestedAtNanos));
+    }
+    // A later timeline confirms nothing, because its promotion may have dropped the newest cuts.
+    return collectReports(new ReadReport(newest, newest.epoch(), PERSIST_WAIT.toMillis()), QUORUM)
         .thenCompose(
-            reports -> {
-              Watermark newest =
-                  reports.stream()
-                      .map(NodeReport::watermark)
-                      .reduce(Watermark.NONE, Watermark::getMaximum);
-              if (reports.size() < QUORUM
-                  || reports.stream().allMatch(report -> report.watermark().includes(newest))) {
-                return CompletableFuture.completedFuture(
-                    new Reading(newest, reports.size() >= QUORUM, reports, requestedAtNanos));
-              }
-              return collectReports(
-                      new ReadReport(newest, newest.epoch(), PERSIST_WAIT.toMillis()), QUORUM)
-                  .thenApply(
-                      confirmations ->
-                          new Reading(
-                              newest, confirmations.size() >= QUORUM, reports, requestedAtNanos));
-            });
+            confirmations ->
+                confirmations.stream()
+                        .anyMatch(report -> report.watermark().timeline() > newest.timeline())
+                    ? confirmReports(confirmations, requestedAtNanos)
+                    : CompletableFuture.completedFuture(
+                        new Reading(
+                            newest, confirmations.size() >= QUORUM, reports, requestedAtNanos)));
   }
 
   /** Asks every node, so that {@link #getLatestReports} knows all that answer. */
