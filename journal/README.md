@@ -4,10 +4,16 @@ One file for each design decision: the problem, the options with their numbers, 
 Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-frames.md](deltas-and-frames.md).
 [baseline.md](baseline.md) has the figures that later versions are measured against.
 
+[open-work.md](open-work.md) lists the known defects and missed targets.
+
 | Area | Entries |
 |---|---|
-| Backup path | [shipping](shipping.md), [age-evidence](age-evidence.md), [warm-spare](warm-spare.md) |
-| Coordinators | [raft-library](raft-library.md), [restart-gate](restart-gate.md) |
+| Backup path | [shipping](shipping.md), [age-evidence](age-evidence.md), [warm-spare](warm-spare.md), [burst-priority](burst-priority.md) |
+| Faults | [separate-machines](separate-machines.md), [fault-recovery](fault-recovery.md), [reconnection](reconnection.md) |
+| Life cycle | [generations](generations.md), [compaction](compaction.md), [source-trimming](source-trimming.md), [catalog-time](catalog-time.md), [topology-changes](topology-changes.md) |
+| Restore and failover | [restore-resume](restore-resume.md), [restore-speed](restore-speed.md), [promotion](promotion.md) |
+| Coordinators | [raft-library](raft-library.md), [restart-gate](restart-gate.md), [coordinator-incarnations](coordinator-incarnations.md) |
+| Security | [mutual-tls](mutual-tls.md), [fuzzing](fuzzing.md) |
 | Stand-ins | [commit path](standin-commit-path.md), [state store](standin-state-store.md), [transfers](standin-transfers.md), [control-block-deletion](control-block-deletion.md) |
-| Checks | [checker](checker.md), [separate-copies](separate-copies.md), [simulation](simulation.md), [user-check](user-check.md) |
+| Checks | [checker](checker.md), [outside-check](outside-check.md), [write-stall](write-stall.md), [separate-copies](separate-copies.md), [simulation](simulation.md), [user-check](user-check.md) |
 | Test tools | [load-generator](load-generator.md), [link-emulator](link-emulator.md), [benchmark-runner](benchmark-runner.md), [fault-emulation](fault-emulation.md), [jvm-options](jvm-options.md) |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The first release of the store assumed that every source has one history, from epoch 1 and an empty state.
+The first version of the store assumed that every source has one history, from epoch 1 and an empty state.
 Four requirements break that: attaching to a service with data, a backlog that the source has dropped, a source
 that lost its disk, and backup after a promotion. Each needs a snapshot, and each can leave deltas of an old
 history on some standby at epochs that the new history also uses.

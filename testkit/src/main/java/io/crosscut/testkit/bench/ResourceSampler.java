@@ -3,14 +3,12 @@ package io.crosscut.testkit.bench;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.crosscut.core.config.Role;
 import io.crosscut.testkit.local.Directories;
 import io.crosscut.testkit.local.LocalCluster;
 import io.crosscut.testkit.local.LocalNode;
 import io.crosscut.testkit.process.ProcessInspector;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,9 +25,7 @@ final class ResourceSampler {
   private static final double SATURATED_CPU_SHARE = 0.75;
 
   private final LocalCluster cluster;
-  private final OperatingSystemMXBean system =
-      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-  private final NavigableMap<Long, Double> machineLoadByTime = new TreeMap<>();
+
   private final Map<ProcessHandle, Long> previousCpuNanos = new HashMap<>();
   private final Map<String, Long> totalCpuNanos = new TreeMap<>();
   private final Map<String, Long> peakRssBytes = new TreeMap<>();
@@ -53,7 +49,7 @@ final class ResourceSampler {
           .findProcess(node)
           .ifPresent(process -> sampleProcess(node.role().toString(), process));
     }
-    machineLoadByTime.put(System.nanoTime(), system.getCpuLoad());
+
     cpuNanosByTime.put(System.nanoTime(), Map.copyOf(totalCpuNanos));
   }
 
@@ -104,22 +100,13 @@ final class ResourceSampler {
     return cores;
   }
 
-  /**
-   * Returns whether the run, or all processes together, left almost no CPU idle during the
-   * interval.
-   */
+  /** Returns whether the run's own processes left almost no CPU idle during the interval. */
   boolean isSaturated(long fromNanos, long toNanos) {
     double usedCores =
         computeCpuCores(fromNanos, toNanos).values().stream()
             .mapToDouble(Double::doubleValue)
             .sum();
-    double machineLoad =
-        machineLoadByTime.subMap(fromNanos, Math.max(fromNanos, toNanos)).values().stream()
-            .mapToDouble(Double::doubleValue)
-            .average()
-            .orElse(0);
-    return machineLoad > SATURATED_CPU_SHARE
-        || usedCores > SATURATED_CPU_SHARE * Runtime.getRuntime().availableProcessors();
+    return usedCores > SATURATED_CPU_SHARE * Runtime.getRuntime().availableProcessors();
   }
 
   synchronized Map<String, Long> getPeakRssBytes() {

@@ -1,0 +1,42 @@
+# What is still missing from the fault and life-cycle work
+
+This list is for whoever continues. Delete each item when it is done.
+
+## Correctness and liveness
+
+1. **Full standbys can stall the backup.** When unsaved deltas and new bases take more than about a quarter of
+   `disk_limit_bytes`, nothing can expire and no cut can complete until the limit is raised. About one seed in 10,000 hits
+   it. Idea: put an epoch limit into the acknowledgement, so that an agent cannot run ahead into the last free space.
+2. One seed (3123 at ddd6a18) had a reseed that the checker could not justify. Undiagnosed.
+3. The fix for a read across a promotion (`WatermarkReader`) has no regression test.
+4. Unflagged by design: a break that is not reported before a fence, and a rollback of a source to after its last shipped marker.
+5. A source that is added or wiped during a planned switchover is not sealed.
+6. A compromised agent can show recovering coordinators a forged topology. Standbys refuse one that redefines a saved cut,
+   which has no test yet; it can still stop the backup.
+7. Untested in restore: real power loss, a crash during transaction resolution, no catalog leader, `--time` across gaps.
+
+## Limits that are missed or not yet measured
+
+| Case | State |
+|---|---|
+| Burst on top of the peak | 14.7 s against 1 s. See [fault-recovery.md](fault-recovery.md) for the likely cause |
+| `burst.toml` at full scale | Not run on this code. `burst-resets.toml` kept the link 93.1% busy, against 95% |
+| Paused or killed service, 250 ms | Mostly holds during the fault; the surge after the return reached 245 to 1,275 ms |
+| Return of a source host, 1 s plus backlog | Met in 6 of 8 cases; the others took 1.2 and 3.7 s |
+| `standby-outages.toml` | Does not recover between its faults, and the comparative stall check fires while the machine is overloaded |
+| P5 against `--no-backup` at full scale | Not run |
+| p99 during compaction, +10% | +42% (224 against 158 ms). Compaction is not paced at all yet |
+| Restore at 80% of a copy | See [restore-speed.md](restore-speed.md) |
+| `follow` at the peak | Fell 77 epochs behind in the 108 s run |
+| Adding a host under load | Stalled cuts for 3 s once; never run at the peak |
+| CPU of the backup at the peak | 7.9 cores with TLS, up from 5.9. Agents' event loops take 1.2 to 2 cores, mostly for small messages |
+
+Lower CPU use and a standby writer that overlaps writing with syncing would help most rows at once.
+
+## Smaller things
+
+- After a promotion, `status` with the old file blames an agent instead of naming the promotion.
+- Seeding progress compares uncompressed bytes with a compressed estimate, so it reaches 100% early.
+- `KeyChanges` repeats part of `BlobTracker`. `ClusterConfig` has a second constructor that drops `tls`.
+- `cuts list` with markers would let the outside check cover every cut.
+- The `baseline` tag does not travel with the repository; its commit is ae333a7.
