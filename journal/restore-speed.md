@@ -17,7 +17,7 @@ profile did not attribute RocksDB's flush threads.
 
 ## Alternatives
 
-Commit 8522386 (branch `restore-alternatives`) has each behind a switch, and `scripts/restore-variants`. Seconds, range
+[restore-alternatives.patch](restore-alternatives.patch), which applies to 93a2369, has each behind a switch, and `scripts/restore-variants`. Seconds, range
 of three runs, idle VM, cold cache, no TLS. All of these runs had the startup-cache defect described below, which can
 hide smaller effects.
 

@@ -31,4 +31,4 @@ logs its stack.
 
 **The comparison on a shared machine.** At a load average of 180 on 32 cores, the comparative check counted 12 and 332 writes in two
 runs whose direct measurement showed no wait. It had judged the cores idle, because it summed only the run's own processes. It now
-reads the whole machine's load too.
+reads the whole machine's load too. An independent review called that a loosening after failed runs, so it was reverted.
