@@ -6,6 +6,7 @@ import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.core.codec.Json;
+import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigFiles;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.systemtests.CrosscutProcess.Result;
@@ -319,9 +320,12 @@ class BenchTest {
   private void assertNothingIsLeft() throws IOException {
     Path runDirectory = directory.resolve("run");
     assertThat(listProcessesUsing(directory)).isEmpty();
+    ClusterConfig config = ConfigFiles.read(LocalCluster.getConfigFile(runDirectory));
     assertThat(new SystemDisk().listNames(runDirectory))
-        .containsExactly(ConfigFiles.FILE_NAME, "logs", "tls");
-    assertThat(ConfigFiles.read(LocalCluster.getConfigFile(runDirectory)).getControlDirectory())
-        .doesNotExist();
+        .isEqualTo(
+            config.standbys().isEmpty()
+                ? List.of(ConfigFiles.FILE_NAME, "logs")
+                : List.of(ConfigFiles.FILE_NAME, "logs", "tls"));
+    assertThat(config.getControlDirectory()).doesNotExist();
   }
 }

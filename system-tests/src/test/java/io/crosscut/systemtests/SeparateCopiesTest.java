@@ -139,7 +139,7 @@ class SeparateCopiesTest {
         LoadGenerator generator =
             LoadGenerator.createWithHistory(workload, ServiceDirectories.fromConfig(config))) {
       listener.bind(config.standbys().getFirst().address().toSocketAddress());
-      generator.prepare();
+
       for (StandinConfig standin : config.standins()) {
         copies.add(
             new SeparateCopy(
@@ -149,6 +149,7 @@ class SeparateCopiesTest {
                 POLL_INTERVAL,
                 directory.resolve(standin.name() + ".lz4")));
       }
+      generator.prepare();
       generator.start();
       generator.awaitEnd();
       if (losesRegion) {

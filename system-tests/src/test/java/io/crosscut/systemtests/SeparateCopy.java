@@ -76,6 +76,8 @@ final class SeparateCopy implements Closeable {
     this.pollInterval = pollInterval;
     this.receivedFile = receivedFile;
     source = StandinSource.open(config, standinName, new SystemClock(), new SystemDisk());
+    assertThat(source.isReady()).isTrue();
+    source.admitStreams(config.getStandin(standinName).streams().size(), FIRST_EPOCH);
     Address linkAddress = config.standbys().getFirst().getAddressFromPrimary();
     senderSocket = new Socket(linkAddress.host(), linkAddress.port());
     senderSocket.setTcpNoDelay(true);
@@ -139,7 +141,7 @@ final class SeparateCopy implements Closeable {
   }
 
   private Void sendLog() throws IOException {
-    assertThat(source.isReady()).isTrue();
+
     SourceCursor cursor = source.openCursor(null);
     try {
       DataOutputStream output =
