@@ -72,11 +72,11 @@ final class SeparateCopy implements Closeable {
       ServerSocket listener,
       Duration pollInterval,
       Path receivedFile)
-      throws IOException {
+      throws Exception {
     this.pollInterval = pollInterval;
     this.receivedFile = receivedFile;
     source = StandinSource.open(config, standinName, new SystemClock(), new SystemDisk());
-    assertThat(source.isReady()).isTrue();
+    CrosscutProcess.waitUntil(standinName + " has published its log", source::isReady);
     source.admitStreams(config.getStandin(standinName).streams().size(), FIRST_EPOCH);
     Address linkAddress = config.standbys().getFirst().getAddressFromPrimary();
     senderSocket = new Socket(linkAddress.host(), linkAddress.port());

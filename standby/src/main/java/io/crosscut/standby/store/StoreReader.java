@@ -39,6 +39,8 @@ public final class StoreReader implements Closeable {
     boolean visitFrame(Frame frame) throws IOException;
   }
 
+  private static final long MAX_SCAN_BYTES = 1L << 30;
+
   private final Disk disk;
   private final StoreLayout layout;
   private final Map<Path, LogReader> logs = new LinkedHashMap<>();
@@ -100,17 +102,15 @@ public final class StoreReader implements Closeable {
     try {
       entry = readDeltaEntry(sequence, epoch);
     } catch (IOException e) {
-      return new DeltaCheck(sequence, epoch, describeDamage(e), null, Map.of());
+      return new DeltaCheck(
+          sequence, epoch, describeDamage(e), null, findUnlistedFrames(sequence, epoch));
     }
     String damage = null;
     Map<FrameSetId, List<FrameLocation>> intactFrames = new LinkedHashMap<>();
     for (SetPositions set : entry.sets()) {
       for (long position : set.positions()) {
         try {
-          Frame frame = readFrame(sequence, position);
-          intactFrames
-              .computeIfAbsent(set.set(), _ -> new ArrayList<>())
-              .add(new FrameLocation(frame.index(), position, frame.payload().length));
+          addLocation(intactFrames, readFrame(sequence, position), position);
         } catch (IOException e) {
           damage = requireNonNullElse(damage, describeDamage(e));
         }
@@ -123,6 +123,45 @@ public final class StoreReader implements Closeable {
         damage,
         intactFrames.containsKey(manifest.getManifestSet()) ? manifest : null,
         intactFrames);
+  }
+
+  /** Scans the log after the preceding delta, because a peer may lack one of these frames. */
+  private Map<FrameSetId, List<FrameLocation>> findUnlistedFrames(SequenceId sequence, long epoch)
+      throws IOException {
+    Map<FrameSetId, List<FrameLocation>> frames = new LinkedHashMap<>();
+    try {
+      long position = 0;
+      if (epoch > sequence.getFirstNumber()) {
+        var _ = readDeltaEntry(sequence, epoch - 1);
+        position = readPosition(sequence, epoch - 1);
+      }
+      for (long endPosition = position + MAX_SCAN_BYTES; position < endPosition; ) {
+        LogReader.Entry stored = getLog(sequence).readEntry(position);
+        StoreEntry entry = Cbor.decode(stored.body(), StoreEntry.class);
+        if (entry instanceof DeltaEntry later
+            && later.sequence().equals(sequence)
+            && later.delta().manifest().getEpoch() > epoch) {
+          break;
+        }
+        if (entry instanceof FrameEntry(Frame frame)
+            && frame.sequence().equals(sequence)
+            && (frame.set().kind() == FrameSetId.Kind.BLOB
+                || frame.set().equals(FrameSetId.forRecords(epoch, frame.set().low())))) {
+          addLocation(frames, frame, position);
+        }
+        position = stored.endPosition();
+      }
+    } catch (IOException e) {
+      var _ = describeDamage(e);
+    }
+    return frames;
+  }
+
+  private static void addLocation(
+      Map<FrameSetId, List<FrameLocation>> frames, Frame frame, long position) {
+    frames
+        .computeIfAbsent(frame.set(), _ -> new ArrayList<>())
+        .add(new FrameLocation(frame.index(), position, frame.payload().length));
   }
 
   /** Rethrows a failure that says nothing about the data, such as a lack of file descriptors. */
@@ -138,8 +177,7 @@ public final class StoreReader implements Closeable {
     if (last != null && last.delta().manifest().getEpoch() == epoch) {
       return last;
     }
-    long position =
-        new DeltaIndex(disk, layout.getStoreDirectory(sequence)).readPosition(sequence, epoch);
+    long position = readPosition(sequence, epoch);
     if (readEntry(sequence, position) instanceof DeltaEntry entry
         && entry.sequence().equals(sequence)
         && entry.delta().manifest().getEpoch() == epoch) {
@@ -158,12 +196,18 @@ public final class StoreReader implements Closeable {
         "the log of " + sequence + " has no frame at position " + position);
   }
 
+  private long readPosition(SequenceId sequence, long epoch) throws IOException {
+    return new DeltaIndex(disk, layout.getStoreDirectory(sequence)).readPosition(sequence, epoch);
+  }
+
   private StoreEntry readEntry(SequenceId sequence, long position) throws IOException {
-    LogReader log =
-        logs.computeIfAbsent(
-            layout.getStoreDirectory(sequence),
-            directory -> new LogReader(disk, StoreLayout.getLogDirectory(directory)));
-    return Cbor.decode(log.readEntry(position).body(), StoreEntry.class);
+    return Cbor.decode(getLog(sequence).readEntry(position).body(), StoreEntry.class);
+  }
+
+  private LogReader getLog(SequenceId sequence) {
+    return logs.computeIfAbsent(
+        layout.getStoreDirectory(sequence),
+        directory -> new LogReader(disk, StoreLayout.getLogDirectory(directory)));
   }
 
   /** Releases files, which may have been deleted, and cached positions. Reading can continue. */

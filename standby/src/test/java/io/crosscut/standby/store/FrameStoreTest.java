@@ -179,6 +179,20 @@ class FrameStoreTest {
   }
 
   @Test
+  void suppliesAFrameOfADeltaWhoseEndIsTruncated() throws IOException {
+    FrameStore flipped = createStoreWithDeltas("a", 1);
+    FrameStore truncated = createStoreWithDeltas("b", 1);
+    flipBit(listSegments("a").getFirst(), 40);
+    Path segment = listSegments("b").getFirst();
+    Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), 250));
+    assertThat(scrubStore("a", flipped)).hasSize(1);
+    assertThat(scrubStore("b", truncated)).hasSize(1);
+
+    assertThat(repairFrom("b", truncated, flipped)).hasSize(1);
+    assertThat(getContent(flipped).findUnbrokenEnd(0)).isEqualTo(1);
+  }
+
+  @Test
   void deletesOnlyExpiredDeltasAndAbandonedUploads() throws IOException {
     FrameStore store = openStore("a");
     storeFrames(
