@@ -238,6 +238,7 @@ public final class StoreWriter {
   /** Deletes {@code bases}, and the deltas that {@link FrameStore#expireDeltas} describes. */
   public void deleteData(
       List<SequenceId> bases, Map<SequenceId, Long> lastEpochs, Runnable callback) {
+    Holdings judged = holdings;
     deltaQueue.modifyStore(
         () -> deltaStore.expireDeltas(lastEpochs),
         position ->
@@ -245,7 +246,10 @@ public final class StoreWriter {
                 () -> {
                   deltaStore.deleteSegmentsBefore(position);
                   for (SequenceId base : bases) {
-                    baseStores.deleteBase(base);
+                    // A base that has become complete meanwhile may already be part of a saved cut.
+                    if (judged.getSequence(base).isCompleteBase() || !baseStores.isComplete(base)) {
+                      baseStores.deleteBase(base);
+                    }
                   }
                   return true;
                 },

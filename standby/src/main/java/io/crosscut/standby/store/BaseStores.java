@@ -90,7 +90,7 @@ public final class BaseStores {
     }
   }
 
-  private boolean isComplete(SequenceId base) {
+  public boolean isComplete(SequenceId base) {
     StoreSnapshot snapshot = snapshots.get(base);
     return snapshot != null && snapshot.getSequence(base).isCompleteBase();
   }

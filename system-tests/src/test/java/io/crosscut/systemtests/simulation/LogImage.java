@@ -130,6 +130,8 @@ final class LogImage {
 
   /** Reads what was synced or deleted since the last call, and returns whether deltas were lost. */
   boolean scanLog() throws IOException {
+    // After damage, a node replaces its last segment if that is empty.
+    reader.close();
     long previousStart = startPosition;
     startPosition = RecordLog.findStartPosition(disk, directory);
     long previousEnd = scannedPosition;
