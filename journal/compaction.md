@@ -35,3 +35,7 @@ holds no later cut, so a cut is never saved on the strength of a copy that is kn
 
 A first draft treated every `IOException` as damage. A lack of file descriptors hits all three nodes at once, and would
 have made all of them forget where intact data was. Failures to open a file that exists now stop the node instead.
+
+The test on real processes then lost a held cut although every frame existed somewhere. One node had a flipped frame. The only other
+copy was on a node whose file was truncated later on, which had taken the entry that lists the frames, so that node forgot all of
+them. It now scans the log after the preceding delta for them. The test had passed before, probably because a reader still had the entry cached.

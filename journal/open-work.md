@@ -7,13 +7,21 @@ This list is for whoever continues. Delete each item when it is done.
 1. **Full standbys can stall the backup.** When unsaved deltas and new bases take more than about a quarter of
    `disk_limit_bytes`, nothing can expire and no cut can complete until the limit is raised. About one seed in 10,000 hits
    it. Idea: put an epoch limit into the acknowledgement, so that an agent cannot run ahead into the last free space.
-2. One seed (3123 at ddd6a18) had a reseed that the checker could not justify. Undiagnosed.
-3. The fix for a read across a promotion (`WatermarkReader`) has no regression test.
+2. Ten of [100,000 seeds](simulation.md#100000-seeds) are unresolved, and one gave no result. The range and the outside check must be
+   repeated after the last fix.
+3. The fix for a read across a promotion (`WatermarkReader`) and the one for a base that becomes complete before its
+   deletion (`StoreWriter.deleteData`) have no regression test.
 4. Unflagged by design: a break that is not reported before a fence, and a rollback of a source to after its last shipped marker.
 5. A source that is added or wiped during a planned switchover is not sealed.
 6. A compromised agent can show recovering coordinators a forged topology. Standbys refuse one that redefines a saved cut,
    which has no test yet; it can still stop the backup.
 7. Untested in restore: real power loss, a crash during transaction resolution, no catalog leader, `--time` across gaps.
+8. **The backup does not start on a saturated machine.** On 8-core machines at `--scale 0.1`, `seeding.toml` saved no cut in 35 s and
+   `stalls.toml` never recovered: 20 cold backup JVMs took 5.5 cores, and in the first run 0.9 MB crossed the link. Undiagnosed. The suspect is the
+   cost of some 300 TLS handshakes, repeated when the 0.7 s and 2 s silence timeouts fire. The demo on 2 cores has become slower too: a
+   median window of 1.1 s, in one run beside other work.
+9. A coordinator that was wiped and then rolled back by the runner refused to start ("holds unrelated files"), twice. It may be the
+   emulation that leaves empty directories.
 
 ## Limits that are missed or not yet measured
 
@@ -24,7 +32,9 @@ This list is for whoever continues. Delete each item when it is done.
 | Paused or killed service, 250 ms | Mostly holds during the fault; the surge after the return reached 245 to 1,275 ms |
 | Return of a source host, 1 s plus backlog | Met in 6 of 8 cases; the others took 1.2 and 3.7 s |
 | `standby-outages.toml` | Does not recover between its faults, and the comparative stall check fires while the machine is overloaded |
-| P5 against `--no-backup` at full scale | Not run |
+| P5 against `--no-backup` | No usable run: on a saturated 8-core machine p99.9 was 2,482 ms against 78 ms. The direct measurement has shown no wait over 5 ms |
+| 100 coordinator failovers | 102 at `--scale 0.1` on 32 cores, worst 715 ms. On 8 cores the three files reached 0.8 to 3.2 s. Not run at the peak |
+| Seeding and a long outage | Work in `LifeCycleTest`; not run at the peak |
 | p99 during compaction, +10% | +42% (224 against 158 ms). Compaction is not paced at all yet |
 | Restore at 80% of a copy | See [restore-speed.md](restore-speed.md) |
 | `follow` at the peak | Fell 77 epochs behind in the 108 s run |

@@ -105,3 +105,9 @@ and 3123 failed the check of a reseed's cause. Seeds 13,001 to 14,000 did not fi
   measurement is new. But a6227cc, after two failed runs, let unrelated processes' load select that limit too. The direct measurement does not
   make up for it, since it times only the control block: a wait of 5 to 250 ms elsewhere, such as behind the agent's fsync, now passes on a
   busy machine. A run is evidence for P5 only if its `skipped` list lacks `write_stall check of waits below 250 ms`.
+
+## The repeat
+
+On 455cdd4 the same plans again broke no promise, in one run with nine restores. The worst single fault gave a window of 776 to
+858 ms. Two fixes in the standby came later: keeping the frames of a delta whose entry is lost, and the deletion of a base that had
+become complete.

@@ -186,3 +186,17 @@ agent would need an epoch limit in the acknowledgement. It was not built.
 a reader announced a cut that the promotion had dropped. It had seen the cut on one node, and counted the new timeline's
 watermark as a confirmation, because a later timeline includes any earlier watermark. It now continues with that later watermark.
 Both seeds pass with this change alone. A fixed scenario that I tried also passed without the fix, so there is no regression test yet.
+
+## 100,000 seeds
+
+Seeds 1 to 100,000 ran on 455cdd4, on 200 cores. 99,983 passed, 16 failed, and one gave no result because a runner's heap ran out.
+
+| Seeds | Finding |
+|---|---|
+| 52248, 58341 | **A product bug against P1.** A standby decided to delete the incomplete base of a superseded generation. The base's last frames were already queued, so it became complete, the node claimed its cuts, and then it deleted the base. The deletion now skips a base that has become complete |
+| 29500, 96801, 27107, 33033 | The checker went blind. After damage a node starts a new segment, which replaces the last one if that is empty, and the checker kept reading the replaced file. It now reopens its files for each scan. This change has had no second reader |
+| 8712, 18702, 24295, 44499, 45499, 56999, 72999, 76957 | No convergence. All have a disk limit, and the first two show full standbys. Open |
+| 3123 | A reseed that the checker finds no reason for, although the service logged dropping its backlog. Open |
+| 13499 | The heap ran out. Open |
+
+With only the product fix the first two pass and the next four fail; with both changes all six pass. The range was not rerun.
