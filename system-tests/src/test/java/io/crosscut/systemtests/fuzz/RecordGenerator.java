@@ -43,7 +43,7 @@ record RecordGenerator(RandomGenerator random) {
       return createArray(rawType.getComponentType());
     }
     return switch (rawType.getSimpleName()) {
-      case "boolean" -> random.nextBoolean();
+      case "boolean", "Boolean" -> random.nextBoolean();
       case "byte" -> (byte) random.nextInt();
       case "int", "Integer" -> random.nextInt(1, 30);
       case "long", "Long" -> random.nextLong(1, 30);
