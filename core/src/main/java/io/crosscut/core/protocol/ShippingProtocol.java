@@ -106,6 +106,9 @@ public sealed interface ShippingProtocol extends Message {
       boolean recovering)
       implements ShippingProtocol {}
 
+  /** Precedes the refusal of an agent whose timeline a planned switchover has ended. */
+  record TimelineSealed() implements ShippingProtocol {}
+
   /** Asks for acknowledgements of {@code base} on this connection. */
   record SubscribeBase(SequenceId base) implements ShippingProtocol {}
 
