@@ -51,6 +51,10 @@ public final class BaseEncoder implements RecordSink {
     finishPart(end);
   }
 
+  public boolean hasTransfers() {
+    return encoder.getTransferCount() > 0;
+  }
+
   /** Removes and returns the output so far. */
   public List<Transfer> takeTransfers() {
     return encoder.takeTransfers();

@@ -33,4 +33,10 @@ public interface DiskFile extends Closeable {
    * @param bufferBytes a power of two: the most that the device is given at once
    */
   default void bypassCache(int bufferBytes) {}
+
+  /**
+   * Advises that one thread reads this file, each byte once, and only bytes that were written
+   * before this call.
+   */
+  default void bypassReadCache() {}
 }

@@ -104,6 +104,11 @@ public abstract class ForwardingDisk implements Disk {
     }
 
     @Override
+    public void bypassReadCache() {
+      file.bypassReadCache();
+    }
+
+    @Override
     public void evictCache(long endOffset) {
       file.evictCache(endOffset);
     }

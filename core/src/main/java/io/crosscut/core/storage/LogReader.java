@@ -30,25 +30,39 @@ public final class LogReader implements Closeable {
   public record Entry(long position, long endPosition, byte[] body, long fingerprint) {}
 
   private static final int MAX_OPEN_SEGMENTS = 8;
+  private static final int MAX_UNCHECKED_ALLOCATION_BYTES = 1 << 20;
 
   private final Disk disk;
   private final Path directory;
   private final SequencedMap<Long, DiskFile> openSegments = new LinkedHashMap<>(16, 0.75f, true);
   private NavigableSet<Long> basePositions = new TreeSet<>();
+  private boolean bypassesCache;
 
   public LogReader(Disk disk, Path directory) {
     this.disk = disk;
     this.directory = directory;
   }
 
+  /**
+   * Applies {@link DiskFile#bypassReadCache} to the segments that are opened from now on. Later
+   * entries are certain to be readable only after {@link #close}.
+   */
+  public synchronized void bypassCache() {
+    bypassesCache = true;
+  }
+
   /** Reads the entry at {@code position}, or throws {@link CorruptDataException}. */
   public synchronized Entry readEntry(long position) throws IOException {
     int length = readBodyLength(position);
-    // The trailer is read first, which proves that the file holds a body of this length.
     ByteBuffer trailer = ByteBuffer.allocate(LogFormat.ENTRY_TRAILER_BYTES);
-    readBytes(position + LogFormat.ENTRY_HEADER_BYTES + length, trailer);
+    long bodyPosition = position + LogFormat.ENTRY_HEADER_BYTES;
+    if (length > MAX_UNCHECKED_ALLOCATION_BYTES) {
+      // Proves that the file holds a body of this length.
+      readBytes(bodyPosition + length, trailer);
+    }
     byte[] body = new byte[length];
-    readBytes(position + LogFormat.ENTRY_HEADER_BYTES, ByteBuffer.wrap(body));
+    readBytes(bodyPosition, ByteBuffer.wrap(body));
+    readBytes(bodyPosition + length, trailer.clear());
     long fingerprint = trailer.getLong(0);
     int bodyChecksum = Hashes.computeCrc32c(body, 0, length);
     if (trailer.getInt(Long.BYTES)
@@ -157,6 +171,9 @@ public final class LogReader implements Closeable {
       }
       segment = LogFormat.openSegment(disk, directory, basePosition);
       openSegments.put(basePosition, segment);
+      if (bypassesCache) {
+        segment.bypassReadCache();
+      }
     }
     return segment;
   }

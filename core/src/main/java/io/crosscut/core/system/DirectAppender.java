@@ -6,8 +6,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -22,8 +20,6 @@ final class DirectAppender implements Closeable {
    */
   private static final int PREALLOCATION_BYTES = 16 << 10;
 
-  private static final OpenOption DIRECT = findDirectOption();
-
   private final FileChannel channel;
   private final int blockBytes;
   private final Arena arena = Arena.ofShared();
@@ -36,8 +32,9 @@ final class DirectAppender implements Closeable {
    * Continues after the last byte of {@code existing}, a readable channel of the file {@code path}.
    */
   DirectAppender(Path path, FileChannel existing, int bufferBytes) throws IOException {
-    blockBytes = Math.toIntExact(Files.getFileStore(path).getBlockSize());
-    channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE, DIRECT);
+    blockBytes = DirectIo.getBlockBytes(path);
+    channel =
+        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE, DirectIo.OPTION);
     memory = arena.allocate(Math.max(bufferBytes, blockBytes), blockBytes);
     buffer = memory.asByteBuffer();
     bufferOffset = existing.size() - existing.size() % blockBytes;
@@ -87,16 +84,6 @@ final class DirectAppender implements Closeable {
       flushBuffer();
       channel.truncate(getEndOffset());
       channel.force(false);
-    }
-  }
-
-  /** A reference in the source would cause a compiler warning that cannot be suppressed. */
-  private static OpenOption findDirectOption() {
-    try {
-      return (OpenOption)
-          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("the runtime lacks the module jdk.unsupported", e);
     }
   }
 }

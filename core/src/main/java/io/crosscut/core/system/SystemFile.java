@@ -17,6 +17,7 @@ final class SystemFile implements DiskFile {
   private final Path path;
   private final FileChannel channel;
   private @Nullable DirectAppender appender;
+  private @Nullable DirectReader reader;
 
   SystemFile(Path path, FileChannel channel) {
     this.path = path;
@@ -27,7 +28,8 @@ final class SystemFile implements DiskFile {
   public void read(ByteBuffer destination, long offset) throws IOException {
     for (long next = offset; destination.hasRemaining(); ) {
       stopBypassingCache();
-      int byteCount = channel.read(destination, next);
+      int byteCount =
+          reader == null ? channel.read(destination, next) : reader.readBytes(destination, next);
       if (byteCount < 0) {
         throw new EOFException(path + " ends before offset " + next);
       }
@@ -85,6 +87,16 @@ final class SystemFile implements DiskFile {
     }
   }
 
+  @Override
+  public void bypassReadCache() {
+    try {
+      reader = reader == null ? new DirectReader(path) : reader;
+    } catch (IOException | UnsupportedOperationException e) {
+      LOGGER.debug(
+          "{} is read through the page cache, because its file system has no direct I/O", path, e);
+    }
+  }
+
   private void stopBypassingCache() throws IOException {
     if (appender != null) {
       DirectAppender finished = appender;
@@ -95,7 +107,8 @@ final class SystemFile implements DiskFile {
 
   @Override
   public void close() throws IOException {
-    try (channel) {
+    try (channel;
+        DirectReader _ = reader) {
       stopBypassingCache();
     }
   }

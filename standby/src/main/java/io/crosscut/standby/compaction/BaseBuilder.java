@@ -1,7 +1,5 @@
 package io.crosscut.standby.compaction;
 
-import static java.util.Objects.requireNonNull;
-
 import io.crosscut.core.frame.BaseEncoder;
 import io.crosscut.core.frame.BlobExtent;
 import io.crosscut.core.frame.DeltaManifest;
@@ -10,8 +8,8 @@ import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.frame.Transfer;
 import io.crosscut.core.frame.Transfer.BlobTransfer;
 import io.crosscut.core.frame.Transfer.FrameTransfer;
-import io.crosscut.core.protocol.CatalogProtocol.Delta;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import io.crosscut.core.source.RecordSink;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.standby.store.Holdings;
 import io.crosscut.standby.store.StoreReader;
@@ -24,10 +22,16 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Folds a base and the deltas after it into the frames of a new base. One thread uses it. */
+/**
+ * Folds a base and the deltas after it into the frames of a new base. It sorts the deltas, newest
+ * first so that most obsolete mutations are dropped before the sort, and merges the result with the
+ * base. One thread uses it. Measurements: journal/compaction-throughput.md.
+ */
 final class BaseBuilder implements Closeable {
   private static final long STEP_BYTES = 1 << 20;
-  private static final int MAX_INPUTS_PER_STEP = 64;
+
+  /** Larger, because the frames of each step cost a sync. */
+  private static final long OUTPUT_STEP_BYTES = 4 << 20;
 
   private final SequenceId base;
   private final IntervalSet storedParts;
@@ -36,9 +40,9 @@ final class BaseBuilder implements Closeable {
   private final MutationSorter sorter;
   private final BaseEncoder encoder;
   private final Deque<Transfer> transfers = new ArrayDeque<>();
-  private long nextInputIndex;
+  private @Nullable ObsoleteFilter filter = new ObsoleteFilter();
+  private long inputIndex;
   private long stepBytes;
-  private @Nullable Delta lastDelta;
   private @Nullable LiveStateCursor state;
   private boolean encoded;
 
@@ -48,6 +52,7 @@ final class BaseBuilder implements Closeable {
     this.sorter = sorter;
     storedParts = holdings.getSequence(base).getStoredEpochs();
     input = new CompactionInput(base, holdings, reader);
+    inputIndex = input.getInputCount() - 1;
     SourceHistory source =
         holdings.getTopology().findSource(base.timeline(), base.source()).orElseThrow();
     encoder = new BaseEncoder(base, source.getDefinitionAt(base.baseEpoch()).streams().size());
@@ -57,51 +62,73 @@ final class BaseBuilder implements Closeable {
     return encoded && transfers.isEmpty();
   }
 
-  /** Returns the compressed bytes that the last step read or produced. */
+  /** Returns the compressed bytes that the last step read and produced. */
   long getStepBytes() {
     return stepBytes;
   }
 
   /** Does a bounded part of the work, and returns the frames that it has produced. */
   List<Frame> runStep() throws IOException {
+    long startBytes = input.getReadBytes();
     stepBytes = 0;
-    if (nextInputIndex < input.getInputCount()) {
-      sortInputs();
-      return List.of();
+    List<Frame> frames = List.of();
+    if (filter != null) {
+      sortDeltas(filter);
+    } else if (state != null) {
+      frames = buildFrames(state);
+    } else if (sorter.mergeRuns(STEP_BYTES)) {
+      stepBytes = STEP_BYTES;
+    } else {
+      state = new LiveStateCursor(new MergingCursor(new BaseCursor(input), sorter.openCursor()));
     }
-    if (state == null) {
-      state = new LiveStateCursor(sorter.openCursor());
+    stepBytes += input.getReadBytes() - startBytes;
+    return frames;
+  }
+
+  private void sortDeltas(ObsoleteFilter obsolete) throws IOException {
+    RecordSink splitter =
+        new MutationSplitter(
+            obsolete, (sortKey, mutation) -> sorter.addEntry(inputIndex, sortKey, mutation));
+    long endBytes = input.getReadBytes() + STEP_BYTES;
+    while (input.getReadBytes() < endBytes) {
+      if (inputIndex < input.getPartCount()) {
+        filter = null;
+        return;
+      }
+      if (!input.readNextFrame(inputIndex, splitter)) {
+        inputIndex--;
+        obsolete.startDelta();
+      }
     }
+  }
+
+  private List<Frame> buildFrames(LiveStateCursor records) throws IOException {
     List<Frame> frames = new ArrayList<>();
-    for (long byteCount = 0; byteCount < STEP_BYTES && !isFinished(); ) {
+    long endReadBytes = input.getReadBytes() + OUTPUT_STEP_BYTES;
+    long endEntryBytes = records.getEntryBytes() + OUTPUT_STEP_BYTES;
+    while (!isFinished()
+        && stepBytes < OUTPUT_STEP_BYTES
+        && input.getReadBytes() < endReadBytes
+        && records.getEntryBytes() < endEntryBytes) {
+      // Transfers come first, so that a blob is copied while its record is the current one.
       Transfer transfer = transfers.pollFirst();
       if (transfer == null) {
-        encodeRecords(state);
+        encodeEntry(records);
       } else if (!storedParts.contains(transfer.epoch())) {
-        Optional<Frame> frame = takeFrame(transfer, state);
+        Optional<Frame> frame = takeFrame(transfer, records);
         frame.ifPresent(frames::add);
         stepBytes += frame.map(taken -> taken.payload().length).orElse(0);
-        byteCount += frame.map(Frame::contentBytes).orElse(0);
       }
     }
     return frames;
   }
 
-  private void sortInputs() throws IOException {
-    long endIndex = Math.min(nextInputIndex + MAX_INPUTS_PER_STEP, input.getInputCount());
-    for (; stepBytes < STEP_BYTES && nextInputIndex < endIndex; nextInputIndex++) {
-      lastDelta = input.readRecords(nextInputIndex, new MutationSplitter(sorter, nextInputIndex));
-      stepBytes += lastDelta.compressedBytes();
+  private void encodeEntry(LiveStateCursor records) throws IOException {
+    if (!records.consumeEntry(encoder)) {
+      encoder.finishBase(new DeltaManifest.BaseEnd(input.readLastDelta()));
+      encoded = true;
     }
-  }
-
-  /** Stops at the first output, so that a blob is copied while its record is the current one. */
-  private void encodeRecords(LiveStateCursor records) throws IOException {
-    while (transfers.isEmpty()) {
-      if (!records.readRecord(encoder)) {
-        encoder.finishBase(new DeltaManifest.BaseEnd(requireNonNull(lastDelta)));
-        encoded = true;
-      }
+    if (encoder.hasTransfers()) {
       transfers.addAll(encoder.takeTransfers());
     }
   }

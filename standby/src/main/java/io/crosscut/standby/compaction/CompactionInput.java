@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of the previous base and the deltas after it, numbered together from 0. Their hash
@@ -27,16 +28,23 @@ import java.util.List;
 final class CompactionInput {
   private record Location(SequenceId sequence, long epoch) {}
 
+  /** The cost of locating an input, so that empty deltas count as work too. */
+  private static final long INPUT_OVERHEAD_BYTES = 16 << 10;
+
   private final StoreReader reader;
   private final SequenceId generation;
   private final long startEpoch;
   private final long partCount;
   private final long inputCount;
+  private long readBytes;
+  private @Nullable DeltaManifest openManifest;
+  private int nextFrameIndex;
   private StreamChains chains = new StreamChains(new long[0]);
 
   /** {@code holdings} must contain everything up to the epoch of {@code target}. */
   CompactionInput(SequenceId target, Holdings holdings, StoreReader reader) {
     this.reader = reader;
+    reader.bypassCache();
     generation = target.getDeltas();
     startEpoch = holdings.findStartEpoch(generation, target.baseEpoch()).orElseThrow();
     partCount = holdings.getSequence(generation.getBaseAt(startEpoch)).partCount();
@@ -47,29 +55,52 @@ final class CompactionInput {
     return inputCount;
   }
 
-  /** Passes the records of an input to {@code sink}. Inputs must be read in order. */
-  Delta readRecords(long inputIndex, RecordSink sink) throws IOException {
+  /** Returns the number of inputs that are parts of the previous base. */
+  long getPartCount() {
+    return partCount;
+  }
+
+  /** Returns the compressed bytes that were read so far, with an overhead for each input. */
+  long getReadBytes() {
+    return readBytes;
+  }
+
+  Delta readLastDelta() throws IOException {
+    return readDelta(locateInput(inputCount - 1));
+  }
+
+  String describeInput(long inputIndex) {
     Location input = locateInput(inputIndex);
-    if (inputIndex == partCount) {
-      chains = new StreamChains(readStartChains());
+    return input.sequence().describeDelta(input.epoch());
+  }
+
+  /**
+   * Passes the records of the next frame of an input to {@code sink}, or returns false at its end.
+   * Inputs can be read in any order, but only one at a time.
+   */
+  boolean readNextFrame(long inputIndex, RecordSink sink) throws IOException {
+    if (openManifest == null) {
+      openManifest = readDelta(locateInput(inputIndex)).manifest();
+      chains = new StreamChains(readStartChains(inputIndex));
+      nextFrameIndex = 0;
+      readBytes += INPUT_OVERHEAD_BYTES;
     }
-    Delta delta = readDelta(input);
-    DeltaManifest manifest = delta.manifest();
-    for (int index = 0; index < manifest.recordFrameCount(); index++) {
+    DeltaManifest manifest = openManifest;
+    if (nextFrameIndex < manifest.recordFrameCount()) {
       RecordBatch.readRecords(
-          Frames.decode(readFrame(inputIndex, manifest.getRecordSet(), index)),
+          Frames.decode(readFrame(inputIndex, manifest.getRecordSet(), nextFrameIndex++)),
           (streamIndex, bytes, offset, length) -> {
             chains.addRecord(streamIndex, bytes, offset, length);
             sink.acceptRecord(streamIndex, bytes, offset, length);
           });
+      return true;
     }
+    openManifest = null;
     if (!Arrays.equals(chains.addMarker(manifest.markerEntry().marker()), manifest.chains())) {
       throw new CorruptDataException(
-          "the records of "
-              + input.sequence().describeDelta(input.epoch())
-              + " do not match their hash chains");
+          "the records of " + describeInput(inputIndex) + " do not match their hash chains");
     }
-    return delta;
+    return false;
   }
 
   Frame readFrame(long inputIndex, FrameSetId set, int index) throws IOException {
@@ -81,15 +112,16 @@ final class CompactionInput {
     } catch (IOException e) {
       throw new UnreadableDeltaException(input.sequence(), input.epoch(), e);
     }
+    readBytes += frames.getFirst().payload().length;
     return frames.getFirst();
   }
 
-  private long[] readStartChains() throws IOException {
-    Delta last =
-        partCount == 0
-            ? null
-            : requireNonNull(readDelta(locateInput(partCount - 1)).manifest().baseEnd()).delta();
-    return last == null ? new long[0] : last.manifest().chains();
+  private long[] readStartChains(long inputIndex) throws IOException {
+    Delta previous = inputIndex == 0 ? null : readDelta(locateInput(inputIndex - 1));
+    if (previous != null && inputIndex == partCount) {
+      previous = requireNonNull(previous.manifest().baseEnd()).delta();
+    }
+    return previous == null ? new long[0] : previous.manifest().chains();
   }
 
   private Delta readDelta(Location input) throws IOException {

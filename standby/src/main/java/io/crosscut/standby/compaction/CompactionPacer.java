@@ -27,16 +27,20 @@ final class CompactionPacer {
     resumeAtNanos = sampledAtNanos;
   }
 
-  /** Takes the present sizes of all deltas, of those below the floor, and of all bases. */
-  void updateRate(long deltaBytes, long expiredBytes, long baseBytes) {
+  /**
+   * Takes the present sizes of all deltas, of those below the floor, and of all bases and sorted
+   * runs.
+   */
+  void updateRate(long deltaBytes, long expiredBytes, long liveBytes) {
     long nowNanos = clock.getMonotonicNanos();
     ingestBytesPerSecond =
         ingestBytesPerSecond * Math.exp((sampledAtNanos - nowNanos) / 1e9 / AVERAGING_SECONDS)
             + Math.max(0, deltaBytes - storedBytes) / AVERAGING_SECONDS;
     storedBytes = deltaBytes;
     sampledAtNanos = nowNanos;
-    // Bases are read and written. Compaction normally waits until the expired deltas are as large.
-    double workPerIngestedByte = 1 + 2 * Math.min(1, baseBytes / (expiredBytes + 1.0));
+    // Live data is read and written. Compaction normally waits until the expired deltas are as
+    // large as the bases.
+    double workPerIngestedByte = 1 + 2 * Math.min(2, liveBytes / (expiredBytes + 1.0));
     bytesPerSecond =
         Math.max(MIN_BYTES_PER_SECOND, SPEED_MARGIN * workPerIngestedByte * ingestBytesPerSecond);
   }

@@ -79,7 +79,7 @@ public final class Compactor {
               pacer.updateRate(
                   holdings.deltas().byteCount(),
                   writer.getDeltaBytesThrough(holdings.getRetention().floorEpoch()),
-                  holdings.getBaseBytes());
+                  budget.getUsedBytes() - holdings.deltas().byteCount());
               startWork();
             });
   }

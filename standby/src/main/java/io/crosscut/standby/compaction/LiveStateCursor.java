@@ -11,6 +11,7 @@ final class LiveStateCursor {
   private final EntryCursor entries;
   private @Nullable SortEntry next;
   private long inputIndex;
+  private long entryBytes;
   private int trimmedStreamIndex = -1;
   private long startOffset;
 
@@ -24,33 +25,38 @@ final class LiveStateCursor {
     return inputIndex;
   }
 
-  /** Passes the next record to {@code sink}, or returns false at the end. */
-  boolean readRecord(RecordSink sink) throws IOException {
-    while (next != null) {
-      SortEntry entry = next;
-      next = entries.readEntry();
-      int streamIndex = entry.getStreamIndex();
-      if (entry.getKind() == SortEntry.TRIM) {
-        trimmedStreamIndex = streamIndex;
-        startOffset = entry.getSequenceOffset();
-        boolean highestTrim =
-            next == null
-                || next.getKind() != SortEntry.TRIM
-                || next.getStreamIndex() != streamIndex;
-        if (highestTrim && startOffset > 0) {
-          ByteWriter record = new ByteWriter();
-          new MutationWriter(record).trim(startOffset);
-          sink.acceptRecord(streamIndex, record.getArray(), 0, record.getSize());
-          return true;
-        }
-      } else if (entry.getMutationLength() > 0 && !isTrimmed(entry)) {
-        inputIndex = entry.getInputIndex();
-        sink.acceptRecord(
-            streamIndex, entry.bytes(), entry.getMutationStart(), entry.getMutationLength());
-        return true;
-      }
+  /** Returns the size of the entries that were consumed so far. */
+  long getEntryBytes() {
+    return entryBytes;
+  }
+
+  /**
+   * Consumes the next entry, and passes it to {@code sink} if it is live. Returns false at the end.
+   */
+  boolean consumeEntry(RecordSink sink) throws IOException {
+    SortEntry entry = next;
+    if (entry == null) {
+      return false;
     }
-    return false;
+    next = entries.readEntry();
+    entryBytes += entry.getLength();
+    int streamIndex = entry.getStreamIndex();
+    if (entry.getKind() == SortEntry.TRIM) {
+      trimmedStreamIndex = streamIndex;
+      startOffset = entry.getSequenceOffset();
+      boolean highestTrim =
+          next == null || next.getKind() != SortEntry.TRIM || next.getStreamIndex() != streamIndex;
+      if (highestTrim && startOffset > 0) {
+        ByteWriter record = new ByteWriter();
+        new MutationWriter(record).trim(startOffset);
+        sink.acceptRecord(streamIndex, record.getArray(), 0, record.getSize());
+      }
+    } else if (entry.getMutationLength() > 0 && !isTrimmed(entry)) {
+      inputIndex = entry.getInputIndex();
+      sink.acceptRecord(
+          streamIndex, entry.bytes(), entry.mutationStart(), entry.getMutationLength());
+    }
+    return true;
   }
 
   private boolean isTrimmed(SortEntry entry) {

@@ -1,48 +1,48 @@
 package io.crosscut.standby.compaction;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.List;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Merges runs. Of entries with equal sort keys, the one from the latest run remains. */
+/** Merges cursors. Of entries with equal sort keys, the newest remains. */
 final class MergingCursor implements EntryCursor {
-  private record Head(SortEntry entry, int runIndex) implements Comparable<Head> {
-    @Override
-    public int compareTo(Head other) {
-      int order = entry.compareKeys(other.entry);
-      return order != 0 ? order : Integer.compare(other.runIndex, runIndex);
-    }
+  private final EntryCursor left;
+  private final EntryCursor right;
+  private @Nullable SortEntry leftEntry;
+  private @Nullable SortEntry rightEntry;
+
+  MergingCursor(EntryCursor left, EntryCursor right) throws IOException {
+    this.left = left;
+    this.right = right;
+    leftEntry = left.readEntry();
+    rightEntry = right.readEntry();
   }
 
-  private final List<EntryCursor> runs;
-  private final PriorityQueue<Head> heads = new PriorityQueue<>();
-
-  /** {@code runs} are ordered from oldest to latest. */
-  MergingCursor(List<EntryCursor> runs) throws IOException {
-    this.runs = runs;
-    for (int index = 0; index < runs.size(); index++) {
-      advanceRun(index);
-    }
+  /** Merges one or more {@code cursors} in a balanced tree. */
+  static EntryCursor mergeCursors(List<? extends EntryCursor> cursors) throws IOException {
+    int middle = cursors.size() / 2;
+    return middle == 0
+        ? cursors.getFirst()
+        : new MergingCursor(
+            mergeCursors(cursors.subList(0, middle)),
+            mergeCursors(cursors.subList(middle, cursors.size())));
   }
 
   @Override
   public @Nullable SortEntry readEntry() throws IOException {
-    Head latest = heads.poll();
-    if (latest == null) {
-      return null;
+    SortEntry first = leftEntry;
+    SortEntry second = rightEntry;
+    int order = first == null ? 1 : second == null ? -1 : first.compareKeys(second);
+    if (order <= 0) {
+      leftEntry = left.readEntry();
     }
-    while (!heads.isEmpty() && heads.element().entry().compareKeys(latest.entry()) == 0) {
-      advanceRun(heads.remove().runIndex());
+    if (order >= 0) {
+      rightEntry = right.readEntry();
     }
-    advanceRun(latest.runIndex());
-    return latest.entry();
-  }
-
-  private void advanceRun(int index) throws IOException {
-    SortEntry entry = runs.get(index).readEntry();
-    if (entry != null) {
-      heads.add(new Head(entry, index));
-    }
+    return order < 0 || (order == 0 && requireNonNull(first).isNewerThan(requireNonNull(second)))
+        ? first
+        : second;
   }
 }

@@ -1,27 +1,25 @@
 package io.crosscut.standby.compaction;
 
-import static java.util.Objects.requireNonNull;
-
 import io.crosscut.core.codec.ByteWriter;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.storage.LogReader;
 import io.crosscut.core.storage.RecordLog;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jpountz.lz4.LZ4CompressorWithLength;
 import net.jpountz.lz4.LZ4DecompressorWithLength;
 import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
 
-/** An external merge sort that keeps the last entry of each sort key, in bounded memory. */
+/** An external merge sort that keeps the newest entry of each sort key, in bounded memory. */
 final class MutationSorter implements Closeable {
   static final int DEFAULT_RUN_BYTES = 15 << 20;
 
@@ -39,13 +37,24 @@ final class MutationSorter implements Closeable {
   /** A range of the log. */
   private record Run(long startPosition, long endPosition) {}
 
+  /**
+   * An unfinished merge of the runs before {@code inputEndPosition} into one at {@code
+   * outputPosition}.
+   */
+  private record Merge(EntryCursor entries, long inputEndPosition, long outputPosition) {}
+
   private final Disk disk;
   private final Path directory;
   private final int runBytes;
   private final LongConsumer sizeListener;
   private final ByteWriter buffer = new ByteWriter();
   private final LogReader logReader;
-  private List<Run> runs = new ArrayList<>();
+  private final Deque<Run> runs = new ArrayDeque<>();
+  private final ByteWriter block = new ByteWriter();
+  private byte[] compressedBlock = new byte[0];
+  private int bufferedEntryCount;
+  private int bufferIndex;
+  private @Nullable Merge merge;
   private @Nullable RecordLog log;
   private long logBytes;
   private int maxBlockBytes = BLOCK_BYTES;
@@ -57,78 +66,123 @@ final class MutationSorter implements Closeable {
     this.runBytes = runBytes;
     this.sizeListener = sizeListener;
     logReader = new LogReader(disk, directory);
+    logReader.bypassCache();
   }
 
-  /** See {@link SortEntry}. */
-  void addEntry(long inputIndex, int streamIndex, byte kind, ByteBuffer key, ByteWriter mutation)
-      throws IOException {
-    SortEntry.writeEntry(buffer, inputIndex, streamIndex, kind, key, mutation);
+  /**
+   * See {@link SortEntry}. The entries of one input must be added in the order of their commits.
+   */
+  void addEntry(long inputIndex, ByteWriter sortKey, ByteWriter mutation) throws IOException {
+    SortEntry.writeEntry(buffer, inputIndex, bufferIndex, sortKey, mutation);
+    bufferedEntryCount++;
     if (buffer.getSize() >= runBytes) {
-      runs.add(writeRun(sortBuffer()));
+      RecordLog output = openLog();
+      long startPosition = output.getEndPosition();
+      writeBlocks(sortBuffer(), Long.MAX_VALUE);
+      runs.add(new Run(startPosition, output.getEndPosition()));
       buffer.clear();
+      bufferedEntryCount = 0;
+      bufferIndex++;
     }
   }
 
-  /** Returns the result. No entry may be added afterwards. */
-  EntryCursor openCursor() throws IOException {
-    int fanIn = Math.clamp(MAX_MERGE_BYTES / maxBlockBytes, 2, MAX_MERGED_RUNS);
-    while (runs.size() > fanIn) {
-      List<Run> merged = new ArrayList<>();
-      for (int index = 0; index < runs.size(); index += fanIn) {
-        List<Run> group = runs.subList(index, Math.min(index + fanIn, runs.size()));
-        merged.add(
-            writeRun(new MergingCursor(group.stream().<EntryCursor>map(RunCursor::new).toList())));
-        requireNonNull(log).trimBefore(group.getLast().endPosition());
-        logReader.close();
+  /**
+   * Merges the oldest runs while there are too many for {@link #openCursor}, stopping soon after
+   * {@code maxBytes} of output. Returns false if there was nothing to merge.
+   */
+  boolean mergeRuns(long maxBytes) throws IOException {
+    if (merge == null) {
+      int fanIn = Math.clamp(MAX_MERGE_BYTES / maxBlockBytes, 2, MAX_MERGED_RUNS);
+      if (runs.size() <= fanIn) {
+        return false;
       }
-      runs = merged;
+      // Only the first merge, which has the smallest runs, takes fewer than fanIn.
+      List<Run> inputs =
+          Stream.generate(runs::removeFirst).limit((runs.size() - 2) % (fanIn - 1) + 2).toList();
+      merge =
+          new Merge(
+              MergingCursor.mergeCursors(openRuns(inputs)),
+              inputs.getLast().endPosition(),
+              openLog().getEndPosition());
     }
-    return new MergingCursor(
-        Stream.concat(runs.stream().map(RunCursor::new), Stream.of(sortBuffer())).toList());
+    Merge current = merge;
+    if (writeBlocks(current.entries(), maxBytes)) {
+      RecordLog output = openLog();
+      runs.add(new Run(current.outputPosition(), output.getEndPosition()));
+      logReader.close();
+      output.trimBefore(current.inputEndPosition());
+      reportSize(output);
+      merge = null;
+    }
+    return true;
+  }
+
+  /**
+   * Returns the result, once {@link #mergeRuns} has returned false. No entry may be added
+   * afterwards.
+   */
+  EntryCursor openCursor() throws IOException {
+    List<EntryCursor> cursors = new ArrayList<>(openRuns(runs));
+    cursors.add(sortBuffer());
+    return MergingCursor.mergeCursors(cursors);
+  }
+
+  private List<BlockCursor> openRuns(Collection<Run> inputs) throws IOException {
+    if (log != null) {
+      log.sync();
+    }
+    return inputs.stream().map(run -> new BlockCursor(new RunReader(run))).toList();
   }
 
   private EntryCursor sortBuffer() {
-    List<SortEntry> entries = new ArrayList<>();
-    for (int offset = 0; offset < buffer.getSize(); offset += entries.getLast().getLength()) {
-      entries.add(new SortEntry(buffer.getArray(), offset));
-    }
-    // The sort is stable, so the last of equal entries is the latest.
-    entries.sort(SortEntry::compareKeys);
-    Iterator<SortEntry> latest =
-        IntStream.range(0, entries.size())
-            .filter(
-                index ->
-                    index + 1 == entries.size()
-                        || entries.get(index).compareKeys(entries.get(index + 1)) != 0)
-            .mapToObj(entries::get)
-            .iterator();
-    return () -> latest.hasNext() ? latest.next() : null;
+    return new SortedBuffer(buffer.getArray(), bufferedEntryCount);
   }
 
-  private Run writeRun(EntryCursor entries) throws IOException {
+  private RecordLog openLog() throws IOException {
     if (log == null) {
       log = new RecordLog(disk, directory, (long) runBytes * MAX_MERGED_RUNS / 4, 0, _ -> {});
       log.bypassCache();
     }
-    long startPosition = log.getEndPosition();
-    ByteWriter block = new ByteWriter();
-    for (SortEntry entry = entries.readEntry(); entry != null; ) {
-      block.writeBytes(entry.bytes(), entry.offset(), entry.getLength());
-      entry = entries.readEntry();
-      if (entry == null || block.getSize() >= BLOCK_BYTES) {
-        log.append(COMPRESSOR.compress(block.getArray(), 0, block.getSize()));
-        maxBlockBytes = Math.max(maxBlockBytes, block.getSize());
-        block.clear();
-      }
-    }
-    syncLog(log);
-    return new Run(startPosition, log.getEndPosition());
+    return log;
   }
 
-  private void syncLog(RecordLog openLog) throws IOException {
-    openLog.sync();
+  /**
+   * Appends {@code entries} to the log, stopping soon after {@code maxBytes}. Returns whether they
+   * have ended.
+   */
+  private boolean writeBlocks(EntryCursor entries, long maxBytes) throws IOException {
+    RecordLog output = openLog();
+    long startPosition = output.getEndPosition();
+    boolean ended = false;
+    while (!ended && output.getEndPosition() - startPosition < maxBytes) {
+      SortEntry entry = entries.readEntry();
+      ended = entry == null;
+      if (entry != null) {
+        block.writeBytes(entry.bytes(), entry.offset(), entry.getLength());
+      }
+      if (block.getSize() >= (ended ? 1 : BLOCK_BYTES)) {
+        appendBlock(output);
+      }
+    }
+    reportSize(output);
+    return ended;
+  }
+
+  private void appendBlock(RecordLog output) throws IOException {
+    maxBlockBytes = Math.max(maxBlockBytes, block.getSize());
+    if (compressedBlock.length < COMPRESSOR.maxCompressedLength(maxBlockBytes)) {
+      compressedBlock = new byte[COMPRESSOR.maxCompressedLength(maxBlockBytes)];
+    }
+    output.append(
+        compressedBlock,
+        0,
+        COMPRESSOR.compress(block.getArray(), 0, block.getSize(), compressedBlock, 0));
+    block.clear();
+  }
+
+  private void reportSize(RecordLog output) {
     long previousBytes = logBytes;
-    logBytes = openLog.getEndPosition() - openLog.getStartPosition();
+    logBytes = output.getEndPosition() - output.getStartPosition();
     sizeListener.accept(logBytes - previousBytes);
   }
 
@@ -143,31 +197,23 @@ final class MutationSorter implements Closeable {
     sizeListener.accept(-logBytes);
   }
 
-  private final class RunCursor implements EntryCursor {
+  private final class RunReader implements BlockCursor.BlockReader {
     private final long endPosition;
     private long position;
-    private byte[] block = new byte[0];
-    private int offset;
 
-    RunCursor(Run run) {
+    RunReader(Run run) {
       position = run.startPosition();
       endPosition = run.endPosition();
     }
 
     @Override
-    public @Nullable SortEntry readEntry() throws IOException {
-      if (offset == block.length) {
-        if (position == endPosition) {
-          return null;
-        }
-        LogReader.Entry stored = logReader.readEntry(position);
-        position = stored.endPosition();
-        block = DECOMPRESSOR.decompress(stored.body());
-        offset = 0;
+    public byte[] readBlock() throws IOException {
+      if (position == endPosition) {
+        return new byte[0];
       }
-      SortEntry entry = new SortEntry(block, offset);
-      offset += entry.getLength();
-      return entry;
+      LogReader.Entry stored = logReader.readEntry(position);
+      position = stored.endPosition();
+      return DECOMPRESSOR.decompress(stored.body());
     }
   }
 }

@@ -8,19 +8,28 @@ import io.crosscut.core.source.MutationWriter;
 import io.crosscut.core.source.RecordSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** Turns each mutation of the records of one input into a {@link SortEntry}. */
+/** Splits records into mutations, and drops those that an {@link ObsoleteFilter} recognizes. */
 final class MutationSplitter implements RecordSink, MutationVisitor {
-  private final MutationSorter sorter;
-  private final long inputIndex;
+  /** Receives the fields of a {@link SortEntry}, which are valid during the call. */
+  @FunctionalInterface
+  interface EntrySink {
+    void addEntry(ByteWriter sortKey, ByteWriter mutation) throws IOException;
+  }
+
+  private final @Nullable ObsoleteFilter filter;
+  private final EntrySink sink;
+  private final ByteWriter sortKey = new ByteWriter();
   private final ByteWriter mutation = new ByteWriter();
   private final MutationWriter encoder = new MutationWriter(mutation);
   private final ByteBuffer offsetKey = ByteBuffer.allocate(Long.BYTES);
   private int streamIndex;
 
-  MutationSplitter(MutationSorter sorter, long inputIndex) {
-    this.sorter = sorter;
-    this.inputIndex = inputIndex;
+  /** Drops nothing if {@code filter} is null. */
+  MutationSplitter(@Nullable ObsoleteFilter filter, EntrySink sink) {
+    this.filter = filter;
+    this.sink = sink;
   }
 
   @Override
@@ -32,34 +41,57 @@ final class MutationSplitter implements RecordSink, MutationVisitor {
 
   @Override
   public void put(ByteBuffer key, ByteBuffer value) throws IOException {
-    encoder.put(key, value);
-    addEntry(SortEntry.KEY, key);
+    if (startKeyEntry(key)) {
+      encoder.put(key, value);
+      finishEntry();
+    }
   }
 
   @Override
   public void putBlob(ByteBuffer key, BlobReference blob) throws IOException {
-    encoder.putBlob(key, blob);
-    addEntry(SortEntry.KEY, key);
+    if (startKeyEntry(key)) {
+      encoder.putBlob(key, blob);
+      finishEntry();
+    }
   }
 
   @Override
   public void delete(ByteBuffer key) throws IOException {
-    addEntry(SortEntry.KEY, key);
+    if (startKeyEntry(key)) {
+      finishEntry();
+    }
   }
 
   @Override
   public void append(long offset, ByteBuffer key, ByteBuffer value) throws IOException {
-    encoder.append(offset, key, value);
-    addEntry(SortEntry.APPEND, offsetKey.putLong(0, offset));
+    if (filter == null || offset >= filter.getStartOffset(streamIndex)) {
+      startEntry(SortEntry.APPEND, offsetKey.putLong(0, offset));
+      encoder.append(offset, key, value);
+      finishEntry();
+    }
   }
 
   @Override
   public void trim(long startOffset) throws IOException {
-    addEntry(SortEntry.TRIM, offsetKey.putLong(0, startOffset));
+    if (filter == null || filter.addTrim(streamIndex, startOffset)) {
+      startEntry(SortEntry.TRIM, offsetKey.putLong(0, startOffset));
+      finishEntry();
+    }
   }
 
-  private void addEntry(byte kind, ByteBuffer key) throws IOException {
-    sorter.addEntry(inputIndex, streamIndex, kind, key, mutation);
+  /** Returns false if the mutation of {@code key} is obsolete. */
+  private boolean startKeyEntry(ByteBuffer key) {
+    startEntry(SortEntry.KEY, key);
+    return filter == null || filter.addKey(sortKey);
+  }
+
+  private void startEntry(byte kind, ByteBuffer key) {
+    sortKey.clear();
+    SortEntry.writeSortKey(sortKey, streamIndex, kind, key);
+  }
+
+  private void finishEntry() throws IOException {
+    sink.addEntry(sortKey, mutation);
     mutation.clear();
   }
 }

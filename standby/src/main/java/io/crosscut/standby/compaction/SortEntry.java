@@ -1,88 +1,120 @@
 package io.crosscut.standby.compaction;
 
 import io.crosscut.core.codec.ByteWriter;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
  * One mutation in the form in which it is sorted: its length, the length of its sort key, the index
- * of its input, the sort key, and the encoded mutation, which is empty for a delete. The sort key
- * is the stream index, a kind, and the key or offset. Entries stay inside large arrays, so that a
- * run in memory adds nothing to the collector's pauses.
+ * of its input, the index of the run that it was first written to, the sort key, and the encoded
+ * mutation, which is empty for a delete or a trim. The sort key is the stream index, a kind, and
+ * the key or offset. Entries stay inside large arrays, so that a run in memory adds nothing to the
+ * collector's pauses.
+ *
+ * @param mutationStart the array offset at which the sort key ends
+ * @param end the array offset after the entry
  */
-record SortEntry(byte[] bytes, int offset) {
+record SortEntry(byte[] bytes, int offset, int mutationStart, int end) {
   /** The kinds, in the order of a stream's logical state. */
   static final byte KEY = 0;
 
   static final byte TRIM = 1;
   static final byte APPEND = 2;
 
-  private static final VarHandle INT =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-  private static final VarHandle LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final int INPUT_INDEX_OFFSET = 2 * Integer.BYTES;
-  private static final int SORT_KEY_OFFSET = INPUT_INDEX_OFFSET + Long.BYTES;
-  private static final int KIND_OFFSET = SORT_KEY_OFFSET + Integer.BYTES;
-  private static final int KEY_OFFSET = KIND_OFFSET + Byte.BYTES;
+  private static final int RUN_INDEX_OFFSET = INPUT_INDEX_OFFSET + Long.BYTES;
+  private static final int SORT_KEY_OFFSET = RUN_INDEX_OFFSET + Integer.BYTES;
+  private static final int KEY_OFFSET = SORT_KEY_OFFSET + Integer.BYTES;
+
+  static SortEntry decode(byte[] bytes, int offset) {
+    return new SortEntry(
+        bytes,
+        offset,
+        offset + SORT_KEY_OFFSET + readInt(bytes, offset + Integer.BYTES),
+        offset + readInt(bytes, offset));
+  }
+
+  static void writeSortKey(ByteWriter output, int streamIndex, byte kind, ByteBuffer key) {
+    output.writeInt((streamIndex << Byte.SIZE) | kind).writeBytes(key);
+  }
 
   static void writeEntry(
-      ByteWriter output,
-      long inputIndex,
-      int streamIndex,
-      byte kind,
-      ByteBuffer key,
-      ByteWriter mutation) {
-    int mutationOffset = KEY_OFFSET + key.remaining();
+      ByteWriter output, long inputIndex, int runIndex, ByteWriter sortKey, ByteWriter mutation) {
     output
-        .writeInt(mutationOffset + mutation.getSize())
-        .writeInt(mutationOffset - SORT_KEY_OFFSET)
+        .writeInt(SORT_KEY_OFFSET + sortKey.getSize() + mutation.getSize())
+        .writeInt(sortKey.getSize())
         .writeLong(inputIndex)
-        .writeInt(streamIndex)
-        .writeByte(kind)
-        .writeBytes(key)
+        .writeInt(runIndex)
+        .writeBytes(sortKey.getArray(), 0, sortKey.getSize())
         .writeBytes(mutation.getArray(), 0, mutation.getSize());
   }
 
   int compareKeys(SortEntry other) {
     return Arrays.compareUnsigned(
         bytes,
-        offset + SORT_KEY_OFFSET,
-        getMutationStart(),
+        getSortKeyStart(),
+        mutationStart,
         other.bytes,
-        other.offset + SORT_KEY_OFFSET,
-        other.getMutationStart());
+        other.getSortKeyStart(),
+        other.mutationStart);
+  }
+
+  /**
+   * Returns whether the source committed this mutation after {@code other}, which has the same sort
+   * key.
+   */
+  boolean isNewerThan(SortEntry other) {
+    int order =
+        Arrays.compareUnsigned(
+            bytes,
+            offset + INPUT_INDEX_OFFSET,
+            getSortKeyStart(),
+            other.bytes,
+            other.offset + INPUT_INDEX_OFFSET,
+            other.getSortKeyStart());
+    // Entries of the same input and run meet only in that run's buffer.
+    return order == 0 ? offset > other.offset : order > 0;
+  }
+
+  int getSortKeyStart() {
+    return offset + SORT_KEY_OFFSET;
   }
 
   int getLength() {
-    return (int) INT.get(bytes, offset);
+    return end - offset;
   }
 
   long getInputIndex() {
-    return (long) LONG.get(bytes, offset + INPUT_INDEX_OFFSET);
+    return readLong(offset + INPUT_INDEX_OFFSET);
   }
 
   int getStreamIndex() {
-    return (int) INT.get(bytes, offset + SORT_KEY_OFFSET);
+    return readInt(bytes, getSortKeyStart()) >>> Byte.SIZE;
   }
 
   byte getKind() {
-    return bytes[offset + KIND_OFFSET];
+    return bytes[offset + KEY_OFFSET - 1];
   }
 
   /** Returns the offset of an {@link #APPEND}, or the start offset of a {@link #TRIM}. */
   long getSequenceOffset() {
-    return (long) LONG.get(bytes, offset + KEY_OFFSET);
-  }
-
-  int getMutationStart() {
-    return offset + SORT_KEY_OFFSET + (int) INT.get(bytes, offset + Integer.BYTES);
+    return readLong(offset + KEY_OFFSET);
   }
 
   int getMutationLength() {
-    return offset + getLength() - getMutationStart();
+    return end - mutationStart;
+  }
+
+  private long readLong(int start) {
+    return ((long) readInt(bytes, start) << Integer.SIZE)
+        | Integer.toUnsignedLong(readInt(bytes, start + Integer.BYTES));
+  }
+
+  /** A {@code VarHandle} is not inlined within the depth that a standby's JVM options allow. */
+  private static int readInt(byte[] bytes, int start) {
+    return (bytes[start] << 24)
+        | ((bytes[start + 1] & 0xFF) << 16)
+        | ((bytes[start + 2] & 0xFF) << 8)
+        | (bytes[start + 3] & 0xFF);
   }
 }

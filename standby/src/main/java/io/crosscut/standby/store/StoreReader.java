@@ -47,9 +47,16 @@ public final class StoreReader implements Closeable {
   /** A large delta is read in many requests. */
   private final Map<SequenceId, DeltaEntry> lastEntries = new HashMap<>();
 
+  private boolean bypassesCache;
+
   public StoreReader(Disk disk, StoreLayout layout) {
     this.disk = disk;
     this.layout = layout;
+  }
+
+  /** See {@link LogReader#bypassCache}. Call it before the first read. */
+  public void bypassCache() {
+    bypassesCache = true;
   }
 
   public Delta readDelta(SequenceId sequence, long epoch) throws IOException {
@@ -209,9 +216,15 @@ public final class StoreReader implements Closeable {
   }
 
   private LogReader getLog(SequenceId sequence) {
-    return logs.computeIfAbsent(
-        layout.getStoreDirectory(sequence),
-        directory -> new LogReader(disk, StoreLayout.getLogDirectory(directory)));
+    return logs.computeIfAbsent(layout.getStoreDirectory(sequence), this::createLogReader);
+  }
+
+  private LogReader createLogReader(Path storeDirectory) {
+    LogReader log = new LogReader(disk, StoreLayout.getLogDirectory(storeDirectory));
+    if (bypassesCache) {
+      log.bypassCache();
+    }
+    return log;
   }
 
   /** Releases files, which may have been deleted, and cached positions. Reading can continue. */

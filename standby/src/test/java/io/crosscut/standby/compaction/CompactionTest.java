@@ -1,11 +1,15 @@
 package io.crosscut.standby.compaction;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.core.codec.ByteWriter;
 import io.crosscut.core.codec.Cbor;
+import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.SourceTopology;
+import io.crosscut.core.frame.BaseEncoder;
 import io.crosscut.core.frame.BlobExtent;
 import io.crosscut.core.frame.DeltaEncoder;
 import io.crosscut.core.frame.DeltaManifest;
@@ -36,6 +40,7 @@ import io.crosscut.standby.store.NodeState;
 import io.crosscut.standby.store.StoreLayout;
 import io.crosscut.standby.store.StoreReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,6 +48,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +116,51 @@ class CompactionTest {
     assertThat(new BaseStores(disk, layout).createSnapshots()).hasSize(3);
   }
 
+  @Test
+  void writesNoRunForMutationsThatNewerDeltasHaveMadeObsolete() throws IOException {
+    DeltaEncoder encoder = new DeltaEncoder(SEQUENCE, 1, null);
+    for (long epoch = 1; epoch <= EPOCH_COUNT; epoch++) {
+      ByteWriter record = new ByteWriter();
+      MutationWriter mutations = new MutationWriter(record);
+      mutations.put(UTF_8.encode("key"), ByteBuffer.allocate(1000));
+      mutations.append(epoch - 1, UTF_8.encode("key"), ByteBuffer.allocate(1000));
+      mutations.trim(epoch - 1);
+      encoder.acceptRecord(0, record.getArray(), 0, record.getSize());
+      finishDelta(encoder);
+    }
+    storeDeltas(encoder);
+    AtomicLong sizeChangeCount = new AtomicLong();
+
+    List<Frame> frames =
+        buildBase(
+            EPOCH_COUNT, 3000, byteCount -> sizeChangeCount.addAndGet(byteCount == 0 ? 0 : 1));
+
+    assertThat(readRecords(frames)).hasSize(3);
+    assertThat(sizeChangeCount).hasValue(0);
+  }
+
+  @Test
+  void refusesAnUnsortedBase() throws IOException {
+    writeRandomDeltas(1);
+    BaseEncoder encoder = new BaseEncoder(SEQUENCE.getBaseAt(1), STREAM_COUNT);
+    for (String key : List.of("b", "a")) {
+      ByteWriter record = new ByteWriter();
+      new MutationWriter(record).put(UTF_8.encode(key), ByteBuffer.allocate(1));
+      encoder.acceptRecord(0, record.getArray(), 0, record.getSize());
+    }
+    try (StoreReader reader = new StoreReader(disk, layout)) {
+      encoder.finishBase(new DeltaManifest.BaseEnd(reader.readDelta(SEQUENCE, 1)));
+    }
+    bases.writeFrames(
+        encoder.takeTransfers().stream()
+            .map(transfer -> ((FrameTransfer) transfer).frame())
+            .toList());
+
+    assertThatThrownBy(() -> buildBase(EPOCH_COUNT, MutationSorter.DEFAULT_RUN_BYTES))
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining("not in increasing order");
+  }
+
   private void compactTo(Retention retention) throws IOException {
     deltas.appendMetadata(
         new NodeState(
@@ -141,20 +192,25 @@ class CompactionTest {
   }
 
   private List<Frame> buildBase(long epoch, int runBytes) throws IOException {
-    List<Frame> frames = new ArrayList<>();
     AtomicLong scratchBytes = new AtomicLong();
+    List<Frame> frames = buildBase(epoch, runBytes, scratchBytes::addAndGet);
+    assertThat(scratchBytes).hasValue(0);
+    return frames;
+  }
+
+  private List<Frame> buildBase(long epoch, int runBytes, LongConsumer sizeListener)
+      throws IOException {
+    List<Frame> frames = new ArrayList<>();
     try (BaseBuilder builder =
         new BaseBuilder(
             SEQUENCE.getBaseAt(epoch),
             getHoldings(),
             new StoreReader(disk, layout),
-            new MutationSorter(
-                disk, layout.getScratchDirectory(), runBytes, scratchBytes::addAndGet))) {
+            new MutationSorter(disk, layout.getScratchDirectory(), runBytes, sizeListener))) {
       while (!builder.isFinished()) {
         frames.addAll(builder.runStep());
       }
     }
-    assertThat(scratchBytes).hasValue(0);
     assertThat(layout.getScratchDirectory()).doesNotExist();
     return frames;
   }
@@ -177,7 +233,7 @@ class CompactionTest {
     ModelState state = new ModelState();
     RandomMutations mutations = new RandomMutations(random);
     DeltaEncoder encoder = new DeltaEncoder(SEQUENCE, 1, null);
-    deltas.appendMetadata(deltas.createSnapshot().state(), TOPOLOGY, Retention.NONE);
+
     for (long epoch = 1; epoch <= EPOCH_COUNT; epoch++) {
       for (int count = random.nextInt(100); count > 0; count--) {
         int streamIndex = random.nextInt(STREAM_COUNT);
@@ -187,13 +243,25 @@ class CompactionTest {
         state.acceptRecord(streamIndex, record.getArray(), 0, record.getSize());
         encoder.acceptRecord(streamIndex, record.getArray(), 0, record.getSize());
       }
-      encoder.finishDelta(
-          new MarkerEntry(
-              1, new Marker(epoch, new long[STREAM_COUNT], new long[STREAM_COUNT]), null, 0),
-          DeltaManifest.Context.NONE,
-          null);
+      finishDelta(encoder);
       expectedStates.put(epoch, state.listElements());
     }
+    storeDeltas(encoder);
+  }
+
+  private static void finishDelta(DeltaEncoder encoder) {
+    encoder.finishDelta(
+        new MarkerEntry(
+            1,
+            new Marker(encoder.getEpoch(), new long[STREAM_COUNT], new long[STREAM_COUNT]),
+            null,
+            0),
+        DeltaManifest.Context.NONE,
+        null);
+  }
+
+  private void storeDeltas(DeltaEncoder encoder) throws IOException {
+    deltas.appendMetadata(deltas.createSnapshot().state(), TOPOLOGY, Retention.NONE);
     for (Transfer transfer : encoder.takeTransfers()) {
       switch (transfer) {
         case FrameTransfer ready -> deltas.appendFrame(ready.frame());

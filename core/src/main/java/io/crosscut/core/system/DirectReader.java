@@ -1,0 +1,65 @@
+package io.crosscut.core.system;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * Reads a file with {@code O_DIRECT}, and so without read-ahead. It keeps the last block, in which
+ * the next sequential read starts. Measurements: journal/compaction-throughput.md.
+ */
+final class DirectReader implements Closeable {
+  private static final int BUFFER_BYTES = 512 << 10;
+  private static final int MAX_BLOCK_BYTES = 64 << 10;
+  private static final ThreadLocal<ByteBuffer> BUFFERS =
+      ThreadLocal.withInitial(
+          () -> Arena.ofAuto().allocate(BUFFER_BYTES, MAX_BLOCK_BYTES).asByteBuffer());
+
+  private final FileChannel channel;
+  private final int blockBytes;
+  private final ByteBuffer lastBlock;
+  private long lastBlockOffset;
+
+  DirectReader(Path path) throws IOException {
+    blockBytes = DirectIo.getBlockBytes(path);
+    if (blockBytes > MAX_BLOCK_BYTES) {
+      throw new IOException("block size " + blockBytes + " exceeds " + MAX_BLOCK_BYTES);
+    }
+    lastBlock = ByteBuffer.allocate(blockBytes).limit(0);
+    channel = FileChannel.open(path, StandardOpenOption.READ, DirectIo.OPTION);
+  }
+
+  /** Acts like {@link FileChannel#read(ByteBuffer, long)}. */
+  int readBytes(ByteBuffer destination, long offset) throws IOException {
+    if (offset >= lastBlockOffset && offset < lastBlockOffset + lastBlock.limit()) {
+      return copyBytes(lastBlock, (int) (offset - lastBlockOffset), destination);
+    }
+    int skippedBytes = (int) (offset % blockBytes);
+    int requestedBytes = Math.min(BUFFER_BYTES, skippedBytes + destination.remaining());
+    ByteBuffer blocks =
+        BUFFERS.get().clear().limit(Math.ceilDiv(requestedBytes, blockBytes) * blockBytes);
+    int byteCount = channel.read(blocks, offset - skippedBytes);
+    if (byteCount <= skippedBytes) {
+      return -1;
+    }
+    int lastBlockStart = (byteCount - 1) / blockBytes * blockBytes;
+    lastBlockOffset = offset - skippedBytes + lastBlockStart;
+    lastBlock.clear().put(blocks.flip().position(lastBlockStart)).flip();
+    return copyBytes(blocks, skippedBytes, destination);
+  }
+
+  private static int copyBytes(ByteBuffer source, int sourceOffset, ByteBuffer destination) {
+    int byteCount = Math.min(source.limit() - sourceOffset, destination.remaining());
+    destination.put(source.slice(sourceOffset, byteCount));
+    return byteCount;
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}
