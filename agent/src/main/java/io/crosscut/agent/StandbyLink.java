@@ -17,6 +17,7 @@ import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.protocol.ShippingProtocol.Inventory;
+import io.crosscut.core.protocol.ShippingProtocol.TimelineSealed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,7 @@ final class StandbyLink {
   private long silenceNanos;
   private long forwardingDelayNanos;
   private long recentDelayNanos;
+  private boolean timelineSealed;
 
   StandbyLink(Platform platform, Endpoint standby, Hello hello) {
     this.clock = platform.clock();
@@ -106,6 +108,11 @@ final class StandbyLink {
   /** Returns the node's latest acknowledgement on the current connection. */
   Optional<Acknowledgement> getAcknowledgement() {
     return Optional.ofNullable(acknowledgement);
+  }
+
+  /** Returns whether the node has ever sent {@link TimelineSealed}. */
+  boolean isTimelineSealed() {
+    return timelineSealed;
   }
 
   Inventory getInventory() {
@@ -214,6 +221,8 @@ final class StandbyLink {
       } else if (message instanceof Reply reply
           && reply.answer() instanceof Deltas(List<Delta> deltas)) {
         listener.onDeltas(deltas);
+      } else if (message instanceof TimelineSealed) {
+        timelineSealed = true;
       }
     }
 
