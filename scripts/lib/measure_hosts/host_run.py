@@ -32,6 +32,8 @@ class HostRun:
         self.arguments = arguments
         self.is_observer = arguments.host == arguments.observer
         self.config = read_configuration(arguments.config)
+        # A run without backup keeps the phases of the backup's faults, as a control for the latency checks.
+        fault_targets = list_nodes(self.config)
         if arguments.no_backup:
             if arguments.next_config or arguments.restore:
                 raise InputError("--no-backup excludes --next-config and --restore")
@@ -47,7 +49,7 @@ class HostRun:
         if self.workload.get("duration_s", 0) < workloads.UNMEASURED_S + 1 or "chain" not in self.workload:
             raise InputError(f"{arguments.workload} needs a [[chain]] and a duration_s of at least 6")
         self.duration_s = workloads.stretch_time(self.workload["duration_s"], arguments.warm_up_s)
-        self.faults, self.skipped_faults = workloads.plan_faults(self.workload, self.nodes, arguments.warm_up_s)
+        self.faults, self.skipped_faults = workloads.plan_faults(self.workload, fault_targets, arguments.warm_up_s)
         self.config_file = arguments.output / "crosscut.toml"
         self.processes = ProcessSet(arguments.output)
         self.stopped = threading.Event()
@@ -159,8 +161,7 @@ class HostRun:
                 for node in self.nodes
                 if node.name in fault.node_names and node.host == self.arguments.host
             ]
-        steady_kind = "other" if self.arguments.no_backup else "normal"
-        tasks.append(partial(self.start_phase, self.arguments.warm_up_s, steady_kind, "steady"))
+        tasks.append(partial(self.start_phase, self.arguments.warm_up_s, "normal", "steady"))
         tasks.append(partial(self.start_phase, self.duration_s, "other", "end"))
         if self.arguments.next_config:
             tasks.append(self.change_configuration)
@@ -271,4 +272,4 @@ def run_host(arguments):
         run.run_all_steps(stack)
     if not run.is_observer:
         return 0
-    return report.print_report(report.write_report(arguments.output, run.skipped_faults), as_json=False)
+    return report.print_report(report.write_report(arguments, run.skipped_faults), as_json=False)

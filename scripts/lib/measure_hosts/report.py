@@ -52,13 +52,16 @@ def list_catch_ups(readings, cuts):
             yield summarize_saving(stale_readings, cuts)
 
 
-def write_report(output_directory, skipped_faults):
+def write_report(arguments, skipped_faults):
+    output_directory = arguments.output
     series_file = output_directory / "series.csv"
     command = [PROMISE_CHECK, "verdict", "--json", f"--history={output_directory / 'history'}", f"--series={series_file}"]
     verdict_text = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
     if not verdict_text:
         raise RunError("'promise-check verdict' printed no verdict; see its error above")
     verdict = json.loads(verdict_text)
+    if arguments.no_backup:
+        del verdict["promises"]["P4"]
     checks = {name: check for promise in verdict["promises"].values() for name, check in promise["checks"].items()}
     hosts = [json.loads(path.read_text()) for path in sorted(output_directory.glob("host-*.json"))]
     loads = [load for host in hosts for load in host["loads"]]
