@@ -81,7 +81,7 @@ final class ServerSession implements Closeable {
   private final AtomicLong callCount = new AtomicLong();
   private final StreamTable streams;
   private final InetSocketAddress address;
-  private final Handshake handshake;
+  private final long sessionId = SESSION_IDS.nextLong() | 1;
   private final CausalContext context;
   private final Duration outageTimeout;
 
@@ -101,6 +101,11 @@ final class ServerSession implements Closeable {
   /** When the server last answered or the thread started. Used by the session's thread only. */
   private long lastContactNanos;
 
+  /** This and the next field are for the {@link Handshake}. Used by the session's thread only. */
+  private long lastSentSequence;
+
+  private long sentAfterPosition;
+
   /** Guarded by this. */
   private long replyCount;
 
@@ -113,10 +118,6 @@ final class ServerSession implements Closeable {
     this.address = address;
     this.context = context;
     this.outageTimeout = outageTimeout;
-    ServiceDirectory directory = streams.getDirectory();
-    handshake =
-        new Handshake(
-            directory.getClusterId(), directory.getTimeline(), SESSION_IDS.nextLong() | 1);
   }
 
   <T> CompletableFuture<T> sendRequest(
@@ -285,6 +286,7 @@ final class ServerSession implements Closeable {
       lastContactNanos = System.nanoTime();
       synchronized (this) {
         connection = null;
+        lastSentSequence = nextSequence - 1;
       }
     }
   }
@@ -329,7 +331,22 @@ final class ServerSession implements Closeable {
     socket.connect(
         new InetSocketAddress(address.getHostString(), address.getPort()), CONNECT_TIMEOUT_MS);
     socket.setSoTimeout(READ_TIMEOUT_MS);
-    handshake.performOn(new FrameSocket(socket));
+    ServiceDirectory directory = streams.getDirectory();
+    long position =
+        new Handshake(
+                directory.getClusterId(),
+                directory.getTimeline(),
+                sessionId,
+                lastSentSequence,
+                sentAfterPosition)
+            .performOn(new FrameSocket(socket));
+    if (!hasWriteToResend()) {
+      sentAfterPosition = position;
+    }
+  }
+
+  private synchronized boolean hasWriteToResend() {
+    return !pendingWrites.isEmpty() && pendingWrites.getFirst().sequence() <= lastSentSequence;
   }
 
   private void awaitNextAttempt(Exception failure) {

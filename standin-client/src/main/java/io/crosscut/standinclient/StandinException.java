@@ -1,9 +1,6 @@
 package io.crosscut.standinclient;
 
-/**
- * The failure of an operation. Unless the code is {@code UNAVAILABLE} or {@code CLOSED}, it changed
- * nothing.
- */
+/** The failure of an operation. It changed nothing unless {@link #isOutcomeUnknown}. */
 public final class StandinException extends RuntimeException {
   /** The cause. The name is the wire code. */
   public enum Code {
@@ -25,6 +22,11 @@ public final class StandinException extends RuntimeException {
     STORAGE_FAILURE,
     /** The server did not answer within the outage timeout. A write may have been applied. */
     UNAVAILABLE,
+    /**
+     * A resent write arrived after the server had deleted the session's results. It may have been
+     * applied.
+     */
+    SESSION_EXPIRED,
     /** The client was closed. A write may have been applied. */
     CLOSED
   }
@@ -38,5 +40,10 @@ public final class StandinException extends RuntimeException {
 
   public Code getCode() {
     return code;
+  }
+
+  /** Returns whether a write that failed in this way may have been applied. */
+  public boolean isOutcomeUnknown() {
+    return code == Code.UNAVAILABLE || code == Code.SESSION_EXPIRED || code == Code.CLOSED;
   }
 }

@@ -34,6 +34,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 final class StandinClientTest {
+  private static final long LOG_POSITION = 700;
+
   private final Map<String, InetSocketAddress> addresses = new HashMap<>();
   private ServerSocket server;
   private ServiceDirectory directory;
@@ -87,7 +89,14 @@ final class StandinClientTest {
       }
       CompletableFuture<WriteResult> third = client.getDatabase().delete(0, "c");
       try (FrameSocket connection = acceptConnection()) {
-        assertThat(answerHandshake(connection)).isEqualTo(handshake);
+        assertThat(answerHandshake(connection))
+            .isEqualTo(
+                new Handshake(
+                    handshake.clusterId(),
+                    handshake.timeline(),
+                    handshake.sessionId(),
+                    4,
+                    LOG_POSITION));
         assertThat(Request.decode(connection.readFrame()).sequence()).isEqualTo(3);
         Request request = Request.decode(connection.readFrame());
         assertThat(request.firstPendingSequence()).isEqualTo(3);
@@ -185,7 +194,10 @@ final class StandinClientTest {
 
   private static Handshake answerHandshake(FrameSocket connection) throws IOException {
     Handshake handshake = Handshake.decode(connection.readFrame());
-    connection.sendFrames(List.of(Reply.finishFrame(Reply.startSuccess(0), HybridTimestamp.ZERO)));
+    connection.sendFrames(
+        List.of(
+            Reply.finishFrame(
+                Reply.startSuccess(0).writeLong(LOG_POSITION), HybridTimestamp.ZERO)));
     return handshake;
   }
 }

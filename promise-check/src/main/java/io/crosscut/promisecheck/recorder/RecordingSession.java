@@ -241,8 +241,7 @@ final class RecordingSession {
                             result.offset(),
                             List.of()));
                   } else if (failure.getCause() instanceof StandinException refusal
-                      && refusal.getCode() != StandinException.Code.UNAVAILABLE
-                      && refusal.getCode() != StandinException.Code.CLOSED) {
+                      && !refusal.isOutcomeUnknown()) {
                     log.appendEvent(new Refusal(id, refusal.getCode().name()));
                   }
                 }));

@@ -11,9 +11,18 @@ import java.util.UUID;
  * ignores the earlier connections of the session.
  *
  * @param sessionId a random value that, with a sequence number, identifies a request
+ * @param lastSentSequence the requests up to it may have been sent on an earlier connection
+ * @param sentAfterPosition a position that the server's log had reached before any unanswered one
+ *     of those writes was sent
  */
-public record Handshake(UUID clusterId, int timeline, long sessionId) {
+public record Handshake(
+    UUID clusterId, int timeline, long sessionId, long lastSentSequence, long sentAfterPosition) {
   private static final int MAGIC_AND_VERSION = 0x58534901;
+
+  /** Creates the handshake of a session's first connection. */
+  public Handshake(UUID clusterId, int timeline, long sessionId) {
+    this(clusterId, timeline, sessionId, 0, 0);
+  }
 
   public ByteBuffer encode() {
     return new FrameWriter()
@@ -21,16 +30,23 @@ public record Handshake(UUID clusterId, int timeline, long sessionId) {
         .writeUuid(clusterId)
         .writeInt(timeline)
         .writeLong(sessionId)
+        .writeLong(lastSentSequence)
+        .writeLong(sentAfterPosition)
         .toFrame();
   }
 
-  /** Sends this handshake, and throws the {@link StandinException} of a server that refuses it. */
-  public void performOn(FrameSocket socket) throws IOException {
+  /**
+   * Sends this handshake, and returns the server's log position. Throws the {@link
+   * StandinException} of a server that refuses it.
+   */
+  public long performOn(FrameSocket socket) throws IOException {
     socket.sendFrames(List.of(encode()));
-    StandinException refusal = Reply.decode(socket.readFrame()).failure();
+    Reply reply = Reply.decode(socket.readFrame());
+    StandinException refusal = reply.failure();
     if (refusal != null) {
       throw refusal;
     }
+    return reply.fields().readLong();
   }
 
   public static Handshake decode(FrameReader frame) {
@@ -38,6 +54,7 @@ public record Handshake(UUID clusterId, int timeline, long sessionId) {
       throw new IllegalArgumentException(
           "the client does not use version 1 of the stand-in protocol");
     }
-    return new Handshake(frame.readUuid(), frame.readInt(), frame.readLong());
+    return new Handshake(
+        frame.readUuid(), frame.readInt(), frame.readLong(), frame.readLong(), frame.readLong());
   }
 }

@@ -7,6 +7,7 @@ import io.crosscut.standinclient.StandinException;
 import io.crosscut.standinclient.wire.FrameChannel;
 import io.crosscut.standinclient.wire.FrameLoop;
 import io.crosscut.standinclient.wire.FrameWriter;
+import io.crosscut.standinclient.wire.Handshake;
 import io.crosscut.standinclient.wire.Limits;
 import io.crosscut.standinclient.wire.Operation;
 import io.crosscut.standinclient.wire.Reply;
@@ -39,16 +40,16 @@ final class ClientConnection {
 
   private final ServerContext server;
   private final FrameChannel socket;
-  private final long sessionId;
+  private final Handshake handshake;
   private final Semaphore waitingReadPermits = new Semaphore(MAX_WAITING_READS);
   private final Semaphore runningReadPermits = new Semaphore(MAX_RUNNING_READS);
 
   private @Nullable Request pendingUpload;
 
-  ClientConnection(ServerContext server, FrameChannel socket, long sessionId) {
+  ClientConnection(ServerContext server, FrameChannel socket, Handshake handshake) {
     this.server = server;
     this.socket = socket;
-    this.sessionId = sessionId;
+    this.handshake = handshake;
   }
 
   /** Serves requests until the connection fails, then waits for its reads to stop. */
@@ -59,7 +60,8 @@ final class ClientConnection {
                 : null;
         ExecutorService readThreads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
-        sendReplies(List.of(Reply.startSuccess(0)));
+        sendReplies(
+            List.of(Reply.startSuccess(0).writeLong(server.log().getCheckpoint().position())));
         while (true) {
           awaitCapacity();
           socket.receiveFrames(frame -> acceptRequest(Request.decode(frame), readThreads)).get();
@@ -194,8 +196,8 @@ final class ClientConnection {
         });
   }
 
-  long getSessionId() {
-    return sessionId;
+  Handshake getHandshake() {
+    return handshake;
   }
 
   boolean isClosed() {

@@ -129,7 +129,7 @@ public final class CommitThread implements Closeable {
       if (!connection.isClosed()) {
         FrameWriter reply =
             pipeline.executeWrite(
-                service, connection.getSessionId(), write.streamIndex(), write.request());
+                service, connection.getHandshake(), write.streamIndex(), write.request());
         replies.computeIfAbsent(connection, _ -> new ArrayList<>()).add(reply);
       }
     }

@@ -80,9 +80,9 @@ public final class ConnectionListener implements Closeable {
       throws IOException, ExecutionException, InterruptedException {
     FrameSocket frames = new FrameSocket(socket);
     socket.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
-    long sessionId;
+    Handshake handshake;
     try {
-      sessionId = readSessionId(frames);
+      handshake = readHandshake(frames);
     } catch (IllegalArgumentException refusal) {
       frames.sendFrames(
           List.of(
@@ -93,7 +93,8 @@ public final class ConnectionListener implements Closeable {
 
     ClientConnection connection =
         new ClientConnection(
-            server, new FrameChannel(server.loop(), socket.getChannel()), sessionId);
+            server, new FrameChannel(server.loop(), socket.getChannel()), handshake);
+    long sessionId = handshake.sessionId();
     ClientConnection previous = connectionsBySession.put(sessionId, connection);
     if (previous != null) {
       previous.close();
@@ -105,7 +106,7 @@ public final class ConnectionListener implements Closeable {
     }
   }
 
-  private long readSessionId(FrameSocket frames) throws IOException {
+  private Handshake readHandshake(FrameSocket frames) throws IOException {
     Handshake handshake = Handshake.decode(frames.readFrame());
     if (!handshake.clusterId().equals(server.clusterId())
         || handshake.timeline() != server.timeline()) {
@@ -120,7 +121,7 @@ public final class ConnectionListener implements Closeable {
               + handshake.timeline()
               + "; give both the same configuration");
     }
-    return handshake.sessionId();
+    return handshake;
   }
 
   /** Closes all sockets, and waits until no connection uses the service. */

@@ -28,10 +28,14 @@ final class SessionOutcomes {
 
   private long firstPendingSequence;
 
+  /** The write that created this record. A deleted record may have had earlier ones. */
+  private long firstRecordedSequence = Long.MAX_VALUE;
+
   static SessionOutcomes decode(byte[] stored) throws CorruptDataException {
     SessionOutcomes session = new SessionOutcomes();
     ByteReader input = new ByteReader(stored, 0, stored.length);
     session.firstPendingSequence = input.readVarLong();
+    session.firstRecordedSequence = input.readVarLong();
     while (input.hasRemaining()) {
       session.outcomes.add(
           new WriteOutcome(input.readVarLong(), input.readVarLong(), input.readVarLong()));
@@ -40,7 +44,8 @@ final class SessionOutcomes {
   }
 
   byte[] encode() {
-    ByteWriter output = new ByteWriter().writeVarLong(firstPendingSequence);
+    ByteWriter output =
+        new ByteWriter().writeVarLong(firstPendingSequence).writeVarLong(firstRecordedSequence);
     for (WriteOutcome outcome : outcomes.subList(firstIndex, outcomes.size())) {
       output
           .writeVarLong(outcome.sequence())
@@ -48,6 +53,10 @@ final class SessionOutcomes {
           .writeVarLong(outcome.result());
     }
     return Arrays.copyOf(output.getArray(), output.getSize());
+  }
+
+  long getFirstRecordedSequence() {
+    return firstRecordedSequence;
   }
 
   int getCount() {
@@ -74,6 +83,9 @@ final class SessionOutcomes {
 
   /** Adds or replaces an outcome, and forgets those below {@code clientPendingSequence}. */
   void addOutcome(WriteOutcome outcome, long clientPendingSequence) {
+    if (firstRecordedSequence == Long.MAX_VALUE) {
+      firstRecordedSequence = outcome.sequence();
+    }
     firstPendingSequence = Math.max(firstPendingSequence, clientPendingSequence);
     if (outcome.sequence() >= firstPendingSequence) {
       int index = searchSequence(outcome.sequence());

@@ -1,9 +1,13 @@
 package io.crosscut.standins.server;
 
+import io.crosscut.standinclient.StandinException;
+import io.crosscut.standinclient.wire.Handshake;
 import io.crosscut.standinclient.wire.Limits;
 import io.crosscut.standins.log.RequestIdentity;
 import io.crosscut.standins.server.SessionOutcomes.WriteOutcome;
+import io.crosscut.standins.store.SessionStore;
 import io.crosscut.standins.store.StateStore;
+import io.crosscut.standins.store.StateWriter;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,24 +16,42 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The results of the writes that clients may still retry: a bounded write-back cache over the state
- * store. Together with the log after the checkpoint, the store always has every such result.
+ * store. Together with the log after the checkpoint, the store has every such result of the
+ * sessions that it has not deleted.
  */
 final class SessionTable {
   private static final int MAX_CACHED_SESSIONS = 1024;
   private static final int MAX_CACHED_OUTCOMES = 2 * Limits.MAX_PENDING_REQUESTS;
 
-  private final StateStore store;
+  private final StateWriter writer;
+  private final SessionStore store;
   private final SequencedMap<Long, Session> sessionsByRecency =
       new LinkedHashMap<>(16, 0.75f, true);
   private long outcomeCount;
 
-  SessionTable(StateStore store) {
-    this.store = store;
+  SessionTable(StateStore state) throws IOException {
+    writer = state.getWriter();
+    store = new SessionStore(state);
   }
 
   /** Returns the outcome of an earlier attempt of {@code request}, or null if there was none. */
-  @Nullable WriteOutcome findOutcome(RequestIdentity request) throws IOException {
-    return getSession(request.sessionId()).outcomes.findOutcome(request);
+  @Nullable WriteOutcome findOutcome(RequestIdentity request, Handshake handshake)
+      throws IOException {
+    SessionOutcomes outcomes = getSession(request.sessionId()).outcomes;
+    WriteOutcome outcome = outcomes.findOutcome(request);
+    if (outcome == null
+        && request.sequence() <= handshake.lastSentSequence()
+        && request.sequence() < outcomes.getFirstRecordedSequence()
+        && handshake.sentAfterPosition() < store.getExpiredPosition()) {
+      throw new StandinException(
+          StandinException.Code.SESSION_EXPIRED,
+          "the connection broke before the reply, and the server has deleted this client's results,"
+              + " because "
+              + SessionStore.GENERATION_SIZE
+              + " other sessions have written since; read whether the write was applied before"
+              + " repeating it");
+    }
+    return outcome;
   }
 
   void addOutcome(RequestIdentity request, WriteOutcome outcome) throws IOException {
@@ -46,20 +68,25 @@ final class SessionTable {
       Map.Entry<Long, Session> eldest = sessionsByRecency.pollFirstEntry();
       outcomeCount -= eldest.getValue().outcomes.getCount();
       storeIfDirty(eldest.getKey(), eldest.getValue());
-      store.getWriter().writeBatch();
+      writer.writeBatch();
     }
   }
 
-  /** Stores all changed sessions, for a checkpoint. All added outcomes must be durable. */
-  void storeSessions() throws IOException {
+  /**
+   * Stores all changed sessions for the checkpoint at {@code position}, and deletes old ones. All
+   * added outcomes must be durable.
+   */
+  void storeSessions(long position) throws IOException {
     for (Map.Entry<Long, Session> entry : sessionsByRecency.entrySet()) {
       storeIfDirty(entry.getKey(), entry.getValue());
     }
+    store.rotateIfFull(position);
   }
 
   private void storeIfDirty(long sessionId, Session session) throws IOException {
     if (session.isDirty) {
-      store.getWriter().putSession(sessionId, session.outcomes.encode());
+      session.storedGeneration =
+          store.putSession(sessionId, session.outcomes.encode(), session.storedGeneration);
       session.isDirty = false;
     }
   }
@@ -79,6 +106,7 @@ final class SessionTable {
   private static final class Session {
     final SessionOutcomes outcomes;
     boolean isDirty;
+    long storedGeneration;
 
     Session(SessionOutcomes outcomes) {
       this.outcomes = outcomes;

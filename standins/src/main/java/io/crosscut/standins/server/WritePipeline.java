@@ -9,6 +9,7 @@ import io.crosscut.core.platform.Disk;
 import io.crosscut.core.source.MutationWriter;
 import io.crosscut.standinclient.StandinException;
 import io.crosscut.standinclient.wire.FrameWriter;
+import io.crosscut.standinclient.wire.Handshake;
 import io.crosscut.standinclient.wire.Reply;
 import io.crosscut.standinclient.wire.Request;
 import io.crosscut.standins.log.Checkpoint;
@@ -68,15 +69,16 @@ public final class WritePipeline implements Closeable {
   }
 
   /** Executes a write unless it is a retry. The reply may be sent after {@link #commitWrites}. */
-  FrameWriter executeWrite(Service service, long sessionId, int streamIndex, Request request)
+  FrameWriter executeWrite(Service service, Handshake handshake, int streamIndex, Request request)
       throws IOException {
     RequestIdentity identity =
-        new RequestIdentity(sessionId, request.sequence(), request.firstPendingSequence());
+        new RequestIdentity(
+            handshake.sessionId(), request.sequence(), request.firstPendingSequence());
     WriteOutcome outcome;
     long result = 0;
     record.clear();
     try {
-      outcome = sessions.findOutcome(identity);
+      outcome = sessions.findOutcome(identity, handshake);
       if (outcome == null) {
         if (!log.tryBeginWrites()) {
           throw new StandinException(
@@ -132,7 +134,7 @@ public final class WritePipeline implements Closeable {
 
   private void storeCheckpoint() throws IOException {
     if (log.getCheckpoint().position() > checkpointPosition) {
-      sessions.storeSessions();
+      sessions.storeSessions(log.getCheckpoint().position());
       stateWriter.putCheckpoint(log.getCheckpoint());
       stateWriter.writeBatch();
       checkpointPosition = log.getCheckpoint().position();

@@ -157,10 +157,6 @@ public final class StateStore implements Closeable {
     return new Checkpoint(input.getLong(), HybridTimestamp.readFrom(input));
   }
 
-  public byte @Nullable [] findSession(long sessionId) throws IOException {
-    return findRawValue(StoreKeys.createSessionKey(sessionId));
-  }
-
   /** Returns whether any applied record has referred to {@code blobId}. */
   public boolean isBlobCommitted(UUID blobId) throws IOException {
     return findRawValue(StoreKeys.createBlobKey(blobId)) != null;

@@ -65,8 +65,8 @@ public final class StateWriter implements Closeable {
         () -> batch.put(StoreKeys.createKey(StoreKeys.SERVER_INDEX, StoreKeys.CHECKPOINT), value));
   }
 
-  public void putSession(long sessionId, byte[] encodedSession) throws IOException {
-    runAction(() -> batch.put(StoreKeys.createSessionKey(sessionId), encodedSession));
+  void deleteRawRange(byte[] startKey, byte[] endKey) throws IOException {
+    runAction(() -> batch.deleteRange(startKey, endKey));
   }
 
   /** Makes everything applied so far visible. Batches become durable in this order. */
@@ -113,11 +113,9 @@ public final class StateWriter implements Closeable {
 
     @Override
     public void deleteEntries(int streamIndex, long startOffset) throws IOException {
-      runAction(
-          () ->
-              batch.deleteRange(
-                  StoreKeys.createSequenceKey(streamIndex, 0),
-                  StoreKeys.createSequenceKey(streamIndex, startOffset)));
+      deleteRawRange(
+          StoreKeys.createSequenceKey(streamIndex, 0),
+          StoreKeys.createSequenceKey(streamIndex, startOffset));
     }
   }
 }

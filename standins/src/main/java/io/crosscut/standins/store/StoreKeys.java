@@ -26,6 +26,7 @@ final class StoreKeys {
   static final byte APPLIED_POSITION = 3;
   static final byte OBSOLETE_BLOB = 4;
   static final byte OBSOLETE_BYTES = 5;
+  static final byte SESSION_GENERATION = 6;
 
   /** How far a restore has written this store. */
   static final byte RESTORE_PROGRESS = 100;
@@ -53,8 +54,8 @@ final class StoreKeys {
     return createKey(streamIndex, SEQUENCE_ENTRY, encodeLongs(offset));
   }
 
-  static byte[] createSessionKey(long sessionId) {
-    return createKey(SERVER_INDEX, SESSION, encodeLongs(sessionId));
+  static byte[] createSessionKey(long generation, long sessionId) {
+    return createKey(SERVER_INDEX, SESSION, encodeLongs(generation, sessionId));
   }
 
   static byte[] createBlobKey(UUID blobId) {
