@@ -41,32 +41,13 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <forkCount>${systemTests.forkCount}</forkCount>
           <runOrder>alphabetical</runOrder>
           <environmentVariables>
             <!-- No fork can then take the ports of another fork's stopped cluster. -->
             <CROSSCUT_LOOPBACK_ADDRESS>127.1.0.${surefire.forkNumber}</CROSSCUT_LOOPBACK_ADDRESS>
           </environmentVariables>
         </configuration>
-        <executions>
-          <execution>
-            <id>default-test</id>
-            <configuration>
-              <forkCount>${systemTests.forkCount}</forkCount>
-              <excludedGroups>exclusive</excludedGroups>
-            </configuration>
-          </execution>
-          <execution>
-            <!-- Tests with this tag run afterwards, one at a time. -->
-            <id>exclusive</id>
-            <goals>
-              <goal>test</goal>
-            </goals>
-            <configuration>
-              <groups>exclusive</groups>
-              <reportNameSuffix>exclusive</reportNameSuffix>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

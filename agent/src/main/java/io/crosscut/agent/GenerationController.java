@@ -85,11 +85,17 @@ final class GenerationController implements EpochFeed.Listener {
         new MarkerPlacer(context, feed::checkSourceEpoch, this::pollSource, this::handleFailure);
     context.platform().loop().scheduleRepeatedly(FrameSender.INTERVAL_NANOS, this::runTimers);
     context.platform().loop().scheduleRepeatedly(RETRY_INTERVAL_NANOS, this::advanceState);
+    MarkerReporter.start(context, groups, feed, placer::getMarkerEpoch);
   }
 
-  /** See {@link SealController#updateSeal}. */
+  /**
+   * Acts like {@link SealController#updateSeal}, but confirms no request before the standbys'
+   * markers are found in the source's history. An older disk lacks the seal, and may have taken
+   * writes.
+   */
   List<Long> updateSeal() {
-    return seal.updateSeal();
+    List<Long> requestIds = seal.updateSeal();
+    return getSendingEpoch() > 0 && findDivergence().isEmpty() ? requestIds : List.of();
   }
 
   AgentState getState() {
@@ -163,6 +169,21 @@ final class GenerationController implements EpochFeed.Listener {
   @Override
   public void onRecords(List<EpochRecord> records) {
     placer.acceptRecords(records);
+  }
+
+  @Override
+  public void onReportedMarker(NewestMarker marker) {
+    if (history != null
+        && !history.isCurrentGenerationBroken()
+        && marker.epoch() >= history.generations().getLast().firstEpoch()) {
+      access.submit(
+          () -> {
+            context.createGuard().verifyNoBreak(List.of(marker));
+            return true;
+          },
+          _ -> {},
+          this::advanceState);
+    }
   }
 
   /** The edited configuration can reach this host after the topology that adds its source. */

@@ -29,7 +29,7 @@ final class HistoryGuard {
   void verifyMarker(long epoch, long markerHash) throws IOException {
     if (epoch > journal.getLastEpoch()) {
       throw createJournalError(
-          "a standby has marker "
+          "the backup knows marker "
               + epoch
               + ", but the marker journal ends at "
               + journal.getLastEpoch());
@@ -37,7 +37,7 @@ final class HistoryGuard {
     if (epoch >= journal.getFirstEpoch()) {
       MarkerEntry entry = journal.readEntry(epoch);
       if (entry.computeHash() != markerHash) {
-        throw createJournalError("marker " + epoch + " in the journal differs from the standby's");
+        throw createJournalError("marker " + epoch + " in the journal differs from the backup's");
       }
       verifyUnlessTrimmed(entry);
     }

@@ -7,9 +7,16 @@ import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Seals the source while a standby requests it for a planned switchover. */
+/**
+ * Seals the source while a standby requests it for a planned switchover, and after that has ended
+ * its timeline.
+ */
 final class SealController {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SealController.class);
+
   /** Acknowledgements that were queued before this process became active must not unseal. */
   private static final int UPDATES_BEFORE_UNSEALING = 10;
 
@@ -20,6 +27,7 @@ final class SealController {
   private final ReplicaGroups groups;
   private @Nullable Boolean sealed;
   private int unrequestedCount;
+  private boolean timelineSealed;
 
   SealController(SourceContext context, ReplicaGroups groups) {
     this.context = context;
@@ -28,6 +36,22 @@ final class SealController {
 
   /** Follows the standbys' requests, and returns their ids. Call it with each report. */
   List<Long> updateSeal() {
+    if (!timelineSealed
+        && groups.listConnectedGroups().stream()
+            .flatMap(group -> group.getLinks().stream())
+            .anyMatch(StandbyLink::isTimelineSealed)) {
+      timelineSealed = true;
+      if (!Boolean.TRUE.equals(sealed)) {
+        LOGGER.warn(
+            "a planned switchover has ended timeline {}, so the source is sealed; if this host"
+                + " returned with an old disk, run 'crosscut stranded'",
+            context.hello().timeline());
+      }
+    }
+    if (timelineSealed) {
+      setSealed(true);
+      return listRequestIds();
+    }
     unrequestedCount =
         isKnownUnrequested() ? Math.min(unrequestedCount + 1, UPDATES_BEFORE_UNSEALING) : 0;
     if (!sealIfRequested() && unrequestedCount == UPDATES_BEFORE_UNSEALING) {

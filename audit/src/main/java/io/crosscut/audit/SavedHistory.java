@@ -30,9 +30,14 @@ public record SavedHistory(Watermark watermark, Topology topology, OptionalLong 
     return new SavedHistory(reading.watermark(), catalog.getTopology(), earliestEndNanos);
   }
 
-  /** Returns whether the newest cut ended after the {@link System#nanoTime} {@code timeNanos}. */
-  public boolean provesCutAfter(long timeNanos) {
-    return earliestEndNanos.isPresent() && earliestEndNanos.getAsLong() - timeNanos >= 0;
+  /**
+   * Returns whether cut {@code epoch} is proven to have ended after the {@link System#nanoTime}
+   * {@code timeNanos}.
+   */
+  public boolean provesCutAfter(long epoch, long timeNanos) {
+    return epoch == watermark.epoch()
+        && earliestEndNanos.isPresent()
+        && earliestEndNanos.getAsLong() - timeNanos >= 0;
   }
 
   /** Returns whether a committed promotion has ended {@code timeline}. */

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
       "0:The token is saved.",
       "1:It is not confirmed yet. A later attempt may succeed.",
       "2:It is corrupt, or of another cluster or a restored copy; or the usage is wrong.",
-      "3:It will never be confirmed, because a failover or a service has lost writes."
+      "3:It will never be confirmed, because of a failover or a service that lost writes."
     },
     footerHeading = "%nExample:%n",
     footer = "  crosscut wait --config crosscut.toml --token \"$TOKEN\" --timeout 5s")
@@ -57,7 +57,7 @@ final class WaitCommand implements Callable<Integer> {
         switch (result.state()) {
           case SAVED -> Main.EXIT_SUCCESS;
           case PENDING -> Main.EXIT_FAILURE;
-          case LOST, HISTORY_BREAK -> EXIT_NEVER_SAVED;
+          case LOST, UNPROVEN, HISTORY_BREAK -> EXIT_NEVER_SAVED;
           case INVALID -> throw new UsageException(result.detail());
         };
     reportOption.printReport(result, WaitCommand::formatResult);
@@ -66,7 +66,9 @@ final class WaitCommand implements Callable<Integer> {
 
   private static String formatResult(WaitResult result) {
     if (result.state() != WaitResult.State.SAVED) {
-      return "Not saved: " + result.detail() + ".";
+      return (result.state() == WaitResult.State.UNPROVEN ? "Not proven: " : "Not saved: ")
+          + result.detail()
+          + ".";
     }
     return "Saved in cut "
         + result.epoch()

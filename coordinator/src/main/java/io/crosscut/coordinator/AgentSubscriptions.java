@@ -10,8 +10,10 @@ import io.crosscut.core.protocol.EpochProtocol.EpochsOpened;
 import io.crosscut.core.protocol.EpochProtocol.QueryEpoch;
 import io.crosscut.core.protocol.EpochProtocol.RequestPromise;
 import io.crosscut.core.protocol.EpochProtocol.SubscribeEpochs;
+import io.crosscut.core.protocol.EpochProtocol.UnshippedMarker;
 import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.protocol.Message;
+import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 import io.crosscut.core.protocol.TopologyProtocol;
 import io.crosscut.core.protocol.TopologyProtocol.ChangeTopology;
 import io.crosscut.core.protocol.TopologyProtocol.TopologyUpdate;
@@ -64,6 +66,7 @@ final class AgentSubscriptions {
   private final SequencedSet<Subscription> newerSubscriptions = new LinkedHashSet<>();
 
   private final Map<String, SourceHistory> admittedSourcesByAgent = new HashMap<>();
+  private final Map<String, NewestMarker> unshippedMarkersByAgent = new HashMap<>();
   private CoordinatorState state = CoordinatorState.INITIAL;
   private Optional<TopologyPatch> lastPatch = Optional.empty();
   private Topology shownTopology = Topology.NONE;
@@ -174,6 +177,10 @@ final class AgentSubscriptions {
     private final String agent;
     private final Connection connection;
     private @Nullable SubscribeEpochs request;
+
+    /** What the agent had reported before this connection; null once it is sent. */
+    private @Nullable NewestMarker earlierMarker;
+
     private TopologyVersion storedVersion = Topology.NONE.getVersion();
     private Topology sentTopology = Topology.NONE;
     private long sentIncarnation;
@@ -184,6 +191,7 @@ final class AgentSubscriptions {
     Subscription(String agent, Connection connection) {
       this.agent = agent;
       this.connection = connection;
+      earlierMarker = unshippedMarkersByAgent.get(agent);
     }
 
     @Override
@@ -199,6 +207,8 @@ final class AgentSubscriptions {
         case TopologyUpdate(Topology topology) -> showTopology(topology);
         case ChangeTopology(TopologyChange change) when permitsChange(change) ->
             listener.onChangeRequest(change, connection);
+        case UnshippedMarker(NewestMarker marker) ->
+            unshippedMarkersByAgent.merge(agent, marker, NewestMarker::getMaximum);
         case QueryEpoch(long epoch) -> listener.onEpochQuery(epoch, connection);
         default -> {}
       }
@@ -271,6 +281,10 @@ final class AgentSubscriptions {
       boolean queueFull = connection.getQueuedBytes() >= MAX_QUEUED_BYTES;
       if (!queueFull) {
         pushTopology();
+        if (earlierMarker != null) {
+          connection.send(new UnshippedMarker(earlierMarker));
+          earlierMarker = null;
+        }
       }
       if (!queueFull && sentEpoch < state.getLastEpoch()) {
         List<EpochRecord> records = state.history().listRecords(sentEpoch + 1);

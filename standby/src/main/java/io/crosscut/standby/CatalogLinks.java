@@ -25,9 +25,11 @@ import io.crosscut.standby.compaction.Compactor;
 import io.crosscut.standby.compaction.ExpiryEstimate;
 import io.crosscut.standby.store.Holdings;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The connections from a node of another replica group to the catalog nodes. */
 final class CatalogLinks {
@@ -39,6 +41,7 @@ final class CatalogLinks {
   private final Compactor compactor;
   private final Map<String, Dialer> dialers = new LinkedHashMap<>();
   private final RecentReports<CatalogUpdate> updates;
+  private final Set<Integer> sealedTimelines = new HashSet<>();
   private IntervalSet sentCuts = IntervalSet.EMPTY;
   private Retention retention = Retention.NONE;
   private ExpiryVote expiryVote = ExpiryVote.NONE;
@@ -71,6 +74,13 @@ final class CatalogLinks {
     if (!writer.getConfirmation().cuts().subtract(sentCuts).isEmpty()) {
       sendProgress(dialers.values(), false);
     }
+  }
+
+  /**
+   * Returns whether a catalog node has reported that a planned switchover ended {@code timeline}.
+   */
+  boolean isSealed(int timeline) {
+    return sealedTimelines.contains(timeline);
   }
 
   private void runInterval() {
@@ -128,6 +138,7 @@ final class CatalogLinks {
       sendProgress(List.of(requireNonNull(dialers.get(node))), true);
     } else if (message instanceof CatalogUpdate update) {
       updates.addReport(node, update);
+      sealedTimelines.addAll(update.sealedTimelines());
       writer.adoptState(update.timeline(), update.watermark(), update.retention());
     }
   }

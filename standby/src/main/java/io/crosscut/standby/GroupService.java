@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +33,7 @@ final class GroupService {
 
   private final StoreWriter writer;
   private final LinkScheduler scheduler;
+  private final Supplier<List<Integer>> sealedTimelines;
   private final RecentReports<GroupProgress> reports;
   private final Map<Connection, Integer> groupsBySubscriber = new LinkedHashMap<>();
   private List<Map.Entry<Integer, Long>> oldestBacklogs = List.of();
@@ -41,7 +43,12 @@ final class GroupService {
   private long floorCandidate;
   private long highestEpoch;
 
-  GroupService(Platform platform, StoreWriter writer, LinkScheduler scheduler) {
+  GroupService(
+      Platform platform,
+      StoreWriter writer,
+      LinkScheduler scheduler,
+      Supplier<List<Integer>> sealedTimelines) {
+    this.sealedTimelines = sealedTimelines;
     this.writer = writer;
     this.scheduler = scheduler;
     reports = new RecentReports<>(platform.clock());
@@ -137,6 +144,7 @@ final class GroupService {
             : TopologyPatch.compareTopologies(sentTopology, holdings.getTopology())
                 .map(PatchTopology::new);
     sentTopology = holdings.getTopology();
+    List<Integer> sealed = sealedTimelines.get();
     groupsBySubscriber.forEach(
         (connection, group) -> {
           if (connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
@@ -148,7 +156,8 @@ final class GroupService {
                     sentWatermark,
                     holdings.getRetention(),
                     floorCandidate,
-                    findForeignBacklogEpoch(group)));
+                    findForeignBacklogEpoch(group),
+                    sealed));
           }
         });
   }

@@ -7,6 +7,7 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.config.Role;
 import io.crosscut.core.frame.Frames;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.net.Acceptor;
 import io.crosscut.core.net.RefusalException;
 import io.crosscut.core.platform.Connection;
@@ -15,6 +16,7 @@ import io.crosscut.core.protocol.CatalogProtocol.Answer;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
 import io.crosscut.core.protocol.CatalogProtocol.ReadFrames;
+import io.crosscut.core.protocol.CatalogProtocol.ReadLastDelta;
 import io.crosscut.core.protocol.CatalogProtocol.ReadReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadStart;
 import io.crosscut.core.protocol.CatalogProtocol.ReadTopology;
@@ -33,6 +35,7 @@ import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import io.crosscut.core.protocol.ShippingProtocol.TimelineSealed;
 import io.crosscut.core.protocol.TopologyProtocol.TopologyUpdate;
 import io.crosscut.core.protocol.Watermark;
 import io.crosscut.core.storage.DataDirectory;
@@ -97,7 +100,7 @@ public final class Standby {
     repairer = new Repairer(platform, writer, budget);
     gate = new RecoveryGate(platform.loop(), writer, config.listPeers(self).size());
     LinkScheduler scheduler = new LinkScheduler(platform.clock(), writer);
-    groups = new GroupService(platform, writer, scheduler);
+    groups = new GroupService(platform, writer, scheduler, this::listSealedTimelines);
     agents =
         new AgentService(
             platform, writer, gate, budget, readService, scheduler, this::acceptAgentFrame);
@@ -181,8 +184,20 @@ public final class Standby {
             peer -> peer.sendState(writer.getHoldings(), sharedClaims, repairer.isCatchingUp()));
   }
 
+  private List<Integer> listSealedTimelines() {
+    return catalog.listSealedTimelines();
+  }
+
+  private boolean isSealed(int timeline) {
+    return listSealedTimelines().contains(timeline)
+        || catalogLinks.filter(links -> links.isSealed(timeline)).isPresent();
+  }
+
   private Optional<Acceptor.Session> openSession(Hello remote, Connection connection)
       throws RefusalException {
+    if (remote.role() == Role.AGENT && isSealed(remote.timeline())) {
+      connection.send(new TimelineSealed());
+    }
     if (remote.role() == Role.AGENT || remote.role() == Role.COORDINATOR) {
       Acceptor.requireTimeline(remote, writer.getTimeline());
     }
@@ -214,6 +229,13 @@ public final class Standby {
       case ReadTopology _ -> reply.accept(new StoredTopology(writer.getHoldings().getTopology()));
       case ReadStart query -> reply.accept(readService.findStart(query));
       case ReadDeltas query -> readService.readDeltas(query, reply);
+      case ReadLastDelta(SequenceId sequence) ->
+          readService.readDeltas(
+              new ReadDeltas(
+                  sequence,
+                  writer.getHoldings().getSequence(sequence).getStoredEpochs().getLast(),
+                  1),
+              reply);
       case ReadFrames query -> readService.readFrames(query, reply);
       case Verify query -> reply.accept(scrubber.verifyStore(query, repairer.getRepairedBytes()));
     }

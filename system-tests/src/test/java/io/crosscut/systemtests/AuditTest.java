@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosscut.audit.drill.Drill;
 import io.crosscut.audit.drill.DrillOptions;
 import io.crosscut.audit.drill.DrillReport;
+import io.crosscut.audit.stranded.FinalCut;
 import io.crosscut.audit.wait.TokenWaiter;
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.client.CausalToken;
@@ -161,6 +162,10 @@ class AuditTest {
                 .required("state")
                 .asString())
         .isEqualTo("saved");
+    // Each attempt reads the catalog once, and needs the cut that it finds to be fresh.
+    waitUntil(
+        "a wait without a timeout confirms the token",
+        () -> runCommand("wait", "--timeout", "0s", "--token", exportToken()).exitCode() == 0);
   }
 
   @Test
@@ -346,11 +351,7 @@ class AuditTest {
     assertNotSaved(savedToken, SHORT_TIMEOUT, Reason.TIMEOUT);
     assertThat(runCommand("wait", "--timeout", "0s", "--token", savedToken).output())
         .contains("Not saved: the backup is stale");
-    try (TokenWaiter waiter = new TokenWaiter(new CatalogClient(config), config.clusterId())) {
-      Duration tokenAge = Duration.ofNanos(System.nanoTime() - startNanos);
-      assertThat(waiter.awaitToken(earlierToken, tokenAge, TIMEOUT).get().state())
-          .isEqualTo(WaitResult.State.SAVED);
-    }
+    assertSavedAtOnce(earlierToken, startNanos);
 
     Path promoted = directory.resolve("promoted");
     long finalEpoch =
@@ -358,6 +359,11 @@ class AuditTest {
             .parseJson()
             .required("epoch")
             .asLong();
+    assertThat(assertSavedAtOnce(earlierToken, startNanos).epoch()).isEqualTo(finalEpoch);
+    try (CatalogClient catalog = new CatalogClient(config)) {
+      assertThat(FinalCut.readFrom(catalog, 1).shippedMarkersBySource())
+          .containsKey(getSourceName("database"));
+    }
     data.writeRow(client, "after-the-fence");
     strandedKeys.add("after-the-fence");
     assertThat(
@@ -368,13 +374,15 @@ class AuditTest {
     assertThat(listLostKeys("running")).isEqualTo(strandedKeys);
     cluster.killNodes(cluster.listNodes().stream().filter(LocalNode::isInPrimaryRegion).toList());
 
-    backUpPromotedServices(promoted, CausalToken.parse(lostToken).timestamp().epoch());
-    assertThat(backup.awaitSaved(savedToken, TIMEOUT).epoch()).isEqualTo(finalEpoch);
+    String promotedToken =
+        backUpPromotedServices(promoted, CausalToken.parse(lostToken).timestamp().epoch());
+    assertUnproven(savedToken, finalEpoch);
     assertNotSaved(lostToken, TIMEOUT, Reason.LOST);
     assertThat(runCommand("wait", "--token", lostToken).exitCode()).isEqualTo(3);
 
     cluster.killNodes(cluster.listNodes(Role.STANDBY).subList(0, 1));
-    assertThat(backup.awaitSaved(savedToken, TIMEOUT).epoch()).isEqualTo(finalEpoch);
+    assertUnproven(savedToken, finalEpoch);
+    assertThat(backup.awaitSaved(promotedToken, TIMEOUT).epoch()).isGreaterThan(finalEpoch);
     cluster.killNodes(cluster.listNodes(Role.STANDBY).subList(1, 2));
     assertThat(runCommand("wait", "--timeout", "0s", "--token", savedToken).output())
         .contains("Not saved: only one standby");
@@ -400,8 +408,8 @@ class AuditTest {
     return keys;
   }
 
-  /** Returns once the new timeline has saved a cut whose number is at least {@code epoch}. */
-  private void backUpPromotedServices(Path promoted, long epoch) throws Exception {
+  /** Returns a token of the new timeline with {@code epoch}, once it is saved. */
+  private String backUpPromotedServices(Path promoted, long epoch) throws Exception {
     try (StandinClient promotedClient =
         new StandinClient(
             ServiceDirectories.fromConfig(
@@ -414,8 +422,10 @@ class AuditTest {
       LocalClusterControl.startCluster(promoted, null);
       backup.awaitSaved(token, TIMEOUT);
     }
-    backup.awaitSaved(
-        new CausalToken(config.clusterId(), 2, new HybridTimestamp(epoch, 0, 0)).encode(), TIMEOUT);
+    String token =
+        new CausalToken(config.clusterId(), 2, new HybridTimestamp(epoch, 0, 0)).encode();
+    backup.awaitSaved(token, TIMEOUT);
+    return token;
   }
 
   private List<String> listLostKeys(String listingName) throws IOException {
@@ -457,6 +467,25 @@ class AuditTest {
       store.getWriter().applyRecord(0, record.getArray(), 0, record.getSize());
       store.getWriter().flushStore();
     }
+  }
+
+  /** Asks once about a token that has existed since {@code startNanos}. */
+  private WaitResult assertSavedAtOnce(String token, long startNanos) throws Exception {
+    try (TokenWaiter waiter = new TokenWaiter(new CatalogClient(config), config.clusterId())) {
+      WaitResult result =
+          waiter
+              .awaitToken(token, Duration.ofNanos(System.nanoTime() - startNanos), Duration.ZERO)
+              .get();
+      assertThat(result.state()).as(result.detail()).isEqualTo(WaitResult.State.SAVED);
+      return result;
+    }
+  }
+
+  private void assertUnproven(String token, long finalEpoch) {
+    assertNotSaved(token, TIMEOUT, Reason.UNPROVEN);
+    Result result = runCommand("wait", "--token", token);
+    assertThat(result.exitCode()).isEqualTo(3);
+    assertThat(result.output()).contains("Not proven: timeline 1 ended at cut " + finalEpoch + ",");
   }
 
   private void assertNotSaved(String token, Duration timeout, Reason expectedReason) {

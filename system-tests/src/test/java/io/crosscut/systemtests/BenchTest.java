@@ -18,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,15 +25,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 
 class BenchTest {
-  /** Marks a test that compares write latencies, which another test's cluster would distort. */
-  private static final String EXCLUSIVE = "exclusive";
-
   private static final String SKIPPED_ON_SATURATED_CPUS = "write_stall check of waits below 250 ms";
 
   @TempDir Path directory;
 
   @Test
-  @Tag(EXCLUSIVE)
   void faultsAreAppliedMeasuredAndSurvived() throws Exception {
     Path workloadFile =
         SmallWorkload.writeFile(
@@ -107,7 +102,6 @@ class BenchTest {
   }
 
   @Test
-  @Tag(EXCLUSIVE)
   void networkClockAndDiskFaultsTakeEffectAndAreSurvived() throws Exception {
     Path workloadFile =
         SmallWorkload.writeFile(

@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -163,10 +164,15 @@ class LifeCycleTest {
     Files.write(getHeldSegment(1), Arrays.copyOf(Files.readAllBytes(getHeldSegment(1)), 9_000_000));
     Files.delete(getHeldSegment(2));
 
-    Verifier.Result result = Verifier.verifyStandbys(catalog);
+    // In this JVM, because the start of another can outlast the postponement.
+    JsonNode result =
+        CrosscutProcess.runInProcess(
+                Stream.of("verify", "--json", "--config", cluster.getConfigFile()))
+            .parseJson();
 
-    assertThat(result.nodes()).allMatch(node -> node.damagedCount() > 0);
-    assertThat(result.intact()).as("%s", result).isTrue();
+    assertThat(result.required("nodes"))
+        .hasSize(3)
+        .allMatch(node -> node.required("damaged_count").asLong() > 0);
     assertThat(runCommand("verify").parseJson().findValuesAsString("damaged_count"))
         .containsExactly("0", "0", "0");
     assertThat(
@@ -243,24 +249,42 @@ class LifeCycleTest {
   @Order(7)
   void failsClearlyWithoutAGoodCopy() throws Exception {
     List<LocalNode> standbys = cluster.listNodes(Role.STANDBY);
+    // Like a deletion, a move leaves the content to a reader that has the file open.
+    List<Path> firstSegments = List.of(getHeldSegment(0), getHeldSegment(1), getHeldSegment(2));
+    List<Path> movedSegments = new ArrayList<>();
+    cluster.sendSignal(standbys, Signal.STOP);
+    for (Path segment : firstSegments) {
+      movedSegments.add(Files.move(segment, directory.resolve("segment-" + movedSegments.size())));
+    }
+    cluster.sendSignal(standbys, Signal.CONT);
+    assertThat(runRestore(heldEpoch))
+        .satisfiesAnyOf(
+            this::assertNoIntactCopy,
+            restore ->
+                assertThat(restore.parseJson().required("digest").asString())
+                    .isEqualTo(heldDigest));
+
     // Each repair has added a segment.
     List<Path> segments =
-        Stream.of(listHeldSegments(0), listHeldSegments(1), listHeldSegments(2))
+        Stream.of(movedSegments, listHeldSegments(0), listHeldSegments(1), listHeldSegments(2))
             .flatMap(List::stream)
             .toList();
     cluster.sendSignal(standbys, Signal.STOP);
     for (Path segment : segments) {
-      // A reader that has the file open could still read it after the deletion.
+
       Files.write(segment, new byte[0]);
       Files.delete(segment);
     }
     cluster.sendSignal(standbys, Signal.CONT);
 
-    Result restore = runRestore(heldEpoch);
-    assertThat(restore.exitCode()).isEqualTo(1);
-    assertThat(restore.errorOutput()).contains("no intact copy", objectStore.name());
+    assertNoIntactCopy(runRestore(heldEpoch));
     assertThat(runCommand("verify").exitCode()).isEqualTo(1);
     runRestore("latest").requireSuccess();
+  }
+
+  private void assertNoIntactCopy(Result restore) {
+    assertThat(restore.exitCode()).isEqualTo(1);
+    assertThat(restore.errorOutput()).contains("no intact copy", objectStore.name());
   }
 
   private void assertDrillReportsBreak(JsonNode expectedBreak) throws Exception {

@@ -62,6 +62,7 @@ class StrandedWritesTest {
   private final Disk disk = new SystemDisk();
   private final List<StandinServer> servers = new ArrayList<>();
   private final Map<String, Marker> markersBySource = new HashMap<>();
+  private final Map<String, Marker> shippedMarkersBySource = new HashMap<>();
   @TempDir private Path directory;
   private ClusterConfig config;
   private StandinClient client;
@@ -222,7 +223,7 @@ class StrandedWritesTest {
     client.getDatabase().put(0, "second", new byte[1000]).join();
     stopServers();
     Path logDirectory = directory.resolve("data/db-0/log");
-    Path segment = logDirectory.resolve(disk.listNames(logDirectory).getFirst());
+    Path segment = getFirstSegment();
     byte[] content = Files.readAllBytes(segment);
 
     Files.write(segment, Arrays.copyOf(content, 2600));
@@ -273,6 +274,58 @@ class StrandedWritesTest {
     }
   }
 
+  @Test
+  void listsWhatAnOldDiskAcceptedInAnEpochOfTheFinalCut() throws Exception {
+    finalEpoch = 10;
+    client.getDatabase().put(0, "saved", new byte[1]).join();
+    byte[] oldLog = Files.readAllBytes(getFirstSegment());
+    client.getDatabase().put(0, "saved-but-rolled-back", new byte[1]).join();
+    placeMarkers();
+    writeToOldDisk(oldLog);
+
+    assertThat(writeListing("old").formatText())
+        .contains("db-0: its log lacks records", "INCOMPLETE");
+    assertThat(formatFields(readLines("old"), "/key", "/epoch", "/effect"))
+        .containsExactly("on-old-disk 1 lost");
+  }
+
+  @Test
+  void unsavedMarkerOnAStandbyExposesARollbackAlsoInAMergedListing() throws Exception {
+    client.getDatabase().put(0, "saved", new byte[1]).join();
+    placeMarkers();
+    byte[] oldLog = Files.readAllBytes(getFirstSegment());
+    client.getDatabase().put(0, "shipped", new byte[1]).join();
+    Marker shipped = placeMarker("db-0", finalEpoch + 1);
+    shippedMarkersBySource.put("db-0", shipped);
+    stopServers();
+    assertThat(writeListing("intact").complete()).isTrue();
+    writeToOldDisk(oldLog);
+    assertIncomplete("db-0: its log lacks records that were committed before marker 2");
+
+    shippedMarkersBySource.clear();
+    assertThat(writeListing("offline").complete()).isTrue();
+    shippedMarkersBySource.put("db-0", shipped);
+    assertThat(writeListing("merged", "offline").complete()).isFalse();
+  }
+
+  /** Reboots db-0 with {@code oldLog}, and writes more than that log has lost. */
+  private void writeToOldDisk(byte[] oldLog) throws IOException {
+    stopServers();
+    Files.write(getFirstSegment(), oldLog);
+    Directories.deleteRecursively(directory.resolve("data/db-0/state"));
+    servers.add(
+        StandinServer.start(
+            config, "db-0", new StoppedClock(UUID.randomUUID(), 0, clock.getWallMicros()), disk));
+    client = new StandinClient(ServiceDirectories.fromConfig(config));
+    client.getDatabase().put(0, "on-old-disk", new byte[1000]).join();
+    stopServers();
+  }
+
+  private Path getFirstSegment() throws IOException {
+    Path logDirectory = directory.resolve("data/db-0/log");
+    return logDirectory.resolve(disk.listNames(logDirectory).getFirst());
+  }
+
   /** Every source has the generations 1, 10 and 11. A break ends {@code generation} of db-0. */
   private Topology createTopologyWithBreak(long generation) {
     return new Topology(
@@ -307,16 +360,23 @@ class StrandedWritesTest {
 
   private void placeMarkers() throws IOException {
     for (StandinConfig standin : config.standins()) {
-      try (StandinSource source = StandinSource.open(config, standin.name(), clock, disk)) {
-        assertThat(source.isReady()).isTrue();
-        markersBySource.put(standin.name(), source.placeMarker(finalEpoch, null));
-      }
+      markersBySource.put(standin.name(), placeMarker(standin.name(), finalEpoch));
+    }
+  }
+
+  private Marker placeMarker(String name, long epoch) throws IOException {
+    try (StandinSource source = StandinSource.open(config, name, clock, disk)) {
+      assertThat(source.isReady()).isTrue();
+      return source.placeMarker(epoch, null);
     }
   }
 
   private StrandedReport writeListing(String name, String... mergedNames) throws IOException {
     StrandedLister lister =
-        new StrandedLister(config, new FinalCut(finalEpoch, topology, markersBySource), true);
+        new StrandedLister(
+            config,
+            new FinalCut(finalEpoch, topology, markersBySource, shippedMarkersBySource),
+            true);
     for (String mergedName : mergedNames) {
       lister.mergeListing(directory.resolve(mergedName));
     }

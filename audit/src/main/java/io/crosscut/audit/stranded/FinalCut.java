@@ -2,6 +2,7 @@ package io.crosscut.audit.stranded;
 
 import io.crosscut.audit.SavedHistory;
 import io.crosscut.catalog.CatalogClient;
+import io.crosscut.catalog.UnsavedMarkerReader;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
@@ -26,12 +27,16 @@ import org.jspecify.annotations.Nullable;
  * @param epoch 0 if the timeline saved no cut
  * @param topology null if the standbys were not asked
  * @param markersBySource empty if the standbys were not asked, or the cut has expired
+ * @param shippedMarkersBySource the newest marker that a standby still has, if it follows the cut
  */
 public record FinalCut(
-    long epoch, @Nullable Topology topology, Map<String, Marker> markersBySource) {
+    long epoch,
+    @Nullable Topology topology,
+    Map<String, Marker> markersBySource,
+    Map<String, Marker> shippedMarkersBySource) {
   /** Returns a cut whose markers must come from the agents' journals. */
   public static FinalCut fromEpoch(long epoch) {
-    return new FinalCut(epoch, null, Map.of());
+    return new FinalCut(epoch, null, Map.of(), Map.of());
   }
 
   /** Asks the standbys, or throws a {@link UsageException} unless {@code timeline} ended there. */
@@ -58,7 +63,11 @@ public record FinalCut(
                 .marker());
       }
     }
-    return new FinalCut(epoch, history.topology(), markersBySource);
+    return new FinalCut(
+        epoch,
+        history.topology(),
+        markersBySource,
+        UnsavedMarkerReader.readNewestMarkers(catalog, history.topology(), timeline, epoch));
   }
 
   /** Returns the sources of {@code config}, and any others that the backup had on its timeline. */
@@ -99,6 +108,10 @@ public record FinalCut(
         && coverage.marker() != null
         && !formatMarker(marker).equals(coverage.marker())) {
       problems.add("its agent's journal does not match the marker of cut " + epoch);
+    }
+    Marker shipped = shippedMarkersBySource.get(source);
+    if (shipped != null && coverage.log() != null && !coverage.log().containsMarker(shipped)) {
+      problems.add(LogRange.describeMissingRecords(shipped));
     }
     listLaterBreaks(timeline, source)
         .forEach(

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The part of a stand-in's log that follows the final cut.
  *
  * @param retainedPosition the start of the oldest segment
- * @param markerPosition the final cut's marker; null if it is unknown or not part of this log
+ * @param markerPosition the final cut's marker, or the end of what an old disk has of that cut;
+ *     null if neither is known
  * @param endPosition the end of the stored bytes
  * @param journaledPosition the agent's last marker, before which every entry was committed
  * @param problems why records after the final cut may be missing from the range
@@ -34,7 +36,13 @@ record LogRange(
     @Nullable String markerId,
     long endPosition,
     long journaledPosition,
+    List<LogHistory.Run> runs,
     List<String> problems) {
+  static String describeMissingRecords(Marker marker) {
+    return "its log lacks records that were committed before marker "
+        + marker.epoch()
+        + "; the disk is old or damaged";
+  }
 
   /** Compares the log of {@code standin} with {@code cut} and with its agent's journal. */
   static LogRange locateCut(Disk disk, ClusterConfig config, StandinConfig standin, FinalCut cut)
@@ -70,16 +78,17 @@ record LogRange(
                   .findNextSegment(-1)
                   .orElseThrow(() -> new IOException(logDirectory + " holds no log")));
       if (lastMarker != null && log.contradictsMarker(lastMarker)) {
-        problems.add(
-            "its log lacks records that were committed before marker "
-                + lastMarker.epoch()
-                + "; the disk is old or damaged");
+        problems.add(describeMissingRecords(lastMarker));
       }
       Long markerPosition = null;
       if (cut.lacksSource(standin.name())) {
         markerPosition = 0L;
       } else if (marker != null && !log.contradictsMarker(marker)) {
         markerPosition = PublishedLog.getPosition(marker);
+      } else if (marker != null && log.findRollbackPosition(marker).isPresent()) {
+        // What the service has written since carries old epochs.
+        markerPosition = log.findRollbackPosition(marker).getAsLong();
+        problems.add(describeMissingRecords(marker));
       } else {
         problems.add(
             (marker == null
@@ -103,6 +112,7 @@ record LogRange(
           marker == null ? null : FinalCut.formatMarker(marker),
           reader.findStoredEndPosition(),
           PublishedLog.getPosition(lastMarker),
+          log.history().map(LogHistory::runs).orElse(List.of()),
           problems);
     }
   }
@@ -111,6 +121,16 @@ record LogRange(
     /** The fingerprint of a position is in the entry that ends there. */
     boolean isTrimmedAt(long position) {
       return retainedPosition > 0 && position <= retainedPosition;
+    }
+
+    /**
+     * Returns where the service has continued a copy of the log that ended before {@code marker}.
+     */
+    OptionalLong findRollbackPosition(Marker marker) {
+      return history.stream()
+          .flatMapToLong(stored -> stored.findNextRunStart(marker.fingerprints()[0]).stream())
+          .filter(position -> position < PublishedLog.getPosition(marker))
+          .findFirst();
     }
 
     boolean contradictsMarker(Marker marker) throws IOException {

@@ -95,7 +95,12 @@ final class LogScan {
               + range.endPosition()
               + " is not listed; stop it for a final list");
     }
-    return new Coverage(StrandedReport.State.COMPLETE, range.markerId(), List.of(), warnings)
+    return new Coverage(
+            StrandedReport.State.COMPLETE,
+            range.markerId(),
+            new StrandedReport.LogExtent(range.endPosition(), range.runs()),
+            List.of(),
+            warnings)
         .addProblems(problems);
   }
 

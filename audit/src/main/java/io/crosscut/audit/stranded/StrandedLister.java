@@ -140,7 +140,7 @@ public final class StrandedLister {
   }
 
   private static WriteSource createEmptySource(State state, String problem) {
-    return (_, _) -> new Coverage(state, null, List.of(problem), List.of());
+    return (_, _) -> new Coverage(state, null, null, List.of(problem), List.of());
   }
 
   private StrandedReport createReport(List<SourceSummary> summaries, TransactionIndex transactions)

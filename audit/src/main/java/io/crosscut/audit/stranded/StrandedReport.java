@@ -1,6 +1,9 @@
 package io.crosscut.audit.stranded;
 
 import io.crosscut.audit.stranded.StrandedWrite.Outcome;
+import io.crosscut.core.source.Marker;
+import io.crosscut.standins.log.LogHistory;
+import io.crosscut.standins.log.PublishedLog;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,18 +40,33 @@ public record StrandedReport(
     ABSENT
   }
 
+  /** The history of a listed log, which a merge compares with the standbys' markers. */
+  record LogExtent(long endPosition, List<LogHistory.Run> runs) {
+    boolean containsMarker(Marker marker) {
+      long position = PublishedLog.getPosition(marker);
+      return position <= endPosition
+          && new LogHistory(runs, 0).matchesRun(position, marker.fingerprints()[0]);
+    }
+  }
+
   /**
    * How much of one source's log was listed.
    *
    * @param marker identifies the marker after which the list starts; null if none was found
+   * @param log null if no log was read
    * @param problems why committed records may be missing from the list
    */
   record Coverage(
-      State state, @Nullable String marker, List<String> problems, List<String> warnings) {
+      State state,
+      @Nullable String marker,
+      @Nullable LogExtent log,
+      List<String> problems,
+      List<String> warnings) {
     Coverage addProblems(List<String> added) {
       return new Coverage(
           state == State.COMPLETE && !added.isEmpty() ? State.INCOMPLETE : state,
           marker,
+          log,
           Stream.concat(problems.stream(), added.stream()).distinct().toList(),
           warnings);
     }

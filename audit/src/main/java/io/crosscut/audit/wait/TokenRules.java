@@ -15,7 +15,7 @@ import java.util.Optional;
  * carries an epoch above {@code e}. So each cut from the token's epoch on, also one after a gap,
  * contains every write that the token covers, unless production itself has lost writes.
  */
-final class TokenRules {
+public final class TokenRules {
   /**
    * A host that reboots with an old disk issues epochs that are already saved, and no further cut
    * is saved until its agent reports that. A reboot takes over twice this time, so a token that
@@ -28,7 +28,7 @@ final class TokenRules {
   /**
    * Returns the verdict on a token that existed at the {@link System#nanoTime} {@code startNanos}.
    */
-  static WaitResult evaluateToken(CausalToken token, long startNanos, SavedHistory history) {
+  public static WaitResult evaluateToken(CausalToken token, long startNanos, SavedHistory history) {
     int timeline = token.timeline();
     long epoch = token.timestamp().epoch();
     if (history.startsAfter(timeline)) {
@@ -64,17 +64,28 @@ final class TokenRules {
               + "' has lost acknowledged writes, possibly some that the token covers; after"
               + " 'crosscut reseed', read or repeat those writes and wait for a new token");
     }
-    if (isCovered
-        && !history.hasEnded(timeline)
-        && !history.provesCutAfter(startNanos - MAX_CUT_AGE.toNanos())) {
-      return new WaitResult(
-          State.PENDING,
-          savedEpoch,
-          isFlagged,
-          "the backup is stale at cut "
-              + savedEpoch
-              + ", so a service with an old disk could have issued the token since; see 'crosscut"
-              + " status'");
+    if (isCovered && !history.provesCutAfter(savedEpoch, startNanos - MAX_CUT_AGE.toNanos())) {
+      return history.hasEnded(timeline)
+          ? new WaitResult(
+              State.UNPROVEN,
+              savedEpoch,
+              isFlagged,
+              "timeline "
+                  + timeline
+                  + " ended at cut "
+                  + savedEpoch
+                  + ", which has the token's epoch "
+                  + epoch
+                  + ", but a service with an old disk could have issued the token after that cut;"
+                  + " read its writes from the promoted services")
+          : new WaitResult(
+              State.PENDING,
+              savedEpoch,
+              isFlagged,
+              "the backup is stale at cut "
+                  + savedEpoch
+                  + ", so a service with an old disk could have issued the token since; see"
+                  + " 'crosscut status'");
     }
     return isCovered
         ? new WaitResult(

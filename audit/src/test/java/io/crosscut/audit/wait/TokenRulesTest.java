@@ -46,9 +46,24 @@ class TokenRulesTest {
 
     cutEndNanos = OptionalLong.empty();
     assertThat(listStates(1, 5)).as("no proven age").containsOnly(State.PENDING);
+  }
 
+  @Test
+  void finalCutConfirmsOnlyATokenThatIsProvenToPrecedeIt() {
+    addTimeline(1, List.of(1L), List.of());
     saveCuts(2, 1, 10);
-    assertThat(listStates(1, 5)).as("a final cut").containsOnly(State.SAVED);
+    waitStartNanos = TokenRules.MAX_CUT_AGE.toNanos();
+    assertThat(listStates(1, 5, 11)).containsExactly(State.SAVED, State.LOST);
+
+    waitStartNanos++;
+    assertThat(listStates(1, 5, 11)).containsExactly(State.UNPROVEN, State.LOST);
+
+    addTimeline(2, List.of(12L), List.of());
+    saveCuts(2, 12, 20);
+    cutEndNanos = OptionalLong.of(waitStartNanos);
+    assertThat(listStates(1, 5))
+        .as("a fresh cut of the next timeline")
+        .containsOnly(State.UNPROVEN);
   }
 
   @Test
@@ -85,7 +100,7 @@ class TokenRulesTest {
     saveCuts(2, 13, 100);
     assertThat(listStates(1, 11, 13, 100, 101)).containsOnly(State.LOST);
     assertThat(evaluateToken(1, 10))
-        .returns(State.SAVED, WaitResult::state)
+        .returns(State.UNPROVEN, WaitResult::state)
         .returns(10L, WaitResult::epoch);
   }
 

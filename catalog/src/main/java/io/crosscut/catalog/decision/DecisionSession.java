@@ -9,6 +9,7 @@ import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.DecisionProtocol.CatalogView;
 import io.crosscut.core.protocol.DecisionProtocol.CheckCut;
 import io.crosscut.core.protocol.DecisionProtocol.CheckPromotion;
+import io.crosscut.core.protocol.DecisionProtocol.CheckSeal;
 import io.crosscut.core.protocol.DecisionProtocol.CommitPromotion;
 import io.crosscut.core.protocol.DecisionProtocol.Confirmed;
 import io.crosscut.core.protocol.DecisionProtocol.Fence;
@@ -126,7 +127,8 @@ public final class DecisionSession {
     SealEvidence seal = request.seal();
     Fence fence = new Fence(request.timeline(), seal == null ? null : seal.sealIds());
     Set<Integer> otherGroups = standbysByGroup.tailMap(ClusterConfig.CATALOG_GROUP, false).keySet();
-    return callGroups(otherGroups, new CheckPromotion(0), request.timeout())
+    Operation check = seal == null ? new CheckPromotion(0) : new CheckSeal(request.timeline() - 1);
+    return callGroups(otherGroups, check, request.timeout())
         .thenCompose(_ -> callNodes(() -> fence, Fenced.class, QUORUM, request.timeout()))
         .thenCompose(
             nodes -> callGroups(otherGroups, fence, request.timeout()).thenApply(_ -> nodes))

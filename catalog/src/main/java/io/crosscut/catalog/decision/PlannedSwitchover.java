@@ -7,6 +7,7 @@ import io.crosscut.catalog.WatermarkReader.Reading;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.system.SystemClock;
+import io.crosscut.core.topology.SourceHistory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,6 +30,7 @@ public final class PlannedSwitchover implements Closeable {
       throws IOException {
     this.catalog = catalog;
     this.decisions = decisions;
+    requireIntactSources(catalog);
     requester = decisions.callSession(session -> completedFuture(session.requestSeal(timeline)));
   }
 
@@ -51,9 +53,26 @@ public final class PlannedSwitchover implements Closeable {
                 + " until then; start any that are down and repeat the command, or finish it"
                 + " without --planned");
       }
+      if (evidence.isEmpty()) {
+        requireIntactSources(catalog);
+      }
       Thread.sleep(POLL_INTERVAL);
     }
     return Optional.empty();
+  }
+
+  private static void requireIntactSources(CatalogClient catalog) throws IOException {
+    for (SourceHistory source : catalog.getTopology().listCurrentSources()) {
+      if (source.isCurrentGenerationBroken()) {
+        throw new IOException(
+            "source '"
+                + source.getName()
+                + "' has lost acknowledged writes, so no cut has all of them; run 'crosscut reseed"
+                + " --source "
+                + source.getName()
+                + "' first, or promote without --planned");
+      }
+    }
   }
 
   private boolean isNewestCutFinal(SealEvidence evidence) throws IOException {

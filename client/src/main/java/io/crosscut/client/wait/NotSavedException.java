@@ -8,6 +8,11 @@ public final class NotSavedException extends Exception {
     TIMEOUT,
     /** A promotion ended the token's timeline before the token's epoch. This is final. */
     LOST,
+    /**
+     * A promotion ended the token's timeline, and the token is not proven to precede the final cut.
+     * The writes may have survived: read them from the promoted services.
+     */
+    UNPROVEN,
     /** A service lost acknowledged writes, possibly some that the token covers. This is final. */
     HISTORY_BREAK
   }

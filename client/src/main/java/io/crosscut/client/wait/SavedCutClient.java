@@ -214,6 +214,7 @@ public final class SavedCutClient {
                 Reason.TIMEOUT,
                 result.detail() + (detailsByAddress.isEmpty() ? "" : ": " + detailsByAddress));
         case LOST -> createFailure(Reason.LOST, result.detail());
+        case UNPROVEN -> createFailure(Reason.UNPROVEN, result.detail());
         case HISTORY_BREAK -> createFailure(Reason.HISTORY_BREAK, result.detail());
         case INVALID -> CompletableFuture.failedFuture(new InvalidTokenException(result.detail()));
       };

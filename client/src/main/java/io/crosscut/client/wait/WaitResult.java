@@ -36,6 +36,8 @@ public record WaitResult(State state, long epoch, boolean flagged, String detail
     PENDING(503),
     /** See {@link NotSavedException.Reason#LOST}. */
     LOST(410),
+    /** See {@link NotSavedException.Reason#UNPROVEN}. */
+    UNPROVEN(412),
     /** See {@link NotSavedException.Reason#HISTORY_BREAK}. */
     HISTORY_BREAK(409),
     /** The token is corrupt, or this backup does not cover its cluster or timeline. */

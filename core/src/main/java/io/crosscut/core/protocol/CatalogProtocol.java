@@ -62,6 +62,9 @@ public sealed interface CatalogProtocol extends Message {
   /** Answered by {@link Deltas}: consecutive complete deltas, possibly fewer or none. */
   record ReadDeltas(SequenceId sequence, long firstEpoch, int count) implements Query {}
 
+  /** Answered by {@link Deltas}: the newest complete delta, saved or not, if there is one. */
+  record ReadLastDelta(SequenceId sequence) implements Query {}
+
   /**
    * Answered by {@link StoredFrames}: consecutive frames of a complete delta, possibly fewer or
    * none. A count beyond the last record frame continues with those of the following deltas.

@@ -92,6 +92,12 @@ public sealed interface DecisionProtocol extends Message {
    */
   record RequestSeal(int timeline, long requesterId) implements Operation {}
 
+  /**
+   * Answered by {@link Confirmed} if every agent still confirms the node's seal request, or {@code
+   * timeline} has ended.
+   */
+  record CheckSeal(int timeline) implements Operation {}
+
   /** Withdraws a {@link RequestSeal}. Answered by {@link Confirmed}. */
   record CancelSeal(long requesterId) implements Operation {}
 

@@ -24,6 +24,13 @@ public sealed interface EpochProtocol extends Message {
    */
   record RequestPromise(long incarnation) implements EpochProtocol {}
 
+  /**
+   * From an agent: its newest durable marker, while no standby has a recent one. A coordinator
+   * keeps it in memory, and returns it before the first record on the agent's later connections, so
+   * that it exposes an old disk (rule 12).
+   */
+  record UnshippedMarker(ShippingProtocol.NewestMarker marker) implements EpochProtocol {}
+
   /** From an agent whose source shows {@code epoch} before it has been announced. */
   record QueryEpoch(long epoch) implements EpochProtocol {}
 

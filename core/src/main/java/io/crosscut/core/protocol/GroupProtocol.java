@@ -70,6 +70,7 @@ public sealed interface GroupProtocol extends Message {
    *     retention
    * @param floorCandidate the floor that the catalog's leader would commit; 0 from other nodes
    * @param oldestBacklogEpoch the least such value of the other groups
+   * @param sealedTimelines the timelines that a planned switchover has ended
    */
   record CatalogUpdate(
       int timeline,
@@ -77,7 +78,8 @@ public sealed interface GroupProtocol extends Message {
       Watermark watermark,
       Retention retention,
       long floorCandidate,
-      long oldestBacklogEpoch)
+      long oldestBacklogEpoch,
+      List<Integer> sealedTimelines)
       implements GroupProtocol {}
 
   /**

@@ -11,6 +11,7 @@ import io.crosscut.core.protocol.DecisionProtocol;
 import io.crosscut.core.protocol.DecisionProtocol.CancelSeal;
 import io.crosscut.core.protocol.DecisionProtocol.CheckCut;
 import io.crosscut.core.protocol.DecisionProtocol.CheckPromotion;
+import io.crosscut.core.protocol.DecisionProtocol.CheckSeal;
 import io.crosscut.core.protocol.DecisionProtocol.Confirmed;
 import io.crosscut.core.protocol.DecisionProtocol.DecisionReply;
 import io.crosscut.core.protocol.DecisionProtocol.DecisionRequest;
@@ -23,8 +24,10 @@ import io.crosscut.core.protocol.DecisionProtocol.RequestSeal;
 import io.crosscut.core.protocol.DecisionProtocol.Unavailable;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Performs operators' decisions on the event loop. Every standby can be fenced; only catalog nodes
@@ -67,6 +70,20 @@ public final class CatalogService {
     return member.flatMap(log -> log.getPromotions().reversed().stream().findFirst());
   }
 
+  /**
+   * Returns the ended timelines whose sources must stay sealed, by this node's own log and fence.
+   */
+  public List<Integer> listSealedTimelines() {
+    return Stream.concat(
+            member.stream()
+                .flatMap(log -> log.getPromotions().stream())
+                .filter(Promotion::sealed)
+                .map(promotion -> promotion.timeline() - 1),
+            fenceController.findSealedTimeline().stream())
+        .distinct()
+        .toList();
+  }
+
   /** Applies an edited configuration. */
   public void updateConfig(ClusterConfig config) {
     member.ifPresent(log -> log.getProposer().setRetention(config.getRetention()));
@@ -93,6 +110,7 @@ public final class CatalogService {
               () -> callback.accept(new Unavailable("is not in the catalog's group")));
       case Fence fence -> fenceController.fenceTimeline(fence, callback);
       case RequestSeal request -> callback.accept(fenceController.requestSeal(request));
+      case CheckSeal(int timeline) -> callback.accept(fenceController.checkSeal(timeline));
       case CancelSeal(long requesterId) -> {
         fenceController.cancelSeal(requesterId);
         callback.accept(new Confirmed());

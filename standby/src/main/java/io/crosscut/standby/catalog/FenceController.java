@@ -2,6 +2,7 @@ package io.crosscut.standby.catalog;
 
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.DecisionProtocol;
+import io.crosscut.core.protocol.DecisionProtocol.Confirmed;
 import io.crosscut.core.protocol.DecisionProtocol.Fence;
 import io.crosscut.core.protocol.DecisionProtocol.Fenced;
 import io.crosscut.core.protocol.DecisionProtocol.Outcome;
@@ -25,6 +26,9 @@ import org.slf4j.LoggerFactory;
  */
 final class FenceController {
   private static final Logger LOGGER = LoggerFactory.getLogger(FenceController.class);
+
+  private static final Unavailable SEAL_UNCONFIRMED =
+      new Unavailable("an agent has not confirmed that its source is intact and sealed");
 
   /** One uninterrupted request. */
   private static final class Seal {
@@ -65,10 +69,22 @@ final class FenceController {
     }
     renewedAtNanosByRequester.put(request.requesterId(), platform.clock().getMonotonicNanos());
     if (!host.isSealAcknowledged()) {
-      return new Unavailable("an agent has not acknowledged the seal request");
+      return SEAL_UNCONFIRMED;
     }
     seal.acknowledged = true;
     return new SealAcknowledged(seal.id);
+  }
+
+  /** A host that has stopped confirming the seal may have returned with a disk that lacks it. */
+  Outcome checkSeal(int timeline) {
+    return timeline < host.getTimeline() || host.isSealAcknowledged()
+        ? new Confirmed()
+        : SEAL_UNCONFIRMED;
+  }
+
+  /** Returns the timeline whose seal request has lasted until this node was fenced. */
+  Optional<Integer> findSealedTimeline() {
+    return Optional.ofNullable(seal).filter(last -> last.endedByFence).map(last -> last.timeline);
   }
 
   void cancelSeal(long requesterId) {
@@ -110,6 +126,10 @@ final class FenceController {
           findIntactSeal(endedTimeline).filter(intact -> sealIds.contains(intact.id));
       if (named.isEmpty()) {
         callback.accept(new Unavailable("its seal request was interrupted"));
+        return;
+      }
+      if (checkSeal(endedTimeline) instanceof Unavailable unconfirmed) {
+        callback.accept(unconfirmed);
         return;
       }
       named.get().verifiedIds = sealIds;

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -58,8 +59,20 @@ public record LogHistory(List<Run> runs, long trimPosition) {
   }
 
   /** Returns whether the run in {@code markerFingerprint} wrote the log at {@code position}. */
-  boolean matchesRun(long position, long markerFingerprint) {
+  public boolean matchesRun(long position, long markerFingerprint) {
     return computeMarkerFingerprint(position, markerFingerprint) == markerFingerprint;
+  }
+
+  /**
+   * Returns the start of the run that follows the one in {@code markerFingerprint}, if both are
+   * known.
+   */
+  public OptionalLong findNextRunStart(long markerFingerprint) {
+    return runs.stream()
+        .skip(1)
+        .mapToLong(Run::startPosition)
+        .filter(position -> matchesRun(position, markerFingerprint))
+        .findFirst();
   }
 
   private long findRunId(long position) {

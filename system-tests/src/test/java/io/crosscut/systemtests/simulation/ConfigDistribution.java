@@ -9,6 +9,7 @@ final class ConfigDistribution {
   private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private int editCount;
+  private boolean suspended;
 
   /** Runs {@code reader} on the event loop of {@code platform} after each edit. */
   void addReader(Platform platform, Runnable reader) {
@@ -26,6 +27,12 @@ final class ConfigDistribution {
   }
 
   void announceEdit() {
-    editCount++;
+    editCount += suspended ? 0 : 1;
+  }
+
+  /** Hides edits from running processes while {@code value} is true. */
+  void setSuspended(boolean value) {
+    suspended = value;
+    announceEdit();
   }
 }

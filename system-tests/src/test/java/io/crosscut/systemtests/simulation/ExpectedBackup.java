@@ -52,12 +52,35 @@ final class ExpectedBackup {
     return sharesByGroup.getOrDefault(group, List.of());
   }
 
+  /**
+   * Returns the sources that move to {@code group}, or of which it has a share from the floor on.
+   */
+  List<ExpectedSource> listStoredSources(int group) {
+    return topology.listCurrentSources().stream()
+        .filter(
+            source ->
+                source.placement().targetGroup() == group
+                    || listShares(group).stream()
+                        .anyMatch(
+                            share ->
+                                share.sequence().equals(source.getCurrentSequence())
+                                    && share.epochs().getLast()
+                                        >= Math.max(1, retention.floorEpoch())))
+        .map(source -> getSource(source.timeline(), source.getName()))
+        .toList();
+  }
+
   boolean startsEmpty(SequenceId generation) {
     return emptyGenerations.contains(generation);
   }
 
   Topology getTopology() {
     return topology;
+  }
+
+  /** Returns a version that a standby has stored, or else {@link Topology#NONE}. */
+  Topology getTopology(int timeline, long epoch) {
+    return topologies.getOrDefault(List.of((long) timeline, epoch), Topology.NONE);
   }
 
   Retention getRetention() {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -22,11 +23,15 @@ final class ExpectedSource {
   final int timeline;
   final Lineage firstLineage;
 
-  /** An old disk lacks the seal, and its service accepts writes without an agent. */
+  /** An old disk lacks the seal, so its service accepts writes until its agent hears a standby. */
   boolean rolledBack;
 
   private final List<Lineage.Prefix> snapshots = new ArrayList<>();
   private final Set<Generation.Cause> justifiedCauses = EnumSet.of(Generation.Cause.ADDED);
+
+  /** The generations during which a group that stored this source was full. */
+  private final Set<Long> fullGenerations = new HashSet<>();
+
   private Lineage lineage;
   private int breakCount;
   private boolean journalLost;
@@ -65,7 +70,7 @@ final class ExpectedSource {
   /**
    * Returns whether a break can be right. After a reboot, a lost journal looks like a lost disk.
    */
-  private boolean mayHaveBreak() {
+  boolean mayHaveBreak() {
     return isBroken() || journalLost;
   }
 
@@ -82,6 +87,10 @@ final class ExpectedSource {
 
   void justifyCause(Generation.Cause cause) {
     justifiedCauses.add(cause);
+  }
+
+  void recordFullGroup() {
+    fullGenerations.add(newestGeneration);
   }
 
   /** An operator accepts only the breaks in the {@code history} that it has seen. */
@@ -106,9 +115,11 @@ final class ExpectedSource {
     Generation previous = history.generations().getFirst();
     for (Generation generation : history.generations()) {
       requireTrue(
-          generation.cause() == Generation.Cause.SEEDING_INTERRUPTED
-              ? !previous.startsEmpty()
-              : justifiedCauses.contains(generation.cause()),
+          switch (generation.cause()) {
+            case SEEDING_INTERRUPTED -> !previous.startsEmpty();
+            case STANDBYS_FULL -> fullGenerations.contains(previous.firstEpoch());
+            default -> justifiedCauses.contains(generation.cause());
+          },
           "rule 13: nothing justifies %s of %s",
           generation,
           name);

@@ -2,19 +2,24 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.protocol.ShippingProtocol.AgentState;
 import io.crosscut.core.topology.Generation;
+import io.crosscut.simulation.SimulatedClusters;
 import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One source has a gap, and the other's deltas up to the end of that gap exceed the disks. */
+/** One agent is down, and the other source fills the standbys with deltas that complete no cut. */
 final class FullStandbyScenarioTest extends Scenario {
   private static final Duration OUTAGE = Duration.ofSeconds(20);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void reseedsWhenTheDeltasUpToTheNextCutExceedTheDisks(int group) {
-    long heldEpoch = startOutage(ClusterLayout.create(group, 1, group));
+    long heldEpoch = startOutage(ClusterLayout.create(group, 1, group), null);
 
     operator.reseedSource(getSource(0));
     simulation.runFor(Duration.ofMillis(500));
@@ -27,8 +32,65 @@ final class FullStandbyScenarioTest extends Scenario {
     assertThat(system.checker.heldEpochs).containsExactly(heldEpoch);
   }
 
+  /** The absent node could still save a cut from that data. */
+  @Test
+  void deletesUnsavedDataOnlyOnceAllCatalogNodesHaveAbandonedIt() {
+    long heldEpoch = startOutage(ClusterLayout.ONE_GROUP, null);
+    long savedEpoch = system.checker.getSavedEpoch();
+    system.getNode("standby-2").getProcess().kill();
+    operator.reseedSource(getSource(0));
+    simulation.runFor(Duration.ofMillis(500));
+    system.getNode("agent-0").startIfStopped();
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(system.checker.expected.getTopology().findAbandonmentEpoch())
+        .isGreaterThan(savedEpoch);
+    assertThat(system.getLatestReading().reports())
+        .hasSize(2)
+        .allMatch(report -> report.storage().full());
+    assertThat(system.checker.getRestorableCuts())
+        .isEqualTo(IntervalSet.EMPTY.add(heldEpoch).add(savedEpoch));
+
+    system.getNode("standby-2").startIfStopped();
+
+    awaitFreshCut();
+  }
+
+  /** The agent opens a snapshot, but ends before the coordinators commit its generation. */
+  @Test
+  void addedSpaceLeavesNoGapAfterAnUncommittedReseed() {
+    // The limit exceeds the unshipped log, but not the unsaved one, so what the agent releases is
+    // trimmed.
+    startOutage(ClusterLayout.ONE_GROUP, 2_000_000L);
+    PrimaryRegion region = system.getPrimary();
+    List<String> host = List.of(region.getHost(getSource(1)).getName());
+    simulation.getNetwork().partition(host, region.coordinatorHosts);
+    simulation.getNetwork().resetConnections(host, region.coordinatorHosts);
+    SimulatedClusters.STANDBYS.forEach(name -> system.setDiskLimit(name, 1_000_000));
+    system.runUntil(
+        "the agent requests a generation",
+        () ->
+            system.getLatestReading().reports().stream()
+                .flatMap(report -> report.sources().stream())
+                .anyMatch(
+                    source ->
+                        source.agent() != null
+                            && source.agent().state() == AgentState.STARTING_GENERATION),
+        TIMEOUT);
+    simulation.runFor(FAULT_DURATION);
+    system.getNode("agent-1").getProcess().kill();
+    SimulatedClusters.STANDBYS.forEach(name -> system.setDiskLimit(name, Long.MAX_VALUE));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    simulation.getNetwork().healAll();
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+    awaitFreshCut();
+
+    assertThat(system.checker.getAnnouncedWatermark().savedEpochs())
+        .isEqualTo(IntervalSet.ofRange(1, system.checker.getAnnouncedEpoch()));
+  }
+
   /** Returns a held cut from before the outage of the first agent. */
-  private long startOutage(ClusterLayout layout) {
+  private long startOutage(ClusterLayout layout, Long backlogLimitBytes) {
     startSystem(
         new SystemParameters(
             100,
@@ -43,7 +105,7 @@ final class FullStandbyScenarioTest extends Scenario {
             100_000_000,
             0.5,
             2_000_000L,
-            null,
+            backlogLimitBytes,
             false,
             false),
         layout,

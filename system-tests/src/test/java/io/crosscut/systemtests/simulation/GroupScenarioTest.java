@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.simulation.SimulatedClusters;
+import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Fixed schedules with several replica groups. */
@@ -73,7 +77,56 @@ final class GroupScenarioTest extends Scenario {
         .isEqualTo(system.checker.getAnnouncedEpoch());
   }
 
+  @Test
+  void catalogRecoversALostFloorFromAnotherGroup() {
+    startSystem(4.0, ClusterLayout.create(2, 2, 2));
+    system.getPrimary().coordinatorHosts.forEach(name -> simulation.getHost(name).losePower());
+    simulation.runFor(Duration.ofMillis(500));
+    system.getNode("standby-2").getProcess().kill();
+    Map<String, SimulatedDisk.Snapshot> oldDisks = new TreeMap<>();
+    Stream.of("standby-0", "standby-1")
+        .forEach(name -> oldDisks.put(name, simulation.getHost(name).getDisk().takeSnapshot()));
+    long floorEpoch = system.checker.getSavedEpoch();
+    system.runUntil(
+        "the floor is at the newest cut",
+        () -> system.checker.expected.getRetention().floorEpoch() == floorEpoch,
+        TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    oldDisks.forEach(
+        (name, disk) -> {
+          simulation.getHost(name).rollBackDisk(disk);
+          system.checker.recordDiskLoss(name);
+        });
+    SimulatedClusters.STANDBYS.forEach(name -> system.getNode(name).startIfStopped());
+    simulation.runFor(Duration.ofMillis(2500));
+
+    assertThat(system.getLatestReading().confirmed()).isTrue();
+    assertThat(system.getLatestReading().getRetention().floorEpoch()).isEqualTo(floorEpoch);
+  }
+
+  @Test
+  void addedAgentWaitsForTheConfigurationThatNamesItsGroup() {
+    startSystem(null, ClusterLayout.ONE_GROUP, true);
+    ExpectedSource added = getSource(2);
+    system.distribution.setSuspended(true);
+    system.editLayout(system.getLayout().addGroup().moveSource(added.name, 2));
+    operator.growTopology();
+    system.runUntil("the source is added", () -> system.isInTopology(added), TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
+    long firstEpoch = getHistory(added).getFirstEpoch();
+    assertThat(system.checker.getSavedEpoch()).isLessThan(firstEpoch);
+
+    system.distribution.setSuspended(false);
+
+    system.runUntilReplicated(firstEpoch, TIMEOUT);
+  }
+
   private void startSystem(Double retentionS, ClusterLayout layout) {
+    startSystem(retentionS, layout, false);
+  }
+
+  private void startSystem(Double retentionS, ClusterLayout layout, boolean growsTopology) {
     startSystem(
         new SystemParameters(
             100,
@@ -90,7 +143,7 @@ final class GroupScenarioTest extends Scenario {
             retentionS == null ? null : 2_000_000L,
             null,
             false,
-            false),
+            growsTopology),
         layout,
         10);
   }

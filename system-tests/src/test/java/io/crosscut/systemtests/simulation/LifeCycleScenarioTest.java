@@ -241,10 +241,4 @@ final class LifeCycleScenarioTest extends Scenario {
     system.checker.recordDiskLoss(name);
     system.getNode(name).startIfStopped();
   }
-
-  private void reseedWhenDiverged(ExpectedSource source) {
-    system.runUntil(
-        source.name + " is diverged", () -> system.listDivergedSources().contains(source), TIMEOUT);
-    operator.reseedSource(source);
-  }
 }

@@ -5,6 +5,7 @@ import io.crosscut.core.source.BlobReference;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The writes of one unbroken log, in order. A disk loss or a promotion branches off a new one. */
 final class Lineage {
@@ -34,6 +35,16 @@ final class Lineage {
     return new Prefix(this, writes.size());
   }
 
+  /**
+   * Returns the first acknowledged write from {@code firstIndex} on. A service acknowledges in log
+   * order.
+   */
+  private Optional<Write> findAcknowledgedWrite(int firstIndex) {
+    return writes.subList(Math.min(firstIndex, writes.size()), writes.size()).stream()
+        .filter(write -> write.acknowledgedAtNanos != Write.NEVER)
+        .findFirst();
+  }
+
   /** The first {@code count} writes of a lineage. */
   record Prefix(Lineage lineage, int count) {
     List<Write> getWrites() {
@@ -60,13 +71,22 @@ final class Lineage {
           && (count == writes.size() || writes.get(count).position > position);
     }
 
+    /**
+     * Returns the oldest acknowledged write that {@code other} has added, and this prefix lacks.
+     */
+    Optional<Write> findOldestMissingWrite(Lineage other) {
+      // Every old disk dates from the first lineage.
+      return other.findAcknowledgedWrite(
+          other.equals(lineage)
+              ? count
+              : other.breakCount == 0 ? lineage.inheritedCount : other.inheritedCount);
+    }
+
     /** Returns when the oldest later write was acknowledged, or {@link Write#NEVER}. */
     long findOldestMissingAcknowledgementNanos() {
-      for (int index = count; index < lineage.writes.size(); index++) {
-        // The service acknowledges in log order.
-        if (lineage.writes.get(index).acknowledgedAtNanos != Write.NEVER) {
-          return lineage.writes.get(index).acknowledgedAtNanos;
-        }
+      Optional<Write> missing = lineage.findAcknowledgedWrite(count);
+      if (missing.isPresent()) {
+        return missing.get().acknowledgedAtNanos;
       }
       return lineage.successor == null
           ? Write.NEVER

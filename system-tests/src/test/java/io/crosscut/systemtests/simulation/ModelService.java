@@ -1,5 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
@@ -8,6 +10,7 @@ import io.crosscut.core.platform.Worker;
 import io.crosscut.core.source.BlobReference;
 import io.crosscut.simulation.Simulation;
 import io.crosscut.standins.log.CommitLog;
+import io.crosscut.standins.log.ControlBlock;
 import io.crosscut.standins.log.ControlBlockDirectory;
 import io.crosscut.standins.log.LogRecord;
 import io.crosscut.standins.log.RequestIdentity;
@@ -32,7 +35,11 @@ final class ModelService {
 
   private record PendingWrite(Write write, Consumer<Response> callback) {}
 
+  /** What docs/guarantees.md assumes. Simulated hosts return sooner, so only waits are delayed. */
+  private static final long MIN_DISK_REPLACEMENT_NANOS = SECONDS.toNanos(2);
+
   private final Simulation simulation;
+  private final long earliestWaitNanos;
   private final Platform platform;
   private final ExpectedSource history;
   private final Worker commitThread;
@@ -42,6 +49,7 @@ final class ModelService {
   private final List<PendingWrite> queuedWrites = new ArrayList<>();
   private final StandinConfig standin;
   private CommitLog log;
+  private ControlBlock control;
   private FlushedState revealedState;
   private boolean committing;
   private boolean sealed;
@@ -56,6 +64,8 @@ final class ModelService {
     this.simulation = simulation;
     this.platform = platform;
     this.history = history;
+    earliestWaitNanos =
+        simulation.getNowNanos() + (history.mayHaveBreak() ? MIN_DISK_REPLACEMENT_NANOS : 0);
     commitThread = platform.loop().createWorker("commit");
     standin = config.getStandin(history.name);
     blobs = new BlobFiles(platform.disk(), standin.dataDirectory());
@@ -75,6 +85,12 @@ final class ModelService {
   /** Returns whether the seal has refused the latest write. */
   boolean isSealed() {
     return sealed;
+  }
+
+  /** Returns whether the service runs, and is sealed or serves no stream. */
+  boolean refusesWrites() {
+    return log != null
+        && (log.getServedStreamCount() == 0 || control.load(ControlBlock.Field.SEALED) != 0);
   }
 
   int getStreamCount() {
@@ -148,6 +164,10 @@ final class ModelService {
             records::add);
     revealedState =
         new FlushedState(flushed.writeCount() + records.size(), recovered.getCheckpoint());
+    control =
+        controlBlocks
+            .findBlock(ControlBlockDirectory.getBlockName(config, history.name, platform.clock()))
+            .orElseThrow();
     history.truncateWrites(revealedState.writeCount());
     history.getLineage().writes.forEach(this::revealWrite);
     List<UUID> committedBlobs =
@@ -189,8 +209,11 @@ final class ModelService {
         },
         committed -> {
           for (PendingWrite pending : committed) {
-            pending.write().acknowledgedAtNanos = simulation.getNowNanos();
-            pending.callback().accept(new Response(pending.write(), log.readClock()));
+            Write write = pending.write();
+            write.acknowledgedAtNanos = simulation.getNowNanos();
+            write.waitStartNanos = Math.max(write.acknowledgedAtNanos, earliestWaitNanos);
+            write.replyClock = log.readClock();
+            pending.callback().accept(new Response(write, write.replyClock));
           }
           committing = false;
           commitWrites();

@@ -139,6 +139,10 @@ final class PrimaryRegion {
         config.findAgentOf(source.name).orElseThrow().dataDirectory());
   }
 
+  boolean refusesWrites() {
+    return services.values().stream().allMatch(ModelService::refusesWrites);
+  }
+
   boolean hasSealedService() {
     return services.values().stream().anyMatch(ModelService::isSealed);
   }

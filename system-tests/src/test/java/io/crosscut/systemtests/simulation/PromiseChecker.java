@@ -8,13 +8,13 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.protocol.Watermark;
-import io.crosscut.core.topology.Generation;
 import io.crosscut.core.topology.Topology;
 import io.crosscut.simulation.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -145,6 +145,7 @@ final class PromiseChecker {
           watermark.savedEpochs().subtract(saved.savedEpochs()).isEmpty(),
           "rule 16: cut %d was announced, but a promotion has dropped it",
           watermark.epoch());
+      new TokenChecker(simulation, expected, savedCuts).checkReading(reading, readerNanos);
       maxLossWindowNanos = getMaxLossWindowNanos();
       announced = announced.getMaximum(watermark);
     }
@@ -166,6 +167,9 @@ final class PromiseChecker {
     Topology previousTopology = expected.getTopology();
     for (GroupImage group : changedGroups) {
       saved = saved.getMaximum(group.scanDisks());
+    }
+    if (!expected.getTopology().equals(previousTopology)) {
+      recordFullGroups();
     }
     IntervalSet restorable = getRestorableCuts();
     if (!restorable.equals(previousRestorable)
@@ -197,15 +201,18 @@ final class PromiseChecker {
   private void observeDiskUse() {
     simulation.schedule(DISK_USE_INTERVAL_NANOS, this::observeDiskUse);
     try {
-      for (GroupImage group : groups.values()) {
-        if (group.isFullAfterExpiry()) {
-          expected
-              .getSources()
-              .forEach(source -> source.justifyCause(Generation.Cause.STANDBYS_FULL));
-        }
-      }
+      recordFullGroups();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A full group justifies one reseed of each source that it stores. */
+  private void recordFullGroups() throws IOException {
+    for (Map.Entry<Integer, GroupImage> group : groups.entrySet()) {
+      if (group.getValue().isFullAfterExpiry()) {
+        expected.listStoredSources(group.getKey()).forEach(ExpectedSource::recordFullGroup);
+      }
     }
   }
 }

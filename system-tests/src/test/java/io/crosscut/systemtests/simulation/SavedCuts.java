@@ -119,8 +119,8 @@ final class SavedCuts {
   }
 
   /**
-   * Checks that cut {@code epoch} has every acknowledged write, except of a source with an old
-   * disk.
+   * Checks that cut {@code epoch} has every acknowledged write, except those that an old disk took
+   * after it.
    */
   void checkCutIsLossless(long epoch) {
     getContent(epoch)
@@ -128,7 +128,8 @@ final class SavedCuts {
             (source, prefix) ->
                 requireTrue(
                     source.rolledBack
-                        || prefix.findOldestMissingAcknowledgementNanos() == Write.NEVER,
+                        ? prefix.findOldestMissingWrite(prefix.lineage()).isEmpty()
+                        : prefix.findOldestMissingAcknowledgementNanos() == Write.NEVER,
                     "rule 16: cut %d ended a planned switchover, but lacks an acknowledged write of"
                         + " %s",
                     epoch,

@@ -4,7 +4,9 @@ import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
 import io.crosscut.core.protocol.DecisionProtocol.Promotion;
 import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.Simulation;
+import java.io.IOException;
 import java.time.Duration;
 
 /** The steps that fixed schedules share. The checker runs after every event of each. */
@@ -44,6 +46,23 @@ abstract class Scenario {
         () ->
             getHistory(source).placement().getGroupAt(system.checker.getAnnouncedEpoch()) == group,
         TIMEOUT);
+  }
+
+  SimulatedDisk.Snapshot copyDisk(ExpectedSource source) {
+    return system.getPrimary().getHost(source).getDisk().takeSnapshot();
+  }
+
+  /** Reboots the host of {@code source} with {@code oldDisk}, and starts no process. */
+  void rollBackSource(PrimaryRegion region, ExpectedSource source, SimulatedDisk.Snapshot oldDisk)
+      throws IOException {
+    region.recordBreak(source);
+    region.getHost(source).rollBackDisk(oldDisk);
+  }
+
+  void reseedWhenDiverged(ExpectedSource source) {
+    system.runUntil(
+        source.name + " is diverged", () -> system.listDivergedSources().contains(source), TIMEOUT);
+    operator.reseedSource(source);
   }
 
   Promotion awaitPromotion() {

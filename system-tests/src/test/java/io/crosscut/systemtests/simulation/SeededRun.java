@@ -87,6 +87,7 @@ final class SeededRun {
   }
 
   private Result runPhases(List<FaultType> faultTypes) {
+    PrimaryRegion firstRegion = system.getPrimary();
     try {
       injectFaults(faultTypes.isEmpty() ? selectFaultTypes() : faultTypes);
       long convergenceMs = awaitConvergence().toMillis();
@@ -103,8 +104,11 @@ final class SeededRun {
           .findPromotion()
           .filter(Promotion::sealed)
           .ifPresent(
-              promotion ->
-                  system.checker.savedCuts.checkCutIsLossless(promotion.finalWatermark().epoch()));
+              promotion -> {
+                system.runUntil(
+                    "the old primary refuses writes", firstRegion::refusesWrites, OBSERVATION_TIME);
+                system.checker.savedCuts.checkCutIsLossless(promotion.finalWatermark().epoch());
+              });
       return new Result(
           simulation.getScheduledEventCount(),
           NANOSECONDS.toMillis(simulation.getNowNanos()),

@@ -47,11 +47,12 @@ final class SimulatedSystem {
 
   final Simulation simulation;
   final PromiseChecker checker;
+  final ConfigDistribution distribution = new ConfigDistribution();
 
   private final SystemParameters parameters;
   private final DivergenceObserver divergences;
   private final List<SimulatedNode> standbys = new ArrayList<>();
-  private final ConfigDistribution distribution = new ConfigDistribution();
+
   private final Map<String, Standby> runningStandbys = new HashMap<>();
 
   /** The newest timeline comes first. */

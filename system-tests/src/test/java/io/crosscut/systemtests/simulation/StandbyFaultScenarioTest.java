@@ -184,6 +184,23 @@ final class StandbyFaultScenarioTest {
     system.runUntilReplicated(checker.getAnnouncedEpoch() + 1, TIMEOUT);
   }
 
+  @Test
+  void backgroundScrubRepairsDamageWithoutAVerification() {
+    SimulatedNode victim = system.getNode("standby-0");
+    system.getPrimary().nodes.forEach(node -> node.getProcess().kill());
+    // The start writes a checkpoint.
+    victim.getProcess().kill();
+    victim.startIfStopped();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(new DiskLossFaults(system).tryDamageFrame(victim.host)).isTrue();
+    assertThat(checker.getGroupOf(victim.name).isRepaired()).isFalse();
+
+    system.runUntil(
+        "the frame is repaired",
+        checker.getGroupOf(victim.name)::isRepaired,
+        Duration.ofSeconds(30));
+  }
+
   private Runnable applyFault(SimulatedNode node, FaultType type) {
     switch (type) {
       case KILL -> node.getProcess().kill();

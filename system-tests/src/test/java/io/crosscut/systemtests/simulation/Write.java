@@ -1,9 +1,10 @@
 package io.crosscut.systemtests.simulation;
 
+import io.crosscut.client.HybridTimestamp;
 import java.util.Arrays;
 import java.util.List;
 
-/** One record as the clients know it. No field is derived from a timestamp or an epoch. */
+/** One record as the clients know it. */
 final class Write {
   static final long NEVER = Long.MAX_VALUE;
 
@@ -22,6 +23,14 @@ final class Write {
 
   long acknowledgedAtNanos = NEVER;
   boolean revealed;
+
+  /**
+   * The input of {@link TokenChecker}. No expected result is derived from a timestamp or an epoch.
+   */
+  HybridTimestamp replyClock;
+
+  /** The earliest time at which a client can wait for {@link #replyClock}. */
+  long waitStartNanos;
 
   Write(String source, int streamIndex, byte[] mutations, List<Write> dependencies) {
     this.source = source;
