@@ -13,11 +13,11 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 | Scale | [replica-groups](replica-groups.md), [scale-out](scale-out.md) |
 | Faults | [overload](overload.md), [separate-machines](separate-machines.md), [fault-recovery](fault-recovery.md), [reconnection](reconnection.md) |
 | Life cycle | [generations](generations.md), [compaction](compaction.md), [compaction-pacing](compaction-pacing.md), [source-trimming](source-trimming.md), [catalog-time](catalog-time.md), [topology-changes](topology-changes.md) |
-| Restore and failover | [restore-resume](restore-resume.md), [restore-speed](restore-speed.md), [restore-redesign](restore-redesign.md), [promotion](promotion.md) |
+| Restore and failover | [restore-resume](restore-resume.md), [restore-speed](restore-speed.md), [restore-redesign](restore-redesign.md), [promotion](promotion.md), [old-source-disks](old-source-disks.md) |
 | Operations | [monitoring](monitoring.md), [drills-and-stranded-writes](drills-and-stranded-writes.md), [saved-tokens](saved-tokens.md), [packaging](packaging.md) |
 | Reviews | [design-review](design-review.md), [design-review-backup](design-review-backup.md), [test-changes](test-changes.md), [test-command](test-command.md) |
 | Coordinators | [raft-library](raft-library.md), [restart-gate](restart-gate.md), [coordinator-incarnations](coordinator-incarnations.md) |
 | Security | [mutual-tls](mutual-tls.md), [fuzzing](fuzzing.md) |
-| Stand-ins | [commit path](standin-commit-path.md), [state store](standin-state-store.md), [transfers](standin-transfers.md), [control-block-deletion](control-block-deletion.md) |
+| Stand-ins | [commit path](standin-commit-path.md), [state store](standin-state-store.md), [transfers](standin-transfers.md), [sessions](standin-sessions.md), [control-block-deletion](control-block-deletion.md) |
 | Checks | [checker](checker.md), [outside-check](outside-check.md), [write-stall](write-stall.md), [separate-copies](separate-copies.md), [simulation](simulation.md), [simulation-groups](simulation-groups.md), [simulation-full-standbys](simulation-full-standbys.md), [user-check](user-check.md), [design-review](design-review.md) |
 | Test tools | [load-generator](load-generator.md), [link-emulator](link-emulator.md), [benchmark-runner](benchmark-runner.md), [fault-emulation](fault-emulation.md), [jvm-options](jvm-options.md) |

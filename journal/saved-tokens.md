@@ -67,4 +67,4 @@ Two details followed. A request lasts 2 s, so with a steady backlog of over 3 s 
 it has waited. And a caller could join a request whose answer was delayed across the reboot, so only waits that start in the same 250 ms share one.
 
 The price is that a stale backup confirms not even a token that it has. One case remains: a timeline that has ended gets no
-fresh cut, so its final cut confirms by epoch alone, also if a break was never reported.
+fresh cut, so its final cut confirms by epoch alone, also if a break was never reported. [old-source-disks.md](old-source-disks.md) closes it.

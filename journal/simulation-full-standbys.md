@@ -47,3 +47,18 @@ in use with 6 unexpired deltas. The reset resolves this too, with a gap. Avoidin
 
 The same scenario then reseeded four or five times in a row. A stand-in's snapshot is up to 10 s old, so its first delta alone, about
 1.8 MB, exceeded the disk, until the service next flushed its state. "One cut" in the documented bound includes that delta.
+
+## Is the gap allowed?
+
+A review asked whether resuming with a reseed and a gap, and only while all three catalog nodes run, breaks rule 13 or 14. I kept the design.
+
+- Rule 14 holds: the newest cut and the held ones stay, and only cuts that were never saved are abandoned.
+- Rule 13 lets a source release what two standbys have, "whether or not other streams are behind". So the standbys may have the only copy of
+  the deltas that the next cut needs. If those exceed the disk, no protocol avoids a gap. The rule names only the source's limit as a cause of
+  gaps; `FullStandbyScenarioTest` is the counterexample, and the standbys' limit is a second cause.
+- It is the last step. Before it, no cut was saved for a whole `retention_s`, and added space resumes without a gap.
+- Waiting for the third catalog node costs time and no answer. That node can have saved a cut from earlier claims, and would spread it.
+
+Scenarios now cover the last two points. One gap is avoidable in principle: in a plain catch-up, when the late sources' backlog for the
+epochs that the others have already shipped exceeds three quarters of the limit less what those take. Deleting segments from the middle of
+the log would avoid it. That adds a second way to delete data to the store, to save restore points of an outage longer than the retention, and was not built.

@@ -15,7 +15,7 @@ A stopped cluster does not hold its ports, so another fork could take them. A po
 fork more likely, and network namespaces need privileges. Neither was built. Each fork has its own loopback address instead.
 
 Two tests of `BenchTest` compare write latencies during and outside faults, and that check [has failed](write-stall.md) on a busy
-machine. They now run alone at the end. That is a precaution, because both also passed beside the other forks.
+machine. For the runs below they ran alone at the end. That precaution was [reverted](test-changes.md#restoring-the-lost-strictness).
 
 ## Result
 
