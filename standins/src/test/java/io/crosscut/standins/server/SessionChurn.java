@@ -18,7 +18,6 @@ import io.crosscut.standins.store.SessionStore;
 import io.crosscut.standins.store.StateStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * Writes to a stopped queue server's directory from many sessions, without a connection for each.
@@ -53,7 +52,8 @@ public final class SessionChurn {
               .writeValue(new byte[1])
               .toFrame();
       Request.setSequences(frame, 1, 1);
-      byte[] body = Arrays.copyOfRange(frame.array(), Integer.BYTES, frame.limit());
+      byte[] body = new byte[frame.limit() - Integer.BYTES];
+      frame.get(Integer.BYTES, body);
       for (int index = 1; index <= SessionStore.GENERATION_SIZE; index++) {
         pipeline.executeWrite(
             service,
