@@ -93,16 +93,37 @@ public final class Frames {
 
   /** Returns the verified content of {@code frame}. */
   public static byte[] decode(Frame frame) throws CorruptDataException {
+    return decode(frame, new byte[0]);
+  }
+
+  /**
+   * Returns an array that starts with the verified content of {@code frame}. It is {@code buffer}
+   * if the content is compressed and fits.
+   */
+  public static byte[] decode(Frame frame, byte[] buffer) throws CorruptDataException {
     if (!hasValidChecksum(frame)) {
       throw new CorruptDataException(describeFrame(frame) + " fails its checksum");
     }
     if (frame.compression() == Compression.NONE) {
       return frame.payload();
     }
+    byte[] payload = frame.payload();
+    int contentBytes = frame.contentBytes();
+    byte[] content = contentBytes <= buffer.length ? buffer : new byte[contentBytes];
     try {
-      return frame.compression() == Compression.ZSTD
-          ? Zstd.decompress(frame.payload(), frame.contentBytes())
-          : DECOMPRESSOR.decompress(frame.payload(), frame.contentBytes());
+      long decodedBytes =
+          frame.compression() == Compression.ZSTD
+              ? Zstd.decompressByteArray(content, 0, contentBytes, payload, 0, payload.length)
+              : DECOMPRESSOR.decompress(payload, 0, payload.length, content, 0, contentBytes);
+      if (decodedBytes != contentBytes) {
+        throw new CorruptDataException(
+            describeFrame(frame)
+                + " decompresses to "
+                + decodedBytes
+                + " bytes instead of "
+                + contentBytes);
+      }
+      return content;
     } catch (LZ4Exception | ZstdException e) {
       throw new CorruptDataException(describeFrame(frame) + " does not decompress", e);
     }
