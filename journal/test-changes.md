@@ -43,3 +43,28 @@ Another reader found the changes to `StoredBackupTest`, `SecurityTest` and `Loca
   restore that once succeeded unexpectedly was never checked.
 - The `BenchTest` cases that now run alone were not shown to be wrong.
 - `AuditTest` no longer asserts that a wait with a timeout of 0 can return `saved`, because confirmation now needs a fresh cut.
+
+## Restoring the lost strictness
+
+These changes answer the reservations above. They have had no second reader yet.
+
+| Test | Change | Evidence |
+|---|---|---|
+| `LifeCycleTest`, damage | The command `verify` meets the damage again, and must report some on all three nodes. It runs in the test's JVM, so no JVM start precedes it | Passes |
+| The race with the scrub | `StandbyFaultScenarioTest` shows that the background scrub repairs damage without any `verify` | The mechanism is shown. That it caused the old failure stays an inference |
+| `LifeCycleTest`, no good copy | The original fault, one segment gone on each node, is back as a first step. That restore must fail clearly or give the held digest. The complete fault follows | Passes. An open file can make success right, so failure alone is not required in the first step |
+| `BenchTest` | The two cases run beside the other forks again; the `exclusive` tag is gone | Both passed once at a load average of 24 to 40 on 32 cores. Their latency comparison [has failed](write-stall.md) at 180 |
+| `AuditTest` | `wait --timeout 0s` must return `saved` again. It is repeated until it meets a fresh cut. Two further waits with a timeout of 0 and a known token age must be `saved` at the first attempt | Passes |
+| `STANDBYS_FULL` in the simulation | A full group justifies a generation only for a source that it stores or receives, and only if it was full during the preceding generation | No seed needed the wider rule |
+
+Each new scenario was also run with its fix removed.
+
+| Seed | Scenario | Without the fix |
+|---|---|---|
+| 3123 | `FullStandbyScenarioTest.addedSpaceLeavesNoGapAfterAnUncommittedReseed` | A gap. A first version passed without the fix, because the log is also kept for `stranded`; it now sets a backlog limit |
+| 47819 | `GroupScenarioTest.catalogRecoversALostFloorFromAnotherGroup` | The floor is 0 instead of 10 |
+| 63977 | `GroupScenarioTest.addedAgentWaitsForTheConfigurationThatNamesItsGroup` | The agent exits |
+
+Three expectations changed with the product. In `AuditTest` and `TokenRulesTest`, a late wait for a token of a final cut is [`unproven`](old-source-disks.md), not `saved`;
+both now also require `saved` for a timely one, and `AuditTest` requires it for a new token with one standby down. `StandinClientTest` expects the [new handshake fields](standin-sessions.md).
+The simulation became stricter in three ways: it checks `wait`; a rolled-back source excuses only writes on a later disk than the final cut's; and the old primary must refuse writes in the end.
