@@ -17,13 +17,28 @@ final class BackgroundLimit {
   private static final long BASE_PERIOD_NANOS = MINUTES.toNanos(2);
 
   private static final double GROWTH_PER_SECOND = 8;
+  private static final double TOLERATED_GROWTH_PER_SECOND = 2;
   private static final double DECAY_PER_SECOND = 4;
+
+  private final long maxQueueingNanos;
 
   private long previousBaseNanos = Long.MAX_VALUE;
   private long currentBaseNanos = Long.MAX_VALUE;
   private long periodNanos;
   private double limitBytes;
   private boolean queueing;
+
+  BackgroundLimit() {
+    this(TARGET_QUEUEING_NANOS);
+  }
+
+  /**
+   * Creates a limit that still grows slowly while the queueing delay is at most {@code
+   * maxQueueingNanos}.
+   */
+  BackgroundLimit(long maxQueueingNanos) {
+    this.maxQueueingNanos = maxQueueingNanos;
+  }
 
   /** Returns whether the last round trip showed a queue. */
   boolean isQueueing() {
@@ -46,15 +61,17 @@ final class BackgroundLimit {
     }
     currentBaseNanos = Math.min(currentBaseNanos, roundTripNanos);
     double elapsedSeconds = elapsedNanos / 1e9;
-    queueing =
-        roundTripNanos - Math.min(previousBaseNanos, currentBaseNanos) > TARGET_QUEUEING_NANOS;
+    long queueingNanos = roundTripNanos - Math.min(previousBaseNanos, currentBaseNanos);
+    queueing = queueingNanos > maxQueueingNanos;
     if (queueing) {
       limitBytes =
           Math.min(limitBytes, (double) inFlightBytes)
               * Math.exp(-DECAY_PER_SECOND * elapsedSeconds);
     } else {
+      double growthPerSecond =
+          queueingNanos > TARGET_QUEUEING_NANOS ? TOLERATED_GROWTH_PER_SECOND : GROWTH_PER_SECOND;
       double grownBytes =
-          (limitBytes + Frames.TARGET_BYTES) * Math.exp(GROWTH_PER_SECOND * elapsedSeconds)
+          (limitBytes + Frames.TARGET_BYTES) * Math.exp(growthPerSecond * elapsedSeconds)
               - Frames.TARGET_BYTES;
       // Capacity that was never used is not known to exist.
       limitBytes =

@@ -1,14 +1,13 @@
 package io.crosscut.agent;
 
-import io.crosscut.core.frame.BaseEncoder;
-import io.crosscut.core.frame.DeltaManifest;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.crosscut.core.frame.Frames;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.net.Dialer;
 import io.crosscut.core.protocol.ShippingProtocol.SeedProgress;
 import io.crosscut.core.protocol.ShippingProtocol.SubscribeBase;
 import io.crosscut.core.source.SourceSnapshot;
-import java.io.IOException;
 
 /**
  * Ships a snapshot as the base of a generation. It has connections of its own and uses the link's
@@ -18,15 +17,24 @@ final class Seeder implements StandbyLink.Listener {
   /** The share that seeding keeps on a full link. */
   private static final long MIN_WINDOW_BYTES = Frames.TARGET_BYTES;
 
+  /** The agent's heap also holds the window of the deltas. */
+  private static final long MAX_WINDOW_BYTES = SendWindow.MAX_BYTES / 2;
+
+  /**
+   * No cut is saved before the base is, so this queue delays none. It exceeds the jitter of busy
+   * hosts. See journal/seeding-speed.md.
+   */
+  private static final long MAX_QUEUEING_NANOS = MILLISECONDS.toNanos(80);
+
+  private final BackgroundLimit limit = new BackgroundLimit(MAX_QUEUEING_NANOS);
   private final SourceAccess access;
   private final SequenceId base;
   private final SourceSnapshot snapshot;
   private final long estimatedBytes;
-  private final BaseEncoder encoder;
+  private final SnapshotReader reader;
   private final ReplicaGroup group;
   private final FrameSender sender;
   private final ShippingSession session;
-  private volatile long partCount = Long.MAX_VALUE;
 
   /**
    * Takes over {@code group}, and calls {@code failureListener} if the snapshot becomes unreadable.
@@ -41,20 +49,22 @@ final class Seeder implements StandbyLink.Listener {
     this.base = base;
     snapshot = opened.snapshot();
     estimatedBytes = opened.estimatedBytes();
-    encoder = new BaseEncoder(base, opened.streamCount());
+
     this.group = group;
     sender = new FrameSender(context, group);
+    reader = new SnapshotReader(access.getSnapshotThreads(), base, opened, sender::pollSource);
     group.getLinks().forEach(link -> link.setListener(this));
     session =
         new ShippingSession(
             access,
-            this::readBatch,
+            reader::takeBatch,
             new BlobReader(base, context.source()),
             sender.getWindow(),
             this::getWindowLimit,
             1,
             failureListener);
     sender.startSession(session);
+    reader.readAhead();
   }
 
   SeedProgress getProgress() {
@@ -64,7 +74,8 @@ final class Seeder implements StandbyLink.Listener {
 
   /** Returns whether every frame has reached two standbys. */
   boolean isFinished() {
-    return sender.getSendingEpoch() > partCount && sender.getWindow().getByteCount() == 0;
+    return sender.getSendingEpoch() > reader.getPartCount()
+        && sender.getWindow().getByteCount() == 0;
   }
 
   /** Call this every {@link FrameSender#INTERVAL_NANOS}. */
@@ -72,18 +83,24 @@ final class Seeder implements StandbyLink.Listener {
     group.getLinks().stream()
         .filter(link -> link.getAcknowledgement().isEmpty())
         .forEach(link -> link.sendControlMessage(new SubscribeBase(base)));
+    limit.updateLimit(
+        FrameSender.INTERVAL_NANOS,
+        group.findLoadedRoundTripNanos(),
+        sender.getWindow().getByteCount());
     sender.runTimers();
+    reader.readAhead();
   }
 
   void close() {
     sender.closeSession();
     group.close();
-    OpenSnapshot.closeSnapshot(access, snapshot);
+    reader.stopReading(() -> OpenSnapshot.closeSnapshot(access, snapshot));
   }
 
   @Override
   public void onInventory(StandbyLink link, boolean first) {
     sender.handleAcknowledgement();
+    reader.readAhead();
   }
 
   @Override
@@ -91,20 +108,10 @@ final class Seeder implements StandbyLink.Listener {
     sender.getWindow().requeueFrames(dialer);
   }
 
-  /** Runs on the source thread. */
-  private TransferBatch readBatch() throws IOException {
-    if (partCount == Long.MAX_VALUE && snapshot.readRecords(Frames.TARGET_BYTES, encoder)) {
-      partCount = encoder.getPartNumber();
-      encoder.finishBase(new DeltaManifest.BaseEnd(null));
-    }
-    return new TransferBatch(
-        encoder.takeTransfers(), encoder.getPartNumber(), partCount != Long.MAX_VALUE);
-  }
-
   /** Part 0 stands for uploads, which belong to the deltas. */
   private long getWindowLimit(long part) {
     return part == 0 || !group.hasUncongestedQuorum()
         ? 0
-        : Math.max(MIN_WINDOW_BYTES, sender.getBackgroundLimitBytes());
+        : Math.clamp(limit.getLimitBytes(), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
   }
 }

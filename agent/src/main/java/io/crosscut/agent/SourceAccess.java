@@ -26,12 +26,19 @@ final class SourceAccess {
 
   private final Clock clock;
   private final Worker thread;
+  private final SnapshotReader.Threads snapshotThreads;
   private final Deque<Long> submissionTimesNanos = new ArrayDeque<>();
   private volatile @Nullable String divergence;
 
   SourceAccess(Platform platform) {
     clock = platform.clock();
     thread = platform.loop().createWorker("source");
+    snapshotThreads = SnapshotReader.Threads.create(platform.loop());
+  }
+
+  /** Returns the threads for the records of a snapshot, which no marker concerns. */
+  SnapshotReader.Threads getSnapshotThreads() {
+    return snapshotThreads;
   }
 
   /**

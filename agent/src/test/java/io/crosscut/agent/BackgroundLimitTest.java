@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class BackgroundLimitTest {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
-  private final BackgroundLimit limit = new BackgroundLimit();
+  private BackgroundLimit limit = new BackgroundLimit();
 
   @Test
   void growsOnAnIdleLinkAndYieldsToAQueue() {
@@ -23,6 +23,19 @@ class BackgroundLimitTest {
   void doesNotGrowWhileUnused() {
     runOneSecond(80, false);
     assertThat(limit.getLimitBytes()).isBetween(1L, 4L * Frames.TARGET_BYTES);
+  }
+
+  @Test
+  void growsSlowlyWithinTheToleratedQueueAndYieldsBeyondIt() {
+    limit = new BackgroundLimit(MILLISECONDS.toNanos(80));
+    runOneSecond(80, false);
+    long initialBytes = limit.getLimitBytes();
+
+    runOneSecond(130, true);
+    assertThat(limit.getLimitBytes()).isBetween(4 * initialBytes, 16 * initialBytes);
+
+    runOneSecond(170, true);
+    assertThat(limit.getLimitBytes()).isLessThan(initialBytes);
   }
 
   private void runOneSecond(long roundTripMs, boolean windowFull) {

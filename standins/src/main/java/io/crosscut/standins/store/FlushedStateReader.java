@@ -38,6 +38,9 @@ public final class FlushedStateReader implements StateReader {
       new Options()
           .setCompactionStyle(CompactionStyle.UNIVERSAL)
           .setMaxOpenFiles(256)
+          // Each table and each file of large values is in key order, so read-ahead suits all of
+          // them.
+          .setAdviseRandomOnOpen(false)
           .setTableFormatConfig(
               new BlockBasedTableConfig().setBlockCache(cache).setCacheIndexAndFilterBlocks(true));
   private final Slice upperBound = new Slice(StoreKeys.createKey(StoreKeys.SERVER_INDEX, 0));
