@@ -1,6 +1,5 @@
 package io.crosscut.standby;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -17,10 +16,14 @@ import io.crosscut.standby.store.Holdings;
 import io.crosscut.standby.store.StoreLayout;
 import io.crosscut.standby.store.StoreReader;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,14 +38,26 @@ public final class Scrubber {
   private static final long MAX_PASS_SECONDS = DAYS.toSeconds(7);
   private static final long MIN_BYTES_PER_SECOND = 4_000_000;
   private static final long STEP_BYTES = 4 << 20;
+  private static final long VERIFY_STEP_BYTES = 64 << 20;
+  private static final long MAX_STEP_DELTAS = 2048;
+
+  /** Only {@code verify} uses more than one. Measurements: journal/verify-speed.md. */
+  private static final int THREAD_COUNT = 4;
 
   /** The cost of locating a delta, so that a pass over empty deltas is paced too. */
   private static final long DELTA_OVERHEAD_BYTES = 16 << 10;
 
+  private record ScrubThread(Worker worker, StoreReader reader) {}
+
+  /** The deltas that are reserved for one thread. It may check only the first of them. */
+  private record Step(SequenceId sequence, long firstEpoch, long lastEpoch) {}
+
+  private record StepResult(long deltaCount, long byteCount, List<DeltaCheck> failedChecks) {}
+
   private final Clock clock;
   private final StoreWriter writer;
-  private final StoreReader reader;
-  private final Worker thread;
+  private final Deque<ScrubThread> idleThreads = new ArrayDeque<>();
+  private final List<Step> runningSteps = new ArrayList<>();
   private final Map<SequenceId, IntervalSet> uncheckedEpochs = new LinkedHashMap<>();
   private final Map<SequenceId, IntervalSet> suspectEpochs = new LinkedHashMap<>();
   private long verificationId;
@@ -50,21 +65,24 @@ public final class Scrubber {
   private long checkedBytes;
   private long damagedCount;
   private long dueAtNanos;
-  private boolean busy;
 
   Scrubber(Platform platform, StoreLayout layout, StoreWriter writer) {
     clock = platform.clock();
     this.writer = writer;
-    reader = new StoreReader(platform.disk(), layout);
-    thread = platform.loop().createWorker("scrub");
+    for (int index = 0; index < THREAD_COUNT; index++) {
+      idleThreads.add(
+          new ScrubThread(
+              platform.loop().createWorker("scrub-" + index),
+              new StoreReader(platform.disk(), layout)));
+    }
     dueAtNanos = clock.getMonotonicNanos() + PAUSE_BETWEEN_PASSES_NANOS;
-    platform.loop().scheduleRepeatedly(TICK_NANOS, this::startStep);
+    platform.loop().scheduleRepeatedly(TICK_NANOS, this::startSteps);
   }
 
   /** Checks a delta that a read has failed on, ahead of the pass. */
   public void checkSoon(SequenceId sequence, long epoch) {
     suspectEpochs.merge(sequence, IntervalSet.ofRange(epoch, epoch), IntervalSet::unite);
-    startStep();
+    startSteps();
   }
 
   /** Starts the verification that {@code query} names, unless it or another has started. */
@@ -75,7 +93,7 @@ public final class Scrubber {
       checkedBytes = 0;
       damagedCount = 0;
       startPass();
-      startStep();
+      startSteps();
     }
     return new Verification(
         !verifying,
@@ -94,74 +112,136 @@ public final class Scrubber {
                 uncheckedEpochs.put(sequence, holdings.getSequence(sequence).getStoredEpochs()));
   }
 
-  private void startStep() {
-    if (busy
-        || checkNextDeltas(suspectEpochs)
-        || (!verifying && clock.getMonotonicNanos() - dueAtNanos < 0)
-        || checkNextDeltas(uncheckedEpochs)) {
-      return;
+  private void startSteps() {
+    while (runningSteps.size() < (verifying ? THREAD_COUNT : 1)) {
+      boolean passDue = verifying || clock.getMonotonicNanos() - dueAtNanos >= 0;
+      if (!checkNextDeltas(suspectEpochs) && !(passDue && checkNextDeltas(uncheckedEpochs))) {
+        if (passDue && runningSteps.isEmpty()) {
+          verifying = false;
+          dueAtNanos = clock.getMonotonicNanos() + PAUSE_BETWEEN_PASSES_NANOS;
+          startPass();
+        }
+        return;
+      }
     }
-    verifying = false;
-    dueAtNanos = clock.getMonotonicNanos() + PAUSE_BETWEEN_PASSES_NANOS;
-    startPass();
   }
 
-  /** Starts on the first of {@code pending} that are still stored; false if there is none. */
+  /**
+   * Starts on the oldest of {@code pending} that are still stored and not reserved; false if there
+   * is none. The deltas of all sources share a log, so this order reads it once.
+   */
   private boolean checkNextDeltas(Map<SequenceId, IntervalSet> pending) {
     pending.replaceAll(
         (sequence, epochs) ->
             epochs.intersect(writer.getHoldings().getSequence(sequence).getStoredEpochs()));
     pending.values().removeIf(IntervalSet::isEmpty);
-    if (pending.isEmpty()) {
-      return false;
+    Optional<Step> next =
+        pending.entrySet().stream()
+            .flatMap(entry -> planStep(entry.getKey(), entry.getValue()).stream())
+            .min(Comparator.comparingLong(Step::firstEpoch));
+    next.ifPresent(step -> runStep(step, pending));
+    return next.isPresent();
+  }
+
+  private Optional<Step> planStep(SequenceId sequence, IntervalSet epochs) {
+    IntervalSet unreserved = epochs;
+    for (Step step : runningSteps) {
+      if (step.sequence().equals(sequence)) {
+        unreserved = unreserved.subtract(IntervalSet.ofRange(step.firstEpoch(), step.lastEpoch()));
+      }
     }
-    SequenceId sequence = pending.keySet().iterator().next();
-    IntervalSet.Range range = requireNonNull(pending.get(sequence)).listRanges().getFirst();
+    return unreserved.listRanges().stream()
+        .findFirst()
+        .map(
+            range ->
+                new Step(
+                    sequence,
+                    range.first(),
+                    range.first()
+                        + Math.min(
+                            MAX_STEP_DELTAS - 1,
+                            (range.last() - range.first())
+                                / (verifying && sequence.isBase() ? THREAD_COUNT : 1))));
+  }
+
+  private void runStep(Step step, Map<SequenceId, IntervalSet> pending) {
+    ScrubThread thread = idleThreads.removeFirst();
     long startedForId = verificationId;
-    busy = true;
-    thread.submit(
-        () -> checkRange(sequence, range),
-        checks -> {
-          if (startedForId == verificationId) {
-            pending.computeIfPresent(
-                sequence,
-                (_, epochs) ->
-                    epochs.subtract(IntervalSet.ofRange(range.first(), checks.getLast().epoch())));
-          }
-          finishStep(sequence, checks);
-        });
-    return true;
+    long maxBytes = verifying ? VERIFY_STEP_BYTES : STEP_BYTES;
+    runningSteps.add(step);
+    thread
+        .worker()
+        .submit(
+            () -> checkDeltas(thread.reader(), step, maxBytes),
+            result -> {
+              if (startedForId == verificationId) {
+                pending.computeIfPresent(
+                    step.sequence(),
+                    (_, epochs) ->
+                        epochs.subtract(
+                            IntervalSet.ofRange(
+                                step.firstEpoch(), step.firstEpoch() + result.deltaCount() - 1)));
+              }
+              countBytes(result);
+              reopenDamagedDeltas(
+                  step.sequence(),
+                  result.failedChecks(),
+                  () -> {
+                    runningSteps.remove(step);
+                    idleThreads.addFirst(thread);
+                    startSteps();
+                  });
+            });
   }
 
-  /** Runs on the scrub thread. */
-  private List<DeltaCheck> checkRange(SequenceId sequence, IntervalSet.Range range)
+  /**
+   * Runs on a scrub thread. Closing {@code reader} frees deleted files, and lets the next step
+   * notice their absence.
+   */
+  private static StepResult checkDeltas(StoreReader reader, Step step, long maxBytes)
       throws IOException {
-    List<DeltaCheck> checks = new ArrayList<>();
-    long costBytes = 0;
-    for (long epoch = range.first(); epoch <= range.last() && costBytes < STEP_BYTES; epoch++) {
-      checks.add(
-          checks.isEmpty()
-              ? reader.checkDelta(sequence, epoch)
-              : reader.checkNextDelta(sequence, epoch));
-      costBytes += checks.getLast().getByteCount() + DELTA_OVERHEAD_BYTES;
+    List<DeltaCheck> failedChecks = new ArrayList<>();
+    long deltaCount = 0;
+    long byteCount = 0;
+    try (reader) {
+      for (;
+          step.firstEpoch() + deltaCount <= step.lastEpoch()
+              && byteCount + deltaCount * DELTA_OVERHEAD_BYTES < maxBytes;
+          deltaCount++) {
+        DeltaCheck check = reader.checkDelta(step.sequence(), step.firstEpoch() + deltaCount);
+        byteCount += check.getByteCount();
+        if (check.damage() != null) {
+          failedChecks.add(check);
+        }
+      }
     }
-    return checks;
+    return new StepResult(deltaCount, byteCount, failedChecks);
   }
 
-  private void finishStep(SequenceId sequence, List<DeltaCheck> checks) {
+  private void countBytes(StepResult result) {
     Holdings holdings = writer.getHoldings();
-    long byteCount = checks.stream().mapToLong(DeltaCheck::getByteCount).sum();
+    long byteCount = result.byteCount();
     long bytesPerSecond =
         Math.max(
             MIN_BYTES_PER_SECOND,
             (holdings.deltas().byteCount() + holdings.getBaseBytes()) / MAX_PASS_SECONDS);
     dueAtNanos =
         clock.getMonotonicNanos()
-            + (long) (1e9 * (byteCount + checks.size() * DELTA_OVERHEAD_BYTES) / bytesPerSecond);
+            + (long)
+                (1e9 * (byteCount + result.deltaCount() * DELTA_OVERHEAD_BYTES) / bytesPerSecond);
     checkedBytes += verifying ? byteCount : 0;
+  }
+
+  private void reopenDamagedDeltas(
+      SequenceId sequence, List<DeltaCheck> failed, Runnable callback) {
+
+    if (failed.isEmpty()) {
+      callback.run();
+      return;
+    }
     writer.reopenDeltas(
         sequence,
-        checks.stream().filter(check -> check.damage() != null).toList(),
+        failed,
         damaged -> {
           if (!damaged.isEmpty()) {
             LOGGER.error(
@@ -170,8 +250,7 @@ public final class Scrubber {
                 damaged.getFirst().damage());
           }
           damagedCount += verifying ? damaged.size() : 0;
-          busy = false;
-          startStep();
+          callback.run();
         });
   }
 }

@@ -20,6 +20,11 @@ public interface Disk {
 
   boolean exists(Path path);
 
+  /** Returns whether the existing {@code file} has several hard links. */
+  default boolean hasOtherLinks(Path file) throws IOException {
+    return false;
+  }
+
   /** Returns the sorted entry names of {@code directory}; none if it is absent. */
   List<String> listNames(Path directory) throws IOException;
 

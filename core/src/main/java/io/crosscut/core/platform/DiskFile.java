@@ -37,6 +37,8 @@ public interface DiskFile extends Closeable {
   /**
    * Advises that one thread reads this file, each byte once, and only bytes that were written
    * before this call.
+   *
+   * @param readAheadBytes what each read of the device takes beyond the requested bytes
    */
-  default void bypassReadCache() {}
+  default void bypassReadCache(int readAheadBytes) {}
 }

@@ -31,6 +31,11 @@ public abstract class ForwardingDisk implements Disk {
   }
 
   @Override
+  public boolean hasOtherLinks(Path file) throws IOException {
+    return disk.hasOtherLinks(file);
+  }
+
+  @Override
   public List<String> listNames(Path directory) throws IOException {
     return disk.listNames(directory);
   }
@@ -104,8 +109,8 @@ public abstract class ForwardingDisk implements Disk {
     }
 
     @Override
-    public void bypassReadCache() {
-      file.bypassReadCache();
+    public void bypassReadCache(int readAheadBytes) {
+      file.bypassReadCache(readAheadBytes);
     }
 
     @Override

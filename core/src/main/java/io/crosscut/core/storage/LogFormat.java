@@ -44,6 +44,10 @@ final class LogFormat {
     return directory.resolve(String.format(Locale.ROOT, "%019d.log", basePosition));
   }
 
+  static boolean isSegment(Path file) {
+    return SEGMENT_NAME.matcher(String.valueOf(file.getFileName())).matches();
+  }
+
   static NavigableSet<Long> listBasePositions(Disk disk, Path directory) throws IOException {
     TreeSet<Long> basePositions = new TreeSet<>();
     for (String name : disk.listNames(directory)) {

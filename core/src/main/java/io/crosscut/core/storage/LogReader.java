@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 
@@ -32,11 +33,17 @@ public final class LogReader implements Closeable {
   private static final int MAX_OPEN_SEGMENTS = 8;
   private static final int MAX_UNCHECKED_ALLOCATION_BYTES = 1 << 20;
 
+  /** An entry up to this size takes one system call instead of three. */
+  private static final int SMALL_ENTRY_BYTES = 2 << 10;
+
+  private record Segment(DiskFile file, long sizeAtOpening) {}
+
   private final Disk disk;
   private final Path directory;
-  private final SequencedMap<Long, DiskFile> openSegments = new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedMap<Long, Segment> openSegments = new LinkedHashMap<>(16, 0.75f, true);
   private NavigableSet<Long> basePositions = new TreeSet<>();
-  private boolean bypassesCache;
+  private ByteBuffer entryBuffer = ByteBuffer.allocate(0);
+  private OptionalInt directReadAheadBytes = OptionalInt.empty();
 
   public LogReader(Disk disk, Path directory) {
     this.disk = disk;
@@ -47,13 +54,36 @@ public final class LogReader implements Closeable {
    * Applies {@link DiskFile#bypassReadCache} to the segments that are opened from now on. Later
    * entries are certain to be readable only after {@link #close}.
    */
-  public synchronized void bypassCache() {
-    bypassesCache = true;
+  public synchronized void bypassCache(int readAheadBytes) {
+    directReadAheadBytes = OptionalInt.of(readAheadBytes);
+  }
+
+  /** Returns whether {@code file} is named like a segment of a log. */
+  public static boolean isSegment(Path file) {
+    return LogFormat.isSegment(file);
   }
 
   /** Reads the entry at {@code position}, or throws {@link CorruptDataException}. */
   public synchronized Entry readEntry(long position) throws IOException {
-    int length = readBodyLength(position);
+    // A direct reader keeps only what follows the last read, which must therefore not pass the
+    // entry.
+    return readEntry(
+        position,
+        directReadAheadBytes.isPresent() ? LogFormat.ENTRY_HEADER_BYTES : SMALL_ENTRY_BYTES);
+  }
+
+  /**
+   * Acts like {@link #readEntry(long)}, with one read if the entry has at most {@code
+   * expectedBytes}.
+   */
+  public synchronized Entry readEntry(long position, int expectedBytes) throws IOException {
+    boolean buffered = tryFillBuffer(position, expectedBytes);
+    int length = buffered ? checkLength(position, entryBuffer.getInt()) : readBodyLength(position);
+    if (buffered && LogFormat.getEntryBytes(length) <= expectedBytes) {
+      byte[] body = new byte[length];
+      entryBuffer.get(body);
+      return verifyEntry(position, body, entryBuffer);
+    }
     ByteBuffer trailer = ByteBuffer.allocate(LogFormat.ENTRY_TRAILER_BYTES);
     long bodyPosition = position + LogFormat.ENTRY_HEADER_BYTES;
     if (length > MAX_UNCHECKED_ALLOCATION_BYTES) {
@@ -63,13 +93,32 @@ public final class LogReader implements Closeable {
     byte[] body = new byte[length];
     readBytes(bodyPosition, ByteBuffer.wrap(body));
     readBytes(bodyPosition + length, trailer.clear());
-    long fingerprint = trailer.getLong(0);
-    int bodyChecksum = Hashes.computeCrc32c(body, 0, length);
-    if (trailer.getInt(Long.BYTES)
-        != LogFormat.computeEntryChecksum(position, bodyChecksum, fingerprint)) {
+    return verifyEntry(position, body, trailer.flip());
+  }
+
+  /** Returns false near the end of a segment, where a read would cost an exception. */
+  private boolean tryFillBuffer(long position, int byteCount) throws IOException {
+    Long basePosition = basePositions.floor(position);
+    Segment segment = basePosition == null ? null : openSegments.get(basePosition);
+    if (basePosition == null
+        || segment == null
+        || LogFormat.getFileOffset(basePosition, position + byteCount) > segment.sizeAtOpening()) {
+      return false;
+    }
+    if (entryBuffer.capacity() < byteCount) {
+      entryBuffer = ByteBuffer.allocate(byteCount);
+    }
+    return tryReadBytes(position, entryBuffer.clear().slice(0, byteCount));
+  }
+
+  private Entry verifyEntry(long position, byte[] body, ByteBuffer trailer)
+      throws CorruptDataException {
+    long fingerprint = trailer.getLong();
+    int bodyChecksum = Hashes.computeCrc32c(body, 0, body.length);
+    if (trailer.getInt() != LogFormat.computeEntryChecksum(position, bodyChecksum, fingerprint)) {
       throw createCorruptionError(position, "the entry fails its checksum");
     }
-    return new Entry(position, position + LogFormat.getEntryBytes(length), body, fingerprint);
+    return new Entry(position, position + LogFormat.getEntryBytes(body.length), body, fingerprint);
   }
 
   /**
@@ -117,7 +166,7 @@ public final class LogReader implements Closeable {
       return 0;
     }
     long basePosition = basePositions.last();
-    return getSegment(basePosition).getSize() - LogFormat.getFileOffset(basePosition, 0);
+    return getSegment(basePosition).file().getSize() - LogFormat.getFileOffset(basePosition, 0);
   }
 
   /** Returns the position of the first segment that starts after {@code position}. */
@@ -128,7 +177,10 @@ public final class LogReader implements Closeable {
   private int readBodyLength(long position) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(LogFormat.ENTRY_HEADER_BYTES);
     readBytes(position, header);
-    int length = header.getInt(0);
+    return checkLength(position, header.getInt(0));
+  }
+
+  private int checkLength(long position, int length) throws CorruptDataException {
     if (length <= 0 || length > RecordLog.MAX_ENTRY_BYTES) {
       throw createCorruptionError(position, "entry length " + length + " is out of range");
     }
@@ -152,28 +204,29 @@ public final class LogReader implements Closeable {
       return false;
     }
     try {
-      getSegment(basePosition).read(destination, LogFormat.getFileOffset(basePosition, position));
+      getSegment(basePosition)
+          .file()
+          .read(destination, LogFormat.getFileOffset(basePosition, position));
       return true;
     } catch (EOFException | NoSuchFileException absent) {
       return false;
     }
   }
 
-  private DiskFile getSegment(long basePosition) throws IOException {
-    DiskFile segment = openSegments.get(basePosition);
+  private Segment getSegment(long basePosition) throws IOException {
+    Segment segment = openSegments.get(basePosition);
     if (segment == null) {
       if (openSegments.keySet().stream().allMatch(open -> open < basePosition)) {
         // Whoever closes a deleted file last frees its blocks, which would stall a reader that
         // follows the log.
         close();
       } else if (openSegments.size() == MAX_OPEN_SEGMENTS) {
-        openSegments.pollFirstEntry().getValue().close();
+        openSegments.pollFirstEntry().getValue().file().close();
       }
-      segment = LogFormat.openSegment(disk, directory, basePosition);
+      DiskFile file = LogFormat.openSegment(disk, directory, basePosition);
+      segment = new Segment(file, file.getSize());
       openSegments.put(basePosition, segment);
-      if (bypassesCache) {
-        segment.bypassReadCache();
-      }
+      directReadAheadBytes.ifPresent(file::bypassReadCache);
     }
     return segment;
   }
@@ -185,7 +238,7 @@ public final class LogReader implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     while (!openSegments.isEmpty()) {
-      openSegments.pollFirstEntry().getValue().close();
+      openSegments.pollFirstEntry().getValue().file().close();
     }
   }
 }

@@ -9,11 +9,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /**
- * Reads a file with {@code O_DIRECT}, and so without read-ahead. It keeps the last block, in which
- * the next sequential read starts. Measurements: journal/compaction-throughput.md.
+ * Reads a file with {@code O_DIRECT}. It keeps the bytes that the device has supplied beyond the
+ * last request. Measurements: journal/compaction-throughput.md.
  */
 final class DirectReader implements Closeable {
-  private static final int BUFFER_BYTES = 512 << 10;
+  private static final int BUFFER_BYTES = 1 << 20;
   private static final int MAX_BLOCK_BYTES = 64 << 10;
   private static final ThreadLocal<ByteBuffer> BUFFERS =
       ThreadLocal.withInitial(
@@ -21,35 +21,38 @@ final class DirectReader implements Closeable {
 
   private final FileChannel channel;
   private final int blockBytes;
-  private final ByteBuffer lastBlock;
-  private long lastBlockOffset;
+  private final int readAheadBytes;
+  private final ByteBuffer surplus;
+  private long surplusOffset;
 
-  DirectReader(Path path) throws IOException {
+  DirectReader(Path path, int readAheadBytes) throws IOException {
+    this.readAheadBytes = readAheadBytes;
     blockBytes = DirectIo.getBlockBytes(path);
     if (blockBytes > MAX_BLOCK_BYTES) {
       throw new IOException("block size " + blockBytes + " exceeds " + MAX_BLOCK_BYTES);
     }
-    lastBlock = ByteBuffer.allocate(blockBytes).limit(0);
+    surplus = ByteBuffer.allocate(readAheadBytes + blockBytes).limit(0);
     channel = FileChannel.open(path, StandardOpenOption.READ, DirectIo.OPTION);
   }
 
   /** Acts like {@link FileChannel#read(ByteBuffer, long)}. */
   int readBytes(ByteBuffer destination, long offset) throws IOException {
-    if (offset >= lastBlockOffset && offset < lastBlockOffset + lastBlock.limit()) {
-      return copyBytes(lastBlock, (int) (offset - lastBlockOffset), destination);
+    if (offset >= surplusOffset && offset < surplusOffset + surplus.limit()) {
+      return copyBytes(surplus, (int) (offset - surplusOffset), destination);
     }
     int skippedBytes = (int) (offset % blockBytes);
-    int requestedBytes = Math.min(BUFFER_BYTES, skippedBytes + destination.remaining());
+    int requestedBytes =
+        Math.min(BUFFER_BYTES, skippedBytes + destination.remaining() + readAheadBytes);
     ByteBuffer blocks =
         BUFFERS.get().clear().limit(Math.ceilDiv(requestedBytes, blockBytes) * blockBytes);
     int byteCount = channel.read(blocks, offset - skippedBytes);
     if (byteCount <= skippedBytes) {
       return -1;
     }
-    int lastBlockStart = (byteCount - 1) / blockBytes * blockBytes;
-    lastBlockOffset = offset - skippedBytes + lastBlockStart;
-    lastBlock.clear().put(blocks.flip().position(lastBlockStart)).flip();
-    return copyBytes(blocks, skippedBytes, destination);
+    int copiedBytes = copyBytes(blocks.flip(), skippedBytes, destination);
+    surplusOffset = offset + copiedBytes;
+    surplus.clear().put(blocks.position(skippedBytes + copiedBytes)).flip();
+    return copiedBytes;
   }
 
   private static int copyBytes(ByteBuffer source, int sourceOffset, ByteBuffer destination) {

@@ -37,6 +37,11 @@ public final class SystemDisk implements Disk {
   }
 
   @Override
+  public boolean hasOtherLinks(Path file) throws IOException {
+    return (int) Files.getAttribute(file, "unix:nlink") > 1;
+  }
+
+  @Override
   public List<String> listNames(Path directory) throws IOException {
     try (Stream<Path> entries = Files.list(directory)) {
       return entries.map(entry -> String.valueOf(entry.getFileName())).sorted().toList();

@@ -88,9 +88,9 @@ final class SystemFile implements DiskFile {
   }
 
   @Override
-  public void bypassReadCache() {
+  public void bypassReadCache(int readAheadBytes) {
     try {
-      reader = reader == null ? new DirectReader(path) : reader;
+      reader = reader == null ? new DirectReader(path, readAheadBytes) : reader;
     } catch (IOException | UnsupportedOperationException e) {
       LOGGER.debug(
           "{} is read through the page cache, because its file system has no direct I/O", path, e);

@@ -13,18 +13,19 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DirectReaderTest {
   @ParameterizedTest
-  @ValueSource(ints = {100, 8192, 1_300_001})
-  void readsAnyRangeAndFindsTheEnd(int fileBytes, @TempDir Path directory) throws IOException {
+  @CsvSource({"100, 0", "8192, 0", "2300001, 0", "2300001, 100000"})
+  void readsAnyRangeAndFindsTheEnd(int fileBytes, int readAheadBytes, @TempDir Path directory)
+      throws IOException {
     RandomGenerator random = new SplittableRandom(fileBytes);
     byte[] content = new byte[fileBytes];
     random.nextBytes(content);
     try (DiskFile file =
         new SystemDisk().openForReading(Files.write(directory.resolve("file"), content))) {
-      file.bypassReadCache();
+      file.bypassReadCache(readAheadBytes);
       int offset = 0;
       for (int count = 0; count < 300; count++) {
         offset = offset == fileBytes || random.nextBoolean() ? random.nextInt(fileBytes) : offset;

@@ -25,6 +25,7 @@ final class MutationSorter implements Closeable {
 
   private static final int BLOCK_BYTES = 128 << 10;
   private static final int MAX_MERGED_RUNS = 64;
+  private static final int MAX_READ_AHEAD_BYTES = 768 << 10;
 
   /** A merge holds one block of each run, and a block is at least as large as its largest entry. */
   private static final int MAX_MERGE_BYTES = 9 << 20;
@@ -48,7 +49,7 @@ final class MutationSorter implements Closeable {
   private final int runBytes;
   private final LongConsumer sizeListener;
   private final ByteWriter buffer = new ByteWriter();
-  private final LogReader logReader;
+  private final List<LogReader> runReaders = new ArrayList<>();
   private final Deque<Run> runs = new ArrayDeque<>();
   private final ByteWriter block = new ByteWriter();
   private byte[] compressedBlock = new byte[0];
@@ -65,8 +66,6 @@ final class MutationSorter implements Closeable {
     this.directory = directory;
     this.runBytes = runBytes;
     this.sizeListener = sizeListener;
-    logReader = new LogReader(disk, directory);
-    logReader.bypassCache();
   }
 
   /**
@@ -109,7 +108,7 @@ final class MutationSorter implements Closeable {
     if (writeBlocks(current.entries(), maxBytes)) {
       RecordLog output = openLog();
       runs.add(new Run(current.outputPosition(), output.getEndPosition()));
-      logReader.close();
+      closeRuns();
       output.trimBefore(current.inputEndPosition());
       reportSize(output);
       merge = null;
@@ -131,7 +130,19 @@ final class MutationSorter implements Closeable {
     if (log != null) {
       log.sync();
     }
-    return inputs.stream().map(run -> new BlockCursor(new RunReader(run))).toList();
+    int readAheadBytes =
+        Math.clamp(
+            Math.min(MAX_MERGE_BYTES / (inputs.size() + 1), runBytes) - (long) maxBlockBytes,
+            0,
+            MAX_READ_AHEAD_BYTES);
+    return inputs.stream().map(run -> new BlockCursor(new RunReader(run, readAheadBytes))).toList();
+  }
+
+  private void closeRuns() throws IOException {
+    for (LogReader reader : runReaders) {
+      reader.close();
+    }
+    runReaders.clear();
   }
 
   private EntryCursor sortBuffer() {
@@ -189,7 +200,7 @@ final class MutationSorter implements Closeable {
   /** Deletes the files. */
   @Override
   public void close() throws IOException {
-    logReader.close();
+    closeRuns();
     if (log != null) {
       log.close();
     }
@@ -198,10 +209,13 @@ final class MutationSorter implements Closeable {
   }
 
   private final class RunReader implements BlockCursor.BlockReader {
+    private final LogReader logReader = new LogReader(disk, directory);
     private final long endPosition;
     private long position;
 
-    RunReader(Run run) {
+    RunReader(Run run, int readAheadBytes) {
+      logReader.bypassCache(readAheadBytes);
+      runReaders.add(logReader);
       position = run.startPosition();
       endPosition = run.endPosition();
     }

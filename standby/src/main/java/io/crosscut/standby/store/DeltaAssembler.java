@@ -284,7 +284,9 @@ final class DeltaAssembler {
           requireNonNull(openSets.get(count.getKey())).frames.headMap(count.getValue()).values();
       sets.add(
           new SetPositions(
-              count.getKey(), frames.stream().mapToLong(FrameLocation::position).toArray()));
+              count.getKey(),
+              frames.stream().mapToLong(FrameLocation::position).toArray(),
+              frames.stream().mapToLong(FrameLocation::payloadBytes).toArray()));
       if (count.getKey().kind() != FrameSetId.Kind.MANIFEST) {
         compressedBytes += frames.stream().mapToLong(FrameLocation::payloadBytes).sum();
       }

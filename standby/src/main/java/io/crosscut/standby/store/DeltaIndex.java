@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log positions of a store's delta entries, 8 bytes for each. It is synced only for a
@@ -25,10 +26,13 @@ final class DeltaIndex implements Closeable {
   private static final FileFormat FORMAT = new FileFormat("XIDX", 1);
   private static final long SLOTS_PER_FILE = 1 << 16;
 
+  private record ReadFile(SequenceId sequence, long number, DiskFile file) {}
+
   private final Disk disk;
   private final Path directory;
   private final Map<Path, DiskFile> openFiles = new LinkedHashMap<>();
   private final NavigableSet<Path> unsyncedPaths = new ConcurrentSkipListSet<>();
+  private @Nullable ReadFile readFile;
 
   DeltaIndex(Disk disk, Path storeDirectory) {
     this.disk = disk;
@@ -48,11 +52,25 @@ final class DeltaIndex implements Closeable {
     unsyncedPaths.add(path);
   }
 
+  /** Keeps the file open until {@link #close}, or until another is read. */
   long readPosition(SequenceId sequence, long epoch) throws IOException {
-    try (DiskFile file = disk.openForReading(getPath(sequence, epoch))) {
-      ByteBuffer slot = ByteBuffer.allocate(Long.BYTES);
-      file.read(slot, getSlotOffset(epoch));
-      return slot.getLong(0);
+    if (readFile == null
+        || readFile.number() != epoch / SLOTS_PER_FILE
+        || !readFile.sequence().equals(sequence)) {
+      closeReadFile();
+      readFile =
+          new ReadFile(
+              sequence, epoch / SLOTS_PER_FILE, disk.openForReading(getPath(sequence, epoch)));
+    }
+    ByteBuffer slot = ByteBuffer.allocate(Long.BYTES);
+    readFile.file().read(slot, getSlotOffset(epoch));
+    return slot.getLong(0);
+  }
+
+  private void closeReadFile() throws IOException {
+    if (readFile != null) {
+      readFile.file().close();
+      readFile = null;
     }
   }
 
@@ -101,12 +119,13 @@ final class DeltaIndex implements Closeable {
     return FileFormat.HEADER_BYTES + epoch % SLOTS_PER_FILE * Long.BYTES;
   }
 
-  /** A later write opens its file again. */
+  /** A later read or write opens its file again. */
   @Override
   public void close() throws IOException {
     for (DiskFile file : openFiles.values()) {
       file.close();
     }
     openFiles.clear();
+    closeReadFile();
   }
 }

@@ -34,6 +34,12 @@ public sealed interface StoreEntry {
   /** Replaces the previous retention. */
   record RetentionEntry(Retention retention) implements StoreEntry {}
 
-  /** The log position of each frame of {@code set}, by frame index. */
-  record SetPositions(FrameSetId set, long[] positions) {}
+  /** The log position and the payload size of each frame of {@code set}, by frame index. */
+  record SetPositions(FrameSetId set, long[] positions, long[] payloadSizes) {
+    public SetPositions {
+      if (positions.length != payloadSizes.length) {
+        throw new IllegalArgumentException("positions and payloadSizes differ in length");
+      }
+    }
+  }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.FrameSetId;
+import io.crosscut.core.frame.Frames;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Disk;
@@ -38,11 +39,18 @@ public final class StoreReader implements Closeable {
     boolean visitFrame(Frame frame) throws IOException;
   }
 
+  private record StoreFiles(LogReader log, DeltaIndex index) {}
+
   private static final long MAX_SCAN_BYTES = 1L << 30;
+
+  /** An upper bound of what a log entry adds to the payload of its frame. */
+  private static final int FRAME_OVERHEAD_BYTES = 256;
+
+  private static final int BASE_READ_AHEAD_BYTES = 768 << 10;
 
   private final Disk disk;
   private final StoreLayout layout;
-  private final Map<Path, LogReader> logs = new LinkedHashMap<>();
+  private final Map<Path, StoreFiles> stores = new LinkedHashMap<>();
 
   /** A large delta is read in many requests. */
   private final Map<SequenceId, DeltaEntry> lastEntries = new HashMap<>();
@@ -69,7 +77,7 @@ public final class StoreReader implements Closeable {
       if (set.set().equals(query.set()) && query.firstIndex() >= 0) {
         long endIndex = Math.min(set.positions().length, (long) query.firstIndex() + query.count());
         for (int index = query.firstIndex(); index < endIndex; index++) {
-          if (!visitor.visitFrame(readFrame(query.sequence(), set.positions()[index]))) {
+          if (!visitor.visitFrame(readFrame(query.sequence(), set, index))) {
             return;
           }
         }
@@ -101,14 +109,8 @@ public final class StoreReader implements Closeable {
     }
   }
 
-  /** Reads all of a delta through newly opened files, so that a deleted file is noticed too. */
+  /** Reads all of a delta. A deleted file is noticed only after {@link #close}. */
   public DeltaCheck checkDelta(SequenceId sequence, long epoch) throws IOException {
-    close();
-    return checkNextDelta(sequence, epoch);
-  }
-
-  /** Acts like {@link #checkDelta} right after it, with the files that are already open. */
-  public DeltaCheck checkNextDelta(SequenceId sequence, long epoch) throws IOException {
     DeltaEntry entry;
     try {
       entry = readDeltaEntry(sequence, epoch);
@@ -147,7 +149,7 @@ public final class StoreReader implements Closeable {
         position = readPosition(sequence, epoch - 1);
       }
       for (long endPosition = position + MAX_SCAN_BYTES; position < endPosition; ) {
-        LogReader.Entry stored = getLog(sequence).readEntry(position);
+        LogReader.Entry stored = getFiles(sequence).log().readEntry(position);
         StoreEntry entry = StoreEntry.decode(stored.body());
         if (entry instanceof DeltaEntry later
             && later.sequence().equals(sequence)
@@ -199,41 +201,59 @@ public final class StoreReader implements Closeable {
         "the index of " + sequence + " has a wrong position for epoch " + epoch);
   }
 
+  private Frame readFrame(SequenceId sequence, SetPositions set, int index) throws IOException {
+    long position = set.positions()[index];
+    if (!bypassesCache || sequence.isBase()) {
+      return readFrame(sequence, position);
+    }
+    // One more copy saves a round trip to the device.
+    int expectedBytes =
+        Math.clamp(set.payloadSizes()[index], 0, 2 * Frames.TARGET_BYTES) + FRAME_OVERHEAD_BYTES;
+    return decodeFrame(sequence, getFiles(sequence).log().readEntry(position, expectedBytes));
+  }
+
   private Frame readFrame(SequenceId sequence, long position) throws IOException {
-    if (readEntry(sequence, position) instanceof FrameEntry(Frame frame)) {
+    return decodeFrame(sequence, getFiles(sequence).log().readEntry(position));
+  }
+
+  private static Frame decodeFrame(SequenceId sequence, LogReader.Entry entry) throws IOException {
+    if (StoreEntry.decode(entry.body()) instanceof FrameEntry(Frame frame)) {
       return frame;
     }
     throw new CorruptDataException(
-        "the log of " + sequence + " has no frame at position " + position);
+        "the log of " + sequence + " has no frame at position " + entry.position());
   }
 
   private long readPosition(SequenceId sequence, long epoch) throws IOException {
-    return new DeltaIndex(disk, layout.getStoreDirectory(sequence)).readPosition(sequence, epoch);
+    return getFiles(sequence).index().readPosition(sequence, epoch);
   }
 
   private StoreEntry readEntry(SequenceId sequence, long position) throws IOException {
-    return StoreEntry.decode(getLog(sequence).readEntry(position).body());
+    return StoreEntry.decode(getFiles(sequence).log().readEntry(position).body());
   }
 
-  private LogReader getLog(SequenceId sequence) {
-    return logs.computeIfAbsent(layout.getStoreDirectory(sequence), this::createLogReader);
+  private StoreFiles getFiles(SequenceId sequence) {
+    return stores.computeIfAbsent(layout.getStoreDirectory(sequence), this::createFiles);
   }
 
-  private LogReader createLogReader(Path storeDirectory) {
+  private StoreFiles createFiles(Path storeDirectory) {
     LogReader log = new LogReader(disk, StoreLayout.getLogDirectory(storeDirectory));
     if (bypassesCache) {
-      log.bypassCache();
+      // The frames of a base are adjacent, and those of a delta are not.
+      log.bypassCache(
+          storeDirectory.equals(layout.getDeltaDirectory()) ? 0 : BASE_READ_AHEAD_BYTES);
     }
-    return log;
+    return new StoreFiles(log, new DeltaIndex(disk, storeDirectory));
   }
 
   /** Releases files, which may have been deleted, and cached positions. Reading can continue. */
   @Override
   public void close() throws IOException {
-    for (LogReader log : logs.values()) {
-      log.close();
+    for (StoreFiles files : stores.values()) {
+      files.log().close();
+      files.index().close();
     }
-    logs.clear();
+    stores.clear();
     lastEntries.clear();
   }
 }
