@@ -40,7 +40,7 @@ final class BaseBuilder implements Closeable {
   private final MutationSorter sorter;
   private final BaseEncoder encoder;
   private final Deque<Transfer> transfers = new ArrayDeque<>();
-  private @Nullable ObsoleteFilter filter = new ObsoleteFilter();
+  private final ObsoleteFilter filter = new ObsoleteFilter();
   private long inputIndex;
   private long stepBytes;
   private @Nullable LiveStateCursor state;
@@ -72,32 +72,33 @@ final class BaseBuilder implements Closeable {
     long startBytes = input.getReadBytes();
     stepBytes = 0;
     List<Frame> frames = List.of();
-    if (filter != null) {
-      sortDeltas(filter);
+    if (inputIndex >= input.getPartCount()) {
+      sortDeltas();
     } else if (state != null) {
       frames = buildFrames(state);
     } else if (sorter.mergeRuns(STEP_BYTES)) {
       stepBytes = STEP_BYTES;
     } else {
-      state = new LiveStateCursor(new MergingCursor(new BaseCursor(input), sorter.openCursor()));
+      state =
+          new LiveStateCursor(
+              new MergingCursor(new BaseCursor(input, filter), sorter.openCursor()));
     }
     stepBytes += input.getReadBytes() - startBytes;
     return frames;
   }
 
-  private void sortDeltas(ObsoleteFilter obsolete) throws IOException {
+  private void sortDeltas() throws IOException {
     RecordSink splitter =
         new MutationSplitter(
-            obsolete, (sortKey, mutation) -> sorter.addEntry(inputIndex, sortKey, mutation));
+            filter, (sortKey, mutation) -> sorter.addEntry(inputIndex, sortKey, mutation));
     long endBytes = input.getReadBytes() + STEP_BYTES;
     while (input.getReadBytes() < endBytes) {
-      if (inputIndex < input.getPartCount()) {
-        filter = null;
-        return;
-      }
       if (!input.readNextFrame(inputIndex, splitter)) {
-        inputIndex--;
-        obsolete.startDelta();
+        filter.startDelta();
+        if (--inputIndex < input.getPartCount()) {
+          filter.stopFilteringKeys();
+          return;
+        }
       }
     }
   }

@@ -10,13 +10,14 @@ import org.jspecify.annotations.Nullable;
 final class BaseCursor implements EntryCursor {
   private final CompactionInput input;
   private final ByteWriter frameEntries = new ByteWriter();
-  private final MutationSplitter splitter = new MutationSplitter(null, this::addEntry);
+  private final MutationSplitter splitter;
   private final BlockCursor entries = new BlockCursor(this::readBlock);
   private long inputIndex;
   private @Nullable SortEntry previous;
 
-  BaseCursor(CompactionInput input) {
+  BaseCursor(CompactionInput input, ObsoleteFilter filter) {
     this.input = input;
+    splitter = new MutationSplitter(filter, this::addEntry);
   }
 
   @Override

@@ -38,9 +38,9 @@ final class CompactionPacer {
             + Math.max(0, deltaBytes - storedBytes) / AVERAGING_SECONDS;
     storedBytes = deltaBytes;
     sampledAtNanos = nowNanos;
-    // Live data is read and written. Compaction normally waits until the expired deltas are as
-    // large as the bases.
-    double workPerIngestedByte = 1 + 2 * Math.min(2, liveBytes / (expiredBytes + 1.0));
+    // Old bases are read, and new ones are written. The runs stand for what the new ones still
+    // lack.
+    double workPerIngestedByte = 1 + Math.min(4, liveBytes / (expiredBytes + 1.0));
     bytesPerSecond =
         Math.max(MIN_BYTES_PER_SECOND, SPEED_MARGIN * workPerIngestedByte * ingestBytesPerSecond);
   }
@@ -54,5 +54,9 @@ final class CompactionPacer {
         Math.max(0, startedAtNanos - resumeAtNanos)
             + (long) (1e9 * processedBytes / bytesPerSecond);
     return Math.max(0, resumeAtNanos - clock.getMonotonicNanos());
+  }
+
+  double getBytesPerSecond() {
+    return bytesPerSecond;
   }
 }

@@ -44,6 +44,8 @@ public final class Compactor {
   private static final double MAX_PACED_DISK_FRACTION = 2.0 / 3;
 
   private final Platform platform;
+  private final DeferredDeletionDisk disk;
+  private final SpaceReclaimer reclaimer;
   private final StoreLayout layout;
   private final StoreWriter writer;
   private final ReadService readService;
@@ -61,7 +63,26 @@ public final class Compactor {
       ReadService readService,
       Scrubber scrubber,
       DiskBudget budget) {
+    this(
+        platform,
+        new DeferredDeletionDisk(platform.disk(), layout),
+        layout,
+        writer,
+        readService,
+        scrubber,
+        budget);
+  }
+
+  public Compactor(
+      Platform platform,
+      DeferredDeletionDisk disk,
+      StoreLayout layout,
+      StoreWriter writer,
+      ReadService readService,
+      Scrubber scrubber,
+      DiskBudget budget) {
     this.platform = platform;
+    this.disk = disk;
     this.layout = layout;
     this.writer = writer;
     this.readService = readService;
@@ -70,6 +91,7 @@ public final class Compactor {
     IntStream.range(0, THREAD_COUNT)
         .forEach(index -> idleThreads.add(platform.loop().createWorker("compaction-" + index)));
     pacer = new CompactionPacer(platform.clock(), writer.getHoldings().deltas().byteCount());
+    reclaimer = new SpaceReclaimer(platform.loop(), disk, budget, pacer);
     platform
         .loop()
         .scheduleRepeatedly(
@@ -79,17 +101,23 @@ public final class Compactor {
               pacer.updateRate(
                   holdings.deltas().byteCount(),
                   writer.getDeltaBytesThrough(holdings.getRetention().floorEpoch()),
-                  budget.getUsedBytes() - holdings.deltas().byteCount());
+                  budget.getUsedBytes()
+                      - holdings.deltas().byteCount()
+                      - reclaimer.getCountedBytes());
               startWork();
             });
   }
 
-  /** Returns whether over half of the disk limit is used. */
+  /** See {@link DiskBudget#isShortOfSpace}. */
   public boolean isShortOfSpace() {
-    return budget.getUsedBytes() > budget.getLimitBytes() / 2;
+    return budget.isShortOfSpace();
   }
 
   public boolean isCompacting() {
+    return isChangingStores() || reclaimer.getCountedBytes() > 0;
+  }
+
+  private boolean isChangingStores() {
     return deleting || !busyGenerations.isEmpty();
   }
 
@@ -100,13 +128,17 @@ public final class Compactor {
       return budget.hasTwiceTheRetention(floorEpoch);
     }
     ExpiryRules rules = new ExpiryRules(writer.getHoldings());
-    return !isCompacting()
+    return !isChangingStores()
         && rules.listBuildableBases().isEmpty()
         && rules.listExpiredDeltas().isEmpty()
         && budget.isWorthCompacting(floorEpoch);
   }
 
   private void startWork() {
+    if (!deleting) {
+      // During a deletion, the holdings still count its files.
+      reclaimer.reclaimSpace();
+    }
     budget.setCompacting(isCompacting());
     if (deleting || writer.hasPendingTopology()) {
       return;
@@ -154,7 +186,7 @@ public final class Compactor {
               holdings,
               new StoreReader(platform.disk(), layout),
               new MutationSorter(
-                  platform.disk(),
+                  disk,
                   layout.getScratchDirectory().resolve(base.toString()),
                   MutationSorter.DEFAULT_RUN_BYTES,
                   budget::addScratchBytes));

@@ -102,7 +102,7 @@ public final class DiskBudget {
   public boolean isReservedForOthers(SourceHistory source, boolean seeding) {
     Holdings holdings = writer.getHoldings();
     long savedEpoch = holdings.getWatermark().epoch();
-    if (getUsedBytes() <= limitBytes / 2
+    if (!isShortOfSpace()
         || holdings.deltas().byteCount()
                 - writer.getDeltaBytesThrough(savedEpoch)
                 + holdings.getBaseBytes()
@@ -164,6 +164,11 @@ public final class DiskBudget {
         && rules.listExpiredDeltas().isEmpty();
   }
 
+  /** Returns whether over half of the limit is used. */
+  boolean isShortOfSpace() {
+    return getUsedBytes() > limitBytes / 2;
+  }
+
   public boolean isExhausted() {
     return getUsedBytes() >= limitBytes;
   }
@@ -180,14 +185,14 @@ public final class DiskBudget {
         && (hasTwiceTheRetention(floorEpoch) || expiredBytes >= getBatchBytes())) {
       return true;
     }
-    if (getUsedBytes() > limitBytes / 2 && floorEpoch == holdings.getWatermark().epoch()) {
+    if (isShortOfSpace() && floorEpoch == holdings.getWatermark().epoch()) {
       // No cut was saved for the whole retention. Unsaved deltas can be deleted only behind this
       // floor.
       return true;
     }
     return isFull()
         ? expiredBytes > 0
-        : getUsedBytes() > limitBytes / 2 && expiredBytes >= limitBytes / BATCHES_PER_LIMIT;
+        : isShortOfSpace() && expiredBytes >= limitBytes / BATCHES_PER_LIMIT;
   }
 
   /** Returns whether {@code floorEpoch} would expire at least as many cuts as it retains. */

@@ -9,6 +9,7 @@ import io.crosscut.core.topology.Topology;
 import io.crosscut.standby.store.GroupView;
 import io.crosscut.standby.store.Holdings;
 import io.crosscut.standby.store.SequenceSnapshot;
+import io.crosscut.standby.store.StoreSnapshot;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,7 +48,10 @@ public final class ExpiryRules {
         hasEnded(generation) ? getSavedEpochs(generation).getLast() : Long.MAX_VALUE);
   }
 
-  /** Returns the missing bases that local data can produce, those with the oldest input first. */
+  /**
+   * Returns the missing bases that local data can produce, those with the oldest input first. Among
+   * equals the largest comes first, so that the longest job does not start last.
+   */
   List<SequenceId> listBuildableBases() {
     return holdings.listGenerations().stream()
         .flatMap(
@@ -58,8 +62,20 @@ public final class ExpiryRules {
                     .map(generation::getBaseAt))
         .sorted(
             Comparator.comparing(
-                base -> holdings.findStartEpoch(base.getDeltas(), base.baseEpoch()).orElseThrow()))
+                this::findInputBase,
+                Comparator.comparingLong(SequenceId::baseEpoch)
+                    .thenComparingLong(input -> -getBaseBytes(input))))
         .toList();
+  }
+
+  private SequenceId findInputBase(SequenceId base) {
+    return base.getBaseAt(
+        holdings.findStartEpoch(base.getDeltas(), base.baseEpoch()).orElseThrow());
+  }
+
+  private long getBaseBytes(SequenceId base) {
+    StoreSnapshot store = holdings.bases().get(base);
+    return store == null ? 0 : store.byteCount();
   }
 
   List<SequenceId> listObsoleteBases() {

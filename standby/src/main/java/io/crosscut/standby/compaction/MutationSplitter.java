@@ -8,7 +8,6 @@ import io.crosscut.core.source.MutationWriter;
 import io.crosscut.core.source.RecordSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** Splits records into mutations, and drops those that an {@link ObsoleteFilter} recognizes. */
 final class MutationSplitter implements RecordSink, MutationVisitor {
@@ -18,7 +17,7 @@ final class MutationSplitter implements RecordSink, MutationVisitor {
     void addEntry(ByteWriter sortKey, ByteWriter mutation) throws IOException;
   }
 
-  private final @Nullable ObsoleteFilter filter;
+  private final ObsoleteFilter filter;
   private final EntrySink sink;
   private final ByteWriter sortKey = new ByteWriter();
   private final ByteWriter mutation = new ByteWriter();
@@ -26,8 +25,7 @@ final class MutationSplitter implements RecordSink, MutationVisitor {
   private final ByteBuffer offsetKey = ByteBuffer.allocate(Long.BYTES);
   private int streamIndex;
 
-  /** Drops nothing if {@code filter} is null. */
-  MutationSplitter(@Nullable ObsoleteFilter filter, EntrySink sink) {
+  MutationSplitter(ObsoleteFilter filter, EntrySink sink) {
     this.filter = filter;
     this.sink = sink;
   }
@@ -64,7 +62,7 @@ final class MutationSplitter implements RecordSink, MutationVisitor {
 
   @Override
   public void append(long offset, ByteBuffer key, ByteBuffer value) throws IOException {
-    if (filter == null || offset >= filter.getStartOffset(streamIndex)) {
+    if (offset >= filter.getStartOffset(streamIndex)) {
       startEntry(SortEntry.APPEND, offsetKey.putLong(0, offset));
       encoder.append(offset, key, value);
       finishEntry();
@@ -73,7 +71,7 @@ final class MutationSplitter implements RecordSink, MutationVisitor {
 
   @Override
   public void trim(long startOffset) throws IOException {
-    if (filter == null || filter.addTrim(streamIndex, startOffset)) {
+    if (filter.addTrim(streamIndex, startOffset)) {
       startEntry(SortEntry.TRIM, offsetKey.putLong(0, startOffset));
       finishEntry();
     }
@@ -82,7 +80,7 @@ final class MutationSplitter implements RecordSink, MutationVisitor {
   /** Returns false if the mutation of {@code key} is obsolete. */
   private boolean startKeyEntry(ByteBuffer key) {
     startEntry(SortEntry.KEY, key);
-    return filter == null || filter.addKey(sortKey);
+    return filter.addKey(sortKey);
   }
 
   private void startEntry(byte kind, ByteBuffer key) {

@@ -16,7 +16,7 @@ final class ObsoleteFilter {
   private static final int SLOT_COUNT = 1 << 19;
   private static final int MAX_PROBES = 8;
 
-  private final ByteWriter keys = new ByteWriter();
+  private ByteWriter keys = new ByteWriter();
 
   /**
    * An open-addressing table. A slot is 0, or hash bits and the offset of a key in {@link #keys},
@@ -26,6 +26,7 @@ final class ObsoleteFilter {
 
   private long[] startOffsets = new long[0];
   private int newerKeyBytes;
+  private boolean filtersKeys = true;
 
   /** Starts a delta that is older than all previous ones. */
   void startDelta() {
@@ -37,6 +38,9 @@ final class ObsoleteFilter {
    * too.
    */
   boolean addKey(ByteWriter sortKey) {
+    if (!filtersKeys) {
+      return true;
+    }
     if (slots.length == 0) {
       slots = new int[SLOT_COUNT];
     }
@@ -70,6 +74,13 @@ final class ObsoleteFilter {
     }
     startOffsets[streamIndex] = startOffset;
     return true;
+  }
+
+  /** Frees the memory of the keys. Only trims apply from now on. */
+  void stopFilteringKeys() {
+    filtersKeys = false;
+    keys = new ByteWriter();
+    slots = new int[0];
   }
 
   long getStartOffset(int streamIndex) {
