@@ -230,6 +230,10 @@ class LifeCycleTest {
     wipeAgent(listNodesNamed(objectStore.name()));
     waitUntil("the break is committed", () -> !catalog.readRestorableCuts().breaks().isEmpty());
     long savedEpoch = catalog.getStatus().savedEpoch();
+    Result switchover =
+        runCommand("promote", "--planned", "--output", directory.resolve("planned"));
+    assertThat(switchover.exitCode()).isEqualTo(1);
+    assertThat(switchover.errorOutput()).contains("crosscut reseed --source " + objectStore.name());
     data.writeRound(client, 5);
 
     JsonNode status = runCommand("status").parseJson();
