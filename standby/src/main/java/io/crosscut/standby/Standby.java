@@ -42,6 +42,7 @@ import io.crosscut.core.storage.DataDirectory;
 import io.crosscut.core.topology.Topology;
 import io.crosscut.standby.catalog.CatalogService;
 import io.crosscut.standby.compaction.Compactor;
+import io.crosscut.standby.compaction.DeferredDeletionDisk;
 import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.replication.MoveLinks;
 import io.crosscut.standby.replication.Peer;
@@ -92,11 +93,20 @@ public final class Standby {
         DataDirectory.lock(platform.disk(), self.dataDirectory(), config.getIdentity(self));
     GroupMembership.claimGroup(platform.disk(), self);
     StoreLayout layout = new StoreLayout(self.dataDirectory());
-    writer = new StoreWriter(platform, layout, self, config.getTimeline(), this::publishHoldings);
+    DeferredDeletionDisk disk = new DeferredDeletionDisk(platform.disk(), layout);
+    writer =
+        new StoreWriter(
+            new Platform(
+                platform.clock(), platform.loop(), platform.network(), disk, platform.random()),
+            layout,
+            self,
+            config.getTimeline(),
+            this::publishHoldings);
     budget = new DiskBudget(platform, self, writer);
     scrubber = new Scrubber(platform, layout, writer);
     readService = new ReadService(platform, layout, writer, scrubber);
-    Compactor compactor = new Compactor(platform, layout, writer, readService, scrubber, budget);
+    Compactor compactor =
+        new Compactor(platform, disk, layout, writer, readService, scrubber, budget);
     repairer = new Repairer(platform, writer, budget);
     gate = new RecoveryGate(platform.loop(), writer, config.listPeers(self).size());
     LinkScheduler scheduler = new LinkScheduler(platform.clock(), writer);
