@@ -21,7 +21,7 @@ from .processes import ProcessSet
 from .rendezvous import Rendezvous, serve_rendezvous
 from .toml_files import format_toml, read_toml
 
-LEADER_QUERY_LEAD_S = 2
+LEADER_QUERY_LEAD_S = 3.5
 # A phase starts this long before its fault, because hosts leave a barrier up to one trip apart.
 PHASE_LEAD_S = 0.3
 NEW_NODE_START_S = 4

@@ -1,10 +1,14 @@
 package io.crosscut.agent;
 
-/** What the event loop has learned, for the manifests that the source thread creates. */
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What the event loop and the source thread tell each other about shipping. */
 final class ClusterProgress {
   volatile long topologyEpoch;
   volatile int streamCount;
-  volatile long savedEpoch;
+
+  /** The newest cut that any standby has acknowledged as saved; negative until one is heard. */
+  private final AtomicLong savedEpoch = new AtomicLong(-1);
 
   /**
    * See {@link io.crosscut.core.protocol.ShippingProtocol.AgentReport#sentBytes}. For the event
@@ -12,6 +16,23 @@ final class ClusterProgress {
    */
   long sentBytes;
 
-  /** Frames have been queueing on or before the link for a while. */
+  /**
+   * Frames have been queueing on or before the link for a while, and the source thread was mostly
+   * idle.
+   */
   volatile boolean linkSaturated;
+
+  /**
+   * The source thread reads so far behind its markers that the link's rate matters more than its
+   * delay.
+   */
+  volatile boolean hasLongBacklog;
+
+  long getSavedEpoch() {
+    return savedEpoch.get();
+  }
+
+  void raiseSavedEpoch(long epoch) {
+    savedEpoch.accumulateAndGet(epoch, Math::max);
+  }
 }

@@ -9,6 +9,7 @@ final class FrameSender {
   static final long INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   private static final long SATURATION_NANOS = MILLISECONDS.toNanos(400);
+  private static final long MAX_QUEUEING_NANOS = MILLISECONDS.toNanos(500);
 
   private final ReplicaGroup group;
   private final SendWindow window;
@@ -35,6 +36,10 @@ final class FrameSender {
     return session == null ? 0 : session.getSendingEpoch();
   }
 
+  /**
+   * A host that is short of CPU has long round trips too, so time spent reading counts against
+   * this.
+   */
   boolean isLinkSaturated() {
     return queueingNanos >= SATURATION_NANOS;
   }
@@ -77,7 +82,11 @@ final class FrameSender {
         INTERVAL_NANOS, group.findLoadedRoundTripNanos(), window.getByteCount());
     group.getLinks().forEach(StandbyLink::refreshRoundTrip);
     boolean queueing = backgroundLimit.isQueueing() || !window.hasCapacity(SendWindow.MAX_BYTES);
-    queueingNanos = queueing && group.hasUncongestedQuorum() ? queueingNanos + INTERVAL_NANOS : 0;
+    long stepNanos = session != null && session.isReading() ? -INTERVAL_NANOS : INTERVAL_NANOS;
+    queueingNanos =
+        queueing && group.hasUncongestedQuorum()
+            ? Math.clamp(queueingNanos + stepNanos, 0, MAX_QUEUEING_NANOS)
+            : 0;
     window.requeueLostFrames(INTERVAL_NANOS);
     sendFrames();
   }

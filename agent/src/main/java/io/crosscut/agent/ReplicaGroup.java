@@ -32,6 +32,12 @@ final class ReplicaGroup {
   /** Smaller delays are explained by the intervals of acknowledgements and timers. */
   private static final long SLOW_NODE_MARGIN_NANOS = MILLISECONDS.toNanos(60);
 
+  /**
+   * On a saturated link every node is often overtaken, and leaving one out would idle its
+   * connections.
+   */
+  private static final long BACKLOG_SLOW_NODE_MARGIN_NANOS = MILLISECONDS.toNanos(400);
+
   /** Exceeds the round trip, so that a node still has frames to forward when sending resumes. */
   private static final long MAX_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(150);
 
@@ -143,19 +149,20 @@ final class ReplicaGroup {
    * Returns the epoch up to which two nodes have every delta; empty if fewer than two are heard.
    */
   OptionalLong findReplicatedEpoch() {
-    return findQuorumEpoch(ack -> ack.inventory().getCompleteThrough());
+    return findQuorumValue(ack -> ack.inventory().getCompleteThrough());
   }
 
   /** Returns the newest cut that is in the watermarks of two nodes, or 0. */
   long findAnnouncedEpoch() {
-    return findQuorumEpoch(Acknowledgement::savedEpoch).orElse(0);
+    return findQuorumValue(Acknowledgement::savedEpoch).orElse(0);
   }
 
-  private OptionalLong findQuorumEpoch(ToLongFunction<Acknowledgement> epochOfNode) {
-    long[] epochs = listAcknowledgements().stream().mapToLong(epochOfNode).sorted().toArray();
-    return epochs.length < QUORUM
+  /** Returns the greatest value that two nodes reach; empty if fewer than two are heard. */
+  OptionalLong findQuorumValue(ToLongFunction<Acknowledgement> valueOfNode) {
+    long[] values = listAcknowledgements().stream().mapToLong(valueOfNode).sorted().toArray();
+    return values.length < QUORUM
         ? OptionalLong.empty()
-        : OptionalLong.of(epochs[epochs.length - QUORUM]);
+        : OptionalLong.of(values[values.length - QUORUM]);
   }
 
   /**
@@ -213,11 +220,15 @@ final class ReplicaGroup {
    * that the other two get every frame without it. A frame that no node has waits while the
    * remaining nodes are behind with forwarding or storing.
    */
-  Optional<Route> selectRoute(int frameBytes, Predicate<StandbyLink> lacksFrame) {
+  Optional<Route> selectRoute(
+      int frameBytes, Predicate<StandbyLink> lacksFrame, boolean hasLongBacklog) {
     List<StandbyLink> candidates = new ArrayList<>(links);
     candidates.removeIf(
         link -> isSilent(link) || link.getDataDialers().stream().noneMatch(Dialer::isConnected));
-    Optional<StandbyLink> slowLink = candidates.size() > QUORUM ? findSlowLink() : Optional.empty();
+    Optional<StandbyLink> slowLink =
+        candidates.size() > QUORUM
+            ? findSlowLink(hasLongBacklog ? BACKLOG_SLOW_NODE_MARGIN_NANOS : SLOW_NODE_MARGIN_NANOS)
+            : Optional.empty();
     boolean stored = candidates.removeIf(lacksFrame.negate());
     if (candidates.size() > 1) {
       slowLink.ifPresent(candidates::remove);
@@ -225,15 +236,39 @@ final class ReplicaGroup {
     if (!stored) {
       candidates.removeIf(
           link ->
-              link.getForwardingDelayNanos() > MAX_FORWARDING_DELAY_NANOS
+              (link.getForwardingDelayNanos() > MAX_FORWARDING_DELAY_NANOS
+                      && !needsDirectFrames(link, hasLongBacklog))
                   || link.getAcknowledgement().orElseThrow().diskCongested());
     }
     return routeSelector.selectStripe(frameBytes, route -> candidates.contains(route.link()));
   }
 
-  private Optional<StandbyLink> findSlowLink() {
+  /**
+   * Returns an idle connection to each working node but {@code first}; none if one of those nodes
+   * has none.
+   */
+  List<Dialer> selectOtherConnections(int frameBytes, StandbyLink first) {
+    List<Dialer> dialers = new ArrayList<>();
+    for (StandbyLink link : links) {
+      if (!link.equals(first) && !isSilent(link)) {
+        Optional<Dialer> selected = link.selectDataConnection(frameBytes);
+        if (selected.isEmpty()) {
+          return List.of();
+        }
+        dialers.add(selected.get());
+      }
+    }
+    return dialers;
+  }
+
+  /** A long backlog suggests that the link has no capacity for further copies. */
+  static boolean needsDirectFrames(StandbyLink link, boolean hasLongBacklog) {
+    return link.requestsDirectFrames() && !hasLongBacklog;
+  }
+
+  private Optional<StandbyLink> findSlowLink(long marginNanos) {
     return links.stream()
-        .filter(link -> link.getRecentDelayNanos() > SLOW_NODE_MARGIN_NANOS)
+        .filter(link -> link.getRecentDelayNanos() > marginNanos)
         .max(Comparator.comparingLong(StandbyLink::getRecentDelayNanos));
   }
 }

@@ -29,17 +29,20 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaGroups {
   private final Platform platform;
   private final Hello hello;
+  private final ClusterProgress progress;
   private final Map<Integer, ReplicaGroup> groups = new TreeMap<>();
   private Map<Integer, List<StandbyConfig>> standbysByGroup = Map.of();
   private int configuredGroup;
   private @Nullable SourceHistory source;
 
-  /** The newest cut that any standby has acknowledged as saved; negative until one is heard. */
-  private long savedEpoch = -1;
-
   ReplicaGroups(Platform platform, ClusterConfig config, Hello hello) {
+    this(platform, config, hello, new ClusterProgress());
+  }
+
+  ReplicaGroups(Platform platform, ClusterConfig config, Hello hello, ClusterProgress progress) {
     this.platform = platform;
     this.hello = hello;
+    this.progress = progress;
     updateConfig(config);
   }
 
@@ -69,7 +72,7 @@ final class ReplicaGroups {
     List<Assignment> assignments = source == null ? List.of() : source.placement().assignments();
     if (assignments.size() < 2
         || findSavedEpoch() < 0
-        || savedEpoch >= assignments.getLast().firstEpoch()) {
+        || progress.getSavedEpoch() >= assignments.getLast().firstEpoch()) {
       return Optional.empty();
     }
     return Optional.of(assignments.get(assignments.size() - 2))
@@ -90,11 +93,8 @@ final class ReplicaGroups {
    * Returns the newest cut that a standby has acknowledged as saved; negative if none was heard.
    */
   long findSavedEpoch() {
-    savedEpoch =
-        listAcknowledgements().stream()
-            .mapToLong(Acknowledgement::savedEpoch)
-            .reduce(savedEpoch, Math::max);
-    return savedEpoch;
+    listAcknowledgements().forEach(ack -> progress.raiseSavedEpoch(ack.savedEpoch()));
+    return progress.getSavedEpoch();
   }
 
   /** Returns the latest acknowledgement of each connected node of any group. */

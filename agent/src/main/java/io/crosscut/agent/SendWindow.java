@@ -9,6 +9,7 @@ import io.crosscut.agent.ThirdCopyTracker.SentFrame;
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.net.Dialer;
 import io.crosscut.core.platform.Clock;
+import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import java.util.ArrayDeque;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The frames that two standbys do not have yet. Each crosses the link once, unless its node goes
  * silent or stops forwarding, its connection closes, or frames sent much later are acknowledged
  * first. There is no plain timeout, because a congested link would then carry everything twice.
- * Overload also reorders frames, so early retransmissions have a budget.
+ * Overload also reorders frames, so early retransmissions have a budget, and a long backlog gets
+ * none.
  */
 final class SendWindow {
   static final long MAX_BYTES = 64 << 20;
@@ -178,7 +180,10 @@ final class SendWindow {
     for (int remaining = unsentFrames.size(); remaining > 0; remaining--) {
       PendingFrame pending = unsentFrames.removeFirst();
       Optional<Route> route =
-          group.selectRoute(pending.frame.payload().length, link -> !pending.isStoredBy(link));
+          group.selectRoute(
+              pending.frame.payload().length,
+              link -> !pending.isStoredBy(link),
+              progress.hasLongBacklog);
       if (route.isEmpty()) {
         unsentFrames.addLast(pending);
         continue;
@@ -188,9 +193,20 @@ final class SendWindow {
       pending.sentAtNanos = clock.getMonotonicNanos();
       pending.singleCopyNanos = 0;
       pending.mayBeDropped = false;
-      progress.sentBytes += pending.frame.payload().length;
-      route.get().dialer().send(pending.frame);
+      sendFrame(pending.frame, route.get());
     }
+  }
+
+  private void sendFrame(Frame frame, Route route) {
+    int frameBytes = frame.payload().length;
+    List<Dialer> others =
+        ReplicaGroup.needsDirectFrames(route.link(), progress.hasLongBacklog)
+            ? group.selectOtherConnections(frameBytes, route.link())
+            : List.of();
+    Message message = frame;
+    route.dialer().send(message);
+    others.forEach(dialer -> dialer.send(message));
+    progress.sentBytes += (1L + others.size()) * frameBytes;
   }
 
   private boolean tryReleaseFrame(PendingFrame pending) {
@@ -254,7 +270,8 @@ final class SendWindow {
     boolean overtaken = overtakenNanos > REORDERING_MARGIN_NANOS && hasBetterRoute;
     if (timedOut) {
       requeueFrame(pending);
-    } else if (nodeFailed ? budgetBytes > 0 : overtaken && budgetBytes > RESERVED_BUDGET_BYTES) {
+    } else if (!progress.hasLongBacklog
+        && (nodeFailed ? budgetBytes > 0 : overtaken && budgetBytes > RESERVED_BUDGET_BYTES)) {
       budgetBytes -= pending.frame.payload().length;
       requeueFrame(pending);
     }

@@ -1,6 +1,5 @@
 package io.crosscut.agent;
 
-import static io.crosscut.core.config.ClusterConfig.QUORUM;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,7 +14,6 @@ import io.crosscut.core.source.SourceTrimmedException;
 import io.crosscut.core.topology.Topology;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -149,16 +147,8 @@ final class Shipper implements StandbyLink.Listener {
     if (needsSession() && findNewestCompleteEpoch() >= unreadableEpoch) {
       skipUnreadableDelta(unreadableEpoch);
     }
-    grantedBytes =
-        group.listAcknowledgements().stream()
-            .map(Acknowledgement::windowBytes)
-            .sorted(Comparator.reverseOrder())
-            .skip(QUORUM - 1)
-            .findFirst()
-            .orElse(0L);
-    ClusterProgress progress = context.progress();
-    progress.savedEpoch =
-        Math.max(progress.savedEpoch, link.getAcknowledgement().orElseThrow().savedEpoch());
+    grantedBytes = group.findQuorumValue(Acknowledgement::windowBytes).orElse(0);
+    context.progress().raiseSavedEpoch(link.getAcknowledgement().orElseThrow().savedEpoch());
     sender.handleAcknowledgement();
   }
 

@@ -64,6 +64,11 @@ final class ShippingSession {
     return contentBytes;
   }
 
+  /** Returns whether the source thread is reading or compressing for this session. */
+  boolean isReading() {
+    return reading;
+  }
+
   /** Looks for new records, markers and uploads. */
   void pollSource() {
     recordsDue = true;

@@ -7,6 +7,7 @@ import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.net.Dialer;
 import io.crosscut.core.net.Endpoint;
+import io.crosscut.core.net.StripeSelector;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,7 @@ final class StandbyLink {
   private final Clock clock;
   private final Dialer controlDialer;
   private final List<Dialer> dataDialers = new ArrayList<>();
+  private final StripeSelector<Dialer> dataSelector;
   private @Nullable Acknowledgement acknowledgement;
   private Map<FrameSetId, IntervalSet> partialSets = Map.of();
   private Listener listener = new Listener() {};
@@ -73,6 +76,7 @@ final class StandbyLink {
     for (int index = 0; index < DATA_CONNECTION_COUNT; index++) {
       dataDialers.add(new Dialer(platform, standby, hello, new DataListener(index)));
     }
+    dataSelector = new StripeSelector<>(dataDialers, Function.identity());
   }
 
   void setListener(Listener listener) {
@@ -96,6 +100,10 @@ final class StandbyLink {
     return dataDialers;
   }
 
+  Optional<Dialer> selectDataConnection(int frameBytes) {
+    return dataSelector.selectStripe(frameBytes, _ -> true);
+  }
+
   void sendControlMessage(Message message) {
     if (message instanceof AgentReport report) {
       lastReport = report;
@@ -113,6 +121,10 @@ final class StandbyLink {
   /** Returns whether the node has ever sent {@link TimelineSealed}. */
   boolean isTimelineSealed() {
     return timelineSealed;
+  }
+
+  boolean requestsDirectFrames() {
+    return false;
   }
 
   Inventory getInventory() {

@@ -22,8 +22,11 @@ final class TransferReader {
 
   private static final int MAX_BATCH_TRANSFERS = 128;
 
-  /** A longer backlog that waits for the link is worth stronger compression. */
-  private static final Duration LONG_BACKLOG = Duration.ofMillis(500);
+  /**
+   * Stronger compression and later retransmission add delay, so they start well beyond a loss
+   * window of 1 s.
+   */
+  private static final Duration LONG_BACKLOG = Duration.ofMillis(1500);
 
   private final long longBacklogEpochs;
   private final Source source;
@@ -53,7 +56,8 @@ final class TransferReader {
 
   TransferBatch readBatch() throws IOException {
     long backlogEpochs = journal.getLastEpoch() - encoder.getEpoch();
-    encoder.setMinimizesSize(progress.linkSaturated && backlogEpochs > longBacklogEpochs);
+    progress.hasLongBacklog = backlogEpochs > longBacklogEpochs;
+    encoder.setMinimizesSize(progress.linkSaturated && progress.hasLongBacklog);
 
     long endBytes =
         encoder.getRecordBytes() + (backlogEpochs > 0 ? MAX_BACKLOG_BATCH_BYTES : MAX_BATCH_BYTES);
@@ -88,7 +92,7 @@ final class TransferReader {
     }
     DeltaManifest.Context context =
         new DeltaManifest.Context(
-            progress.topologyEpoch, progress.savedEpoch, source.isSealedAt(entry.marker()));
+            progress.topologyEpoch, progress.getSavedEpoch(), source.isSealedAt(entry.marker()));
     source.verifyMarker(entry.marker());
     encoder.finishDelta(entry, context, null);
   }

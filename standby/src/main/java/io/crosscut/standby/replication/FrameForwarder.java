@@ -31,6 +31,11 @@ final class FrameForwarder {
   private static final long ROUND_TRIP_MAX_AGE_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_REPORTED_DELAY_NANOS = SECONDS.toNanos(1);
 
+  private static final long OVERLOAD_QUEUEING_NANOS = MILLISECONDS.toNanos(10);
+
+  /** The sockets hold about this much once frames queue before them. */
+  private static final long OVERLOAD_DURATION_NANOS = MILLISECONDS.toNanos(100);
+
   private record QueuedFrame(Frame frame, long queuedAtNanos) {}
 
   private final Platform platform;
@@ -40,9 +45,11 @@ final class FrameForwarder {
   private long queuedBytes;
   private long progressAtNanos;
   private boolean blocked;
+  private long overloadedUntilNanos;
 
   FrameForwarder(Platform platform, Endpoint peer, Hello hello) {
     this.platform = platform;
+    overloadedUntilNanos = platform.clock().getMonotonicNanos();
     dialers =
         Stream.generate(() -> new Dialer(platform, peer, hello, _ -> {}))
             .limit(CONNECTION_COUNT)
@@ -68,6 +75,11 @@ final class FrameForwarder {
         : platform.clock().getMonotonicNanos() - queue.getFirst().queuedAtNanos();
   }
 
+  /** Returns whether the peer accepts frames, but more slowly than they arrive. */
+  boolean isOverloaded() {
+    return platform.clock().getMonotonicNanos() - overloadedUntilNanos < 0;
+  }
+
   /** Estimates how long a forwarded frame currently takes to reach the peer. */
   long getDelayNanos() {
     long roundTripNanos = dialers.stream().mapToLong(Dialer::getRoundTripNanos).max().orElseThrow();
@@ -76,6 +88,9 @@ final class FrameForwarder {
 
   private void sendQueuedFrames() {
     while (!queue.isEmpty() && trySendFrame(queue.getFirst().frame())) {
+      if (getQueueingNanos() > OVERLOAD_QUEUEING_NANOS) {
+        overloadedUntilNanos = platform.clock().getMonotonicNanos() + OVERLOAD_DURATION_NANOS;
+      }
       queuedBytes -= queue.removeFirst().frame().payload().length;
       blocked = false;
     }

@@ -1,10 +1,12 @@
 package io.crosscut.standby.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.net.Dialer;
 import io.crosscut.core.net.Endpoint;
+import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.ReplicationProtocol.HeldRange;
@@ -26,8 +28,12 @@ import java.util.stream.Stream;
 public final class Peer implements RepairSource {
   private static final long MAX_QUEUED_STATE_BYTES = 64 << 10;
   private static final int REPAIR_CONNECTION_COUNT = 3;
-  private static final long SATURATION_NANOS = MILLISECONDS.toNanos(10);
+  private static final long SATURATION_NANOS = MILLISECONDS.toNanos(100);
 
+  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(300);
+  private static final long FAILURE_EXPIRY_NANOS = SECONDS.toNanos(1);
+
+  private final Clock clock;
   private final String name;
   private final Dialer stateDialer;
   private final FrameForwarder forwarder;
@@ -35,12 +41,19 @@ public final class Peer implements RepairSource {
   private int repairRotation;
   private final TopologySender topologySender = new TopologySender();
   private boolean catchingUp;
+  private long heardAtNanos;
+
+  private long failedAtNanos;
+  private long failedAtEpoch;
 
   public Peer(
       Platform platform,
       StandbyConfig config,
       Hello hello,
       BiConsumer<Peer, RepairReply> repairListener) {
+    clock = platform.clock();
+    heardAtNanos = clock.getMonotonicNanos();
+    failedAtNanos = heardAtNanos;
     name = config.name();
     Endpoint endpoint = Endpoint.ofStandby(name, config.address());
 
@@ -84,7 +97,42 @@ public final class Peer implements RepairSource {
   }
 
   public void acceptState(PeerState state) {
+    long nowNanos = clock.getMonotonicNanos();
     catchingUp = state.catchingUp();
+    // A node reports that it is catching up only while cuts are saved without it.
+    if (isSilent() || (hasFailed() && (catchingUp || state.watermark().epoch() == failedAtEpoch))) {
+      failedAtNanos = nowNanos;
+      failedAtEpoch = state.watermark().epoch();
+    }
+    heardAtNanos = nowNanos;
+  }
+
+  /**
+   * Returns whether one of {@code peers} has failed, and forwarding to the other delays the next
+   * cut. See journal/direct-frames.md.
+   */
+  public static boolean isOverloadedByFailure(Collection<Peer> peers) {
+    return peers.stream()
+        .anyMatch(
+            peer ->
+                peers.stream().anyMatch(other -> !other.equals(peer) && other.hasFailed())
+                    && peer.isDelayedByForwarding());
+  }
+
+  /** Repair yields to forwarding, so a shorter queue already delays a node that has failed. */
+  private boolean isDelayedByForwarding() {
+    return !isSilent()
+        && (forwarder.isOverloaded()
+            || (hasFailed() && forwarder.getDelayNanos() > Repairer.TARGET_FORWARDING_DELAY_NANOS));
+  }
+
+  /** Returns whether the node is silent, or has not caught up since it was. */
+  private boolean hasFailed() {
+    return isSilent() || clock.getMonotonicNanos() - failedAtNanos < FAILURE_EXPIRY_NANOS;
+  }
+
+  private boolean isSilent() {
+    return clock.getMonotonicNanos() - heardAtNanos > SILENCE_NANOS;
   }
 
   /**

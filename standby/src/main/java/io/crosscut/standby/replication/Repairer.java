@@ -42,7 +42,7 @@ public final class Repairer {
   private static final long STALLED_SAVING_NANOS = MILLISECONDS.toNanos(250);
 
   /** Forwarding that takes longer shows a saturated network. */
-  private static final long TARGET_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(25);
+  static final long TARGET_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(25);
 
   /** Bounds the memory for replies, here and on the peers, whatever the number of sources. */
   private static final int MAX_BUSY_STRIPE_COUNT = 16;
