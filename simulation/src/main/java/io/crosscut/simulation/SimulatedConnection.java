@@ -8,6 +8,7 @@ import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.ConnectionHandler;
 import io.crosscut.core.platform.PeerIdentity;
 import io.crosscut.core.protocol.Message;
+import io.crosscut.core.protocol.ShippingProtocol.DirectFrame;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -147,9 +148,7 @@ final class SimulatedConnection implements Connection {
 
   private Data createData(Message message) {
     if (!network.isSerializationEnabled()) {
-      return new Data(
-          message,
-          NOMINAL_MESSAGE_BYTES + (message instanceof Frame frame ? frame.payload().length : 0));
+      return new Data(message, NOMINAL_MESSAGE_BYTES + getPayloadBytes(message));
     }
     byte[] bytes = BinaryCodec.encode(message, Message.class);
     try {
@@ -157,6 +156,14 @@ final class SimulatedConnection implements Connection {
     } catch (CorruptDataException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static int getPayloadBytes(Message message) {
+    return switch (message) {
+      case Frame frame -> frame.payload().length;
+      case DirectFrame(Frame frame) -> frame.payload().length;
+      default -> 0;
+    };
   }
 
   private void transmitUnsent() {

@@ -15,6 +15,7 @@ import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
+import io.crosscut.core.protocol.ShippingProtocol.DirectFrame;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.protocol.ShippingProtocol.Inventory;
 import io.crosscut.core.protocol.ShippingProtocol.SubscribeBase;
@@ -26,12 +27,19 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the agents' frames and reports, and tells them what this node has. */
 final class AgentService {
+  /** Stores and forwards the agents' frames. */
+  interface FrameReceiver {
+    void acceptFrame(Frame frame, boolean needsForwarding);
+
+    /** See {@link Acknowledgement#requestsDirectFrames}. */
+    boolean requestsDirectFrames();
+  }
+
   private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
   private static final int ROUNDS_PER_SPARE_ACKNOWLEDGEMENT = 20;
 
@@ -42,7 +50,7 @@ final class AgentService {
   private final RecoveryGate gate;
   private final DiskBudget budget;
   private final ReadService readService;
-  private final Consumer<Frame> frameListener;
+  private final FrameReceiver frameReceiver;
   private final Set<AgentSession> sessions = new LinkedHashSet<>();
   private final LinkScheduler scheduler;
   private long acknowledgementRound;
@@ -55,13 +63,13 @@ final class AgentService {
       DiskBudget budget,
       ReadService readService,
       LinkScheduler scheduler,
-      Consumer<Frame> frameListener) {
+      FrameReceiver frameReceiver) {
     random = platform.random();
     this.writer = writer;
     this.gate = gate;
     this.budget = budget;
     this.readService = readService;
-    this.frameListener = frameListener;
+    this.frameReceiver = frameReceiver;
     this.scheduler = scheduler;
     platform.loop().scheduleRepeatedly(ACKNOWLEDGEMENT_INTERVAL_NANOS, this::sendAcknowledgements);
   }
@@ -101,7 +109,9 @@ final class AgentService {
    */
   private void sendAcknowledgements() {
     boolean includeSpares = acknowledgementRound++ % ROUNDS_PER_SPARE_ACKNOWLEDGEMENT == 0;
-    LinkScheduler.Schedule schedule = scheduler.computeSchedule();
+    LinkScheduler.Schedule schedule =
+        scheduler.updateSchedule(
+            writer.getView().listAssignedSources().stream().map(SourceHistory::agent).toList());
     for (AgentSession session : sessions) {
       if (session.isFenced()) {
         session.connection.close();
@@ -155,7 +165,10 @@ final class AgentService {
                   || writer.isCongested(sequence)
                   || budget.isFull()
                   || (!sequence.isBase() && budget.isReservedForOthers(source, seeding)),
-              budget.getWindowBytes(),
+              frameReceiver.requestsDirectFrames(),
+              !sequence.isBase() && schedule.pausedAgents().contains(agent.name())
+                  ? 0
+                  : budget.getWindowBytes(),
               stored && budget.needsReseed(source),
               sealRequestId,
               !gate.isOpen()));
@@ -164,7 +177,10 @@ final class AgentService {
     @Override
     public void onMessage(Message message) {
       switch (message) {
-        case Frame frame when ownsSequence(frame.sequence()) -> frameListener.accept(frame);
+        case Frame frame when ownsSequence(frame.sequence()) ->
+            frameReceiver.acceptFrame(frame, true);
+        case DirectFrame(Frame frame) when ownsSequence(frame.sequence()) ->
+            frameReceiver.acceptFrame(frame, false);
         case AgentReport report -> {
           subscribed = true;
           spare = report.state() == AgentState.SPARE;

@@ -109,11 +109,11 @@ public final class Standby {
         new Compactor(platform, disk, layout, writer, readService, scrubber, budget);
     repairer = new Repairer(platform, writer, budget);
     gate = new RecoveryGate(platform.loop(), writer, config.listPeers(self).size());
-    LinkScheduler scheduler = new LinkScheduler(platform.clock(), writer);
+    LinkScheduler scheduler = new LinkScheduler(platform.clock(), config.getEpochInterval());
     groups = new GroupService(platform, writer, scheduler, this::listSealedTimelines);
     agents =
         new AgentService(
-            platform, writer, gate, budget, readService, scheduler, this::acceptAgentFrame);
+            platform, writer, gate, budget, readService, scheduler, new AgentFrameReceiver());
     coordinators = new CoordinatorService(platform, self.name(), writer, gate, groups);
     Hello hello = Hello.create(config, Role.STANDBY, self.name());
     catalog =
@@ -251,12 +251,6 @@ public final class Standby {
     }
   }
 
-  private void acceptAgentFrame(Frame frame) {
-    if (acceptFrame(frame)) {
-      Peer.forwardFrame(frame, peers.values());
-    }
-  }
-
   /** Stores {@code frame} if there is space, and returns whether it is intact. */
   private boolean acceptFrame(Frame frame) {
     if (!Frames.hasValidChecksum(frame)) {
@@ -268,6 +262,20 @@ public final class Standby {
       writer.offerFrame(frame);
     }
     return true;
+  }
+
+  private final class AgentFrameReceiver implements AgentService.FrameReceiver {
+    @Override
+    public void acceptFrame(Frame frame, boolean needsForwarding) {
+      if (Standby.this.acceptFrame(frame) && needsForwarding) {
+        Peer.forwardFrame(frame, peers.values());
+      }
+    }
+
+    @Override
+    public boolean requestsDirectFrames() {
+      return Peer.isOverloadedByFailure(peers.values());
+    }
   }
 
   /** A connection from a standby of any group. */

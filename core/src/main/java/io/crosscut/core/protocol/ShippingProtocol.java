@@ -81,9 +81,12 @@ public sealed interface ShippingProtocol extends Message {
    *
    * @param sequence that base, or else the deltas of the source's newest generation
    * @param hasBase the node has a complete base of that generation
-   * @param oldestSendingEpoch the oldest epoch that any other working agent still has to send
+   * @param oldestSendingEpoch the oldest epoch that any other working agent still has to send, plus
+   *     any further lead that the node allows
    * @param backloggedCount the agents that have, or may have, a backlog of about the oldest epochs
    * @param diskCongested the node is full, or receives frames faster than it can store them
+   * @param requestsDirectFrames another node has failed, and this one cannot forward its increased
+   *     share
    * @param windowBytes what the agent may have in flight without filling the reserve for compaction
    * @param requestsReseed the node is full of data that completes no cut, and that a new generation
    *     would let it delete
@@ -100,11 +103,15 @@ public sealed interface ShippingProtocol extends Message {
       long oldestSendingEpoch,
       int backloggedCount,
       boolean diskCongested,
+      boolean requestsDirectFrames,
       long windowBytes,
       boolean requestsReseed,
       long sealRequestId,
       boolean recovering)
       implements ShippingProtocol {}
+
+  /** A frame that the agent sends to every working node, so that none forwards it. */
+  record DirectFrame(Frame frame) implements ShippingProtocol {}
 
   /** Precedes the refusal of an agent whose timeline a planned switchover has ended. */
   record TimelineSealed() implements ShippingProtocol {}
