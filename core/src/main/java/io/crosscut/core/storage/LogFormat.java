@@ -1,5 +1,8 @@
 package io.crosscut.core.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.core.codec.ByteWriter;
 import io.crosscut.core.codec.Hashes;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.DiskFile;
@@ -16,11 +19,16 @@ import java.util.regex.Pattern;
  * The layout of a {@link RecordLog}. A segment file is named after the position of its first entry,
  * and holds a header (magic, version, fingerprint of the preceding entry) and whole entries. An
  * entry is: body length, body, fingerprint, checksum. Positions count entry bytes only.
+ *
+ * <p>If the last segment is a reused file, an end mark and stale bytes follow its entries.
  */
 final class LogFormat {
   static final int ENTRY_HEADER_BYTES = Integer.BYTES;
   static final int ENTRY_TRAILER_BYTES = Long.BYTES + Integer.BYTES;
 
+  static final int END_MARK_BYTES = ENTRY_HEADER_BYTES + Long.BYTES;
+
+  private static final int PAGE_BYTES = 4096;
   private static final FileFormat FORMAT = new FileFormat("XLOG", 1);
   private static final int SEGMENT_HEADER_BYTES = FileFormat.HEADER_BYTES + Long.BYTES;
   private static final Pattern SEGMENT_NAME = Pattern.compile("(\\d{19})\\.log");
@@ -62,9 +70,46 @@ final class LogFormat {
   /** Creates a segment atomically, so that a segment with an incomplete header never exists. */
   static void createSegment(Disk disk, Path directory, long basePosition, long fingerprint)
       throws IOException {
-    ByteBuffer header =
-        ByteBuffer.allocate(SEGMENT_HEADER_BYTES).put(FORMAT.encodeHeader()).putLong(fingerprint);
-    AtomicFiles.replace(disk, getSegmentPath(directory, basePosition), header.flip());
+    AtomicFiles.replace(
+        disk, getSegmentPath(directory, basePosition), encodeHeader(fingerprint).asByteBuffer());
+  }
+
+  /**
+   * Acts like {@link #createSegment} by renaming {@code file}, which keeps its size and directory.
+   */
+  static void reuseAsSegment(Disk disk, Path file, long basePosition, long fingerprint)
+      throws IOException {
+    try (DiskFile segment = disk.openForWriting(file)) {
+      ByteWriter content = encodeHeader(fingerprint);
+      content.writeBytes(
+          encodePaddedEndMark(basePosition, SEGMENT_HEADER_BYTES, segment.getSize()));
+      segment.write(content.asByteBuffer(), 0);
+      segment.sync();
+    }
+    Path directory = requireNonNull(file.getParent());
+    disk.rename(file, getSegmentPath(directory, basePosition));
+    disk.syncDirectory(directory);
+  }
+
+  /** Returns a body length of 0 and a hash of {@code position}, which damage does not produce. */
+  static ByteBuffer encodeEndMark(long position) {
+    return ByteBuffer.allocate(END_MARK_BYTES)
+        .putLong(ENTRY_HEADER_BYTES, Hashes.extendChain(position, -1) | 1);
+  }
+
+  /**
+   * Returns the end mark for {@code fileOffset} with zeros up to the end of a page, which the
+   * kernel then need not read first. The result does not extend a file of {@code fileBytes}.
+   */
+  static ByteBuffer encodePaddedEndMark(long position, long fileOffset, long fileBytes) {
+    int paddedBytes = END_MARK_BYTES + Math.floorMod(-fileOffset - END_MARK_BYTES, PAGE_BYTES);
+    return ByteBuffer.allocate(paddedBytes)
+        .put(encodeEndMark(position))
+        .slice(0, (int) Math.min(paddedBytes, fileBytes - fileOffset));
+  }
+
+  private static ByteWriter encodeHeader(long fingerprint) {
+    return new ByteWriter().writeBytes(FORMAT.encodeHeader()).writeLong(fingerprint);
   }
 
   static DiskFile openSegment(Disk disk, Path directory, long basePosition) throws IOException {

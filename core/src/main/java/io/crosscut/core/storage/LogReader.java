@@ -1,5 +1,7 @@
 package io.crosscut.core.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.codec.Hashes;
 import io.crosscut.core.platform.Disk;
@@ -127,7 +129,7 @@ public final class LogReader implements Closeable {
    */
   public synchronized long readEntryPrefix(long position, ByteBuffer prefix) throws IOException {
     int length = readBodyLength(position);
-    readBytes(position + LogFormat.ENTRY_HEADER_BYTES, prefix);
+    readUnverifiedBytes(position + LogFormat.ENTRY_HEADER_BYTES, prefix);
     return position + LogFormat.getEntryBytes(length);
   }
 
@@ -137,7 +139,7 @@ public final class LogReader implements Closeable {
       return 0;
     }
     ByteBuffer fingerprint = ByteBuffer.allocate(Long.BYTES);
-    readBytes(endPosition - LogFormat.ENTRY_TRAILER_BYTES, fingerprint);
+    readUnverifiedBytes(endPosition - LogFormat.ENTRY_TRAILER_BYTES, fingerprint);
     return fingerprint.getLong(0);
   }
 
@@ -166,7 +168,26 @@ public final class LogReader implements Closeable {
       return 0;
     }
     long basePosition = basePositions.last();
-    return getSegment(basePosition).file().getSize() - LogFormat.getFileOffset(basePosition, 0);
+    long fileEndPosition =
+        getSegment(basePosition).file().getSize() - LogFormat.getFileOffset(basePosition, 0);
+    // The mark is tested before the entry, because a running writer replaces the one with the
+    // other.
+    long position = basePosition;
+    while (position < fileEndPosition && !hasEndMark(position, fileEndPosition)) {
+      long nextPosition = scanEntries(position, _ -> {});
+      if (nextPosition == position) {
+        return fileEndPosition;
+      }
+      position = nextPosition;
+    }
+    return position;
+  }
+
+  private boolean hasEndMark(long position, long fileEndPosition) throws IOException {
+    int byteCount = (int) Math.min(LogFormat.END_MARK_BYTES, fileEndPosition - position);
+    ByteBuffer stored = ByteBuffer.allocate(byteCount);
+    readBytes(position, stored);
+    return stored.flip().equals(LogFormat.encodeEndMark(position).limit(byteCount));
   }
 
   /** Returns the position of the first segment that starts after {@code position}. */
@@ -185,6 +206,15 @@ public final class LogReader implements Closeable {
       throw createCorruptionError(position, "entry length " + length + " is out of range");
     }
     return length;
+  }
+
+  /** An open segment can have become a later one, but only after it has lost its name. */
+  private void readUnverifiedBytes(long position, ByteBuffer destination) throws IOException {
+    readBytes(position, destination);
+    if (!disk.exists(
+        LogFormat.getSegmentPath(directory, requireNonNull(basePositions.floor(position))))) {
+      throw createCorruptionError(position, "its segment was trimmed");
+    }
   }
 
   private void readBytes(long position, ByteBuffer destination) throws IOException {
