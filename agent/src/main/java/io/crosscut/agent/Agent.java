@@ -62,16 +62,7 @@ public final class Agent {
   /** Starts an agent, as a spare if another process is running it. Call it on the event loop. */
   public static Agent start(Platform platform, ClusterConfig config, String name, Source source) {
     Agent agent = new Agent(platform, config, config.getAgent(name), source);
-    platform
-        .loop()
-        .scheduleRepeatedly(
-            SPARE_REPORT_INTERVAL_NANOS,
-            () -> {
-              if (!agent.isActive()) {
-                agent.sendReport();
-              }
-            });
-
+    agent.scheduleSpareReport();
     agent.awaitOwnership(true);
     return agent;
   }
@@ -87,6 +78,19 @@ public final class Agent {
    */
   public void updateConfig(ClusterConfig edited) {
     groups.updateConfig(edited);
+  }
+
+  private void scheduleSpareReport() {
+    platform
+        .loop()
+        .schedule(
+            SPARE_REPORT_INTERVAL_NANOS,
+            () -> {
+              if (!isActive()) {
+                sendReport();
+                scheduleSpareReport();
+              }
+            });
   }
 
   private void awaitOwnership(boolean firstAttempt) {

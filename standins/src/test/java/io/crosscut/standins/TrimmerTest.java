@@ -244,7 +244,10 @@ final class TrimmerTest {
   private static void assertNothingRetained(SimulatedStandin standin) throws IOException {
     assertThat(standin.listStoredBlobIds())
         .containsExactlyInAnyOrderElementsOf(standin.listLiveBlobIds());
-    assertThat(standin.listNames("log")).hasSize(1);
+    assertThat(standin.listNames("log")).filteredOn(name -> !name.endsWith(".spare")).hasSize(1);
+    assertThat(standin.listNames("log"))
+        .filteredOn(name -> name.endsWith(".spare"))
+        .hasSizeLessThanOrEqualTo(3);
     assertThat(standin.listNames("uploads")).isEmpty();
     assertThat(standin.listNames("snapshots")).isEmpty();
   }

@@ -3,6 +3,7 @@ package io.crosscut.core.frame;
 import io.crosscut.core.codec.ByteWriter;
 import io.crosscut.core.frame.Transfer.BlobTransfer;
 import io.crosscut.core.frame.Transfer.FrameTransfer;
+import io.crosscut.core.protocol.ShippingProtocol.Compression;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.source.BlobReference;
 import io.crosscut.core.source.MarkerEntry;
@@ -28,7 +29,7 @@ public final class DeltaEncoder implements RecordSink {
   private long recordCount;
   private long recordBytes;
   private long blobBytes;
-  private boolean minimizesSize;
+  private Compression compression = Compression.LZ4;
 
   /** Starts with the delta after {@code previous}, or with the sequence's first if it is null. */
   public DeltaEncoder(SequenceId sequence, long session, @Nullable DeltaManifest previous) {
@@ -57,7 +58,7 @@ public final class DeltaEncoder implements RecordSink {
 
   /** Makes the next record frames smaller or cheaper. */
   public void setMinimizesSize(boolean value) {
-    minimizesSize = value;
+    compression = value ? Compression.ZSTD : Compression.LZ4;
   }
 
   public int getTransferCount() {
@@ -88,7 +89,7 @@ public final class DeltaEncoder implements RecordSink {
               recordFrameCount++,
               frameContent.getArray(),
               frameContent.getSize(),
-              minimizesSize);
+              compression);
       transfers.add(new FrameTransfer(epoch, frame));
       frameContent.clear();
     }

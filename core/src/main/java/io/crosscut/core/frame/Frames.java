@@ -32,37 +32,34 @@ public final class Frames {
   /** Creates a frame from the first {@code length} bytes of {@code content}. */
   public static Frame encode(
       SequenceId sequence, FrameSetId set, int index, byte[] content, int length) {
-    return encode(sequence, set, index, content, length, false);
+    return encode(sequence, set, index, content, length, Compression.LZ4);
   }
 
-  /**
-   * With {@code minimizesSize}, uses zstd instead of LZ4, at up to twice the cost. See
-   * journal/compression.md.
-   */
+  /** Uses {@code preferred}, unless the content does not shrink. See journal/compression.md. */
   static Frame encode(
       SequenceId sequence,
       FrameSetId set,
       int index,
       byte[] content,
       int length,
-      boolean minimizesSize) {
+      Compression preferred) {
     byte[] compressed = SCRATCH.get();
-    int maxBytes =
-        minimizesSize
-            ? Math.toIntExact(Zstd.compressBound(length))
-            : COMPRESSOR.maxCompressedLength(length);
+    // Either compressor adds less than this to content that does not shrink.
+    int maxBytes = length + length / 128 + 1024;
     if (compressed.length < maxBytes) {
       compressed = new byte[maxBytes];
     }
     int compressedBytes =
-        minimizesSize
-            ? Math.toIntExact(
-                Zstd.compressByteArray(
-                    compressed, 0, compressed.length, content, 0, length, ZSTD_LEVEL))
-            : COMPRESSOR.compress(content, 0, length, compressed, 0);
+        switch (preferred) {
+          case NONE -> length;
+          case LZ4 -> COMPRESSOR.compress(content, 0, length, compressed, 0);
+          case ZSTD ->
+              Math.toIntExact(
+                  Zstd.compressByteArray(
+                      compressed, 0, compressed.length, content, 0, length, ZSTD_LEVEL));
+        };
     boolean shrinks = compressedBytes < length;
-    Compression compression =
-        !shrinks ? Compression.NONE : minimizesSize ? Compression.ZSTD : Compression.LZ4;
+    Compression compression = shrinks ? preferred : Compression.NONE;
     byte[] payload =
         shrinks ? Arrays.copyOf(compressed, compressedBytes) : Arrays.copyOf(content, length);
     return new Frame(

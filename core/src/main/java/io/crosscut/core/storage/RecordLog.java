@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An append-only log of checksummed entries in segment files, with one writing thread. Service
@@ -54,6 +55,10 @@ public final class RecordLog implements Closeable {
   private int directBufferBytes;
   private boolean preallocates;
   private long zeroedPosition;
+  private @Nullable SpareSegments spares;
+
+  /** The end of the earlier content of a reused segment. */
+  private long reusedEndPosition;
 
   /**
    * Opens or creates the log, passes the entries from {@code replayPosition} to {@code visitor},
@@ -138,6 +143,14 @@ public final class RecordLog implements Closeable {
    */
   public void preallocate() {
     preallocates = true;
+  }
+
+  /**
+   * Overwrites trimmed segments instead of deleting them, for a log that is trimmed as fast as it
+   * grows. It cannot be combined with {@link #bypassCache()} or {@link #preallocate}.
+   */
+  public void reuseSegments() throws IOException {
+    spares = new SpareSegments(disk, directory, segmentBytes);
   }
 
   /**
@@ -226,16 +239,19 @@ public final class RecordLog implements Closeable {
   public void trimBefore(long position) throws IOException {
     while (basePositions.size() > 1
         && requireNonNull(basePositions.higher(basePositions.first())) <= position) {
-      disk.delete(LogFormat.getSegmentPath(directory, basePositions.removeFirst()));
+      Path path = LogFormat.getSegmentPath(directory, basePositions.removeFirst());
       // One at a time: a crash must not leave an older segment without its successor.
-      disk.syncDirectory(directory);
+      if (spares == null || !spares.tryAddSegment(path)) {
+        disk.delete(path);
+        disk.syncDirectory(directory);
+      }
     }
   }
 
   /** Syncs the log, and appends to a new file from now on. */
   public void startSegment() throws IOException {
     sync();
-    if (zeroedPosition > endPosition) {
+    if (Math.max(zeroedPosition, reusedEndPosition) > endPosition) {
       // A reader notices a new segment when it finds the end of this one.
       segment.truncate(getFileOffset(endPosition));
       segment.sync();
@@ -245,16 +261,27 @@ public final class RecordLog implements Closeable {
       segment.evictCache(getFileOffset(endPosition));
     }
     segment.close();
-    LogFormat.createSegment(disk, directory, endPosition, fingerprint);
+    if (spares == null) {
+      LogFormat.createSegment(disk, directory, endPosition, fingerprint);
+    } else {
+      spares.createSegment(endPosition, fingerprint);
+    }
     segment = disk.openForWriting(LogFormat.getSegmentPath(directory, endPosition));
     basePositions.add(endPosition);
+    reusedEndPosition = endPosition + segment.getSize() - getFileOffset(endPosition);
     if (directBufferBytes > 0) {
       segment.bypassCache(directBufferBytes);
     }
   }
 
   private void writeBufferedEntries() throws IOException {
-    segment.write(unwritten.asByteBuffer(), getFileOffset(endPosition - unwritten.getSize()));
+    long offset = getFileOffset(endPosition - unwritten.getSize());
+    if (endPosition < reusedEndPosition) {
+      unwritten.writeBytes(
+          LogFormat.encodePaddedEndMark(
+              endPosition, getFileOffset(endPosition), getFileOffset(reusedEndPosition)));
+    }
+    segment.write(unwritten.asByteBuffer(), offset);
     unwritten.clear();
     if (preallocates && endPosition > zeroedPosition) {
       writeZeros();
@@ -267,7 +294,8 @@ public final class RecordLog implements Closeable {
   }
 
   private void startSegmentIfFull() throws IOException {
-    if (endPosition - basePositions.last() >= segmentBytes) {
+    // A reused file is filled, because truncating it would free blocks.
+    if (endPosition - basePositions.last() >= segmentBytes && endPosition >= reusedEndPosition) {
       startSegment();
     }
   }

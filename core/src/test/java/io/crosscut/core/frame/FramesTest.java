@@ -34,7 +34,7 @@ class FramesTest {
   void minimizingTheSizeShrinksTextThatHasNoRepetitions() throws IOException {
     byte[] digits = new BigInteger(100_000, new Random(1)).toString().getBytes(UTF_8);
 
-    Frame frame = Frames.encode(SEQUENCE, SET, 0, digits, digits.length, true);
+    Frame frame = Frames.encode(SEQUENCE, SET, 0, digits, digits.length, Compression.ZSTD);
 
     assertThat(frame.compression()).isEqualTo(Compression.ZSTD);
     assertThat(frame.payload().length).isLessThan(digits.length / 2);

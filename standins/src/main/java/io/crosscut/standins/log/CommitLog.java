@@ -91,6 +91,7 @@ public final class CommitLog implements Closeable {
             checkpoint,
             record -> lastTimestamp = record.timestamp());
     try (LogReader reader = new LogReader(disk, getLogDirectory(dataDirectory))) {
+      log.reuseSegments();
       if (control.load(Field.READY) == 0) {
         control.raise(
             Field.OPEN_EPOCH, Math.max(admission.epoch(), readLastMarkerEpoch(config, name) + 1));

@@ -26,6 +26,14 @@ final class JournalingDisk extends ForwardingDisk {
     return new JournalingFile(super.openForWriting(path), path);
   }
 
+  /**
+   * The journal links each file that is deleted, which costs less than copying overwritten bytes.
+   */
+  @Override
+  public boolean hasOtherLinks(Path file) {
+    return true;
+  }
+
   @Override
   public void rename(Path source, Path target) throws IOException {
     recordRelink(target, journal.retainFile(target), formatPath(source));
