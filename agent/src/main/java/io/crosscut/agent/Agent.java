@@ -56,7 +56,7 @@ public final class Agent {
     this.source = source;
     hello = Hello.create(config, Role.AGENT, self.name());
     access = new SourceAccess(platform);
-    groups = new ReplicaGroups(platform, config, hello);
+    groups = new ReplicaGroups(platform, config, hello, progress);
   }
 
   /** Starts an agent, as a spare if another process is running it. Call it on the event loop. */
