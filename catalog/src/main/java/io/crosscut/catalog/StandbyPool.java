@@ -125,11 +125,12 @@ final class StandbyPool {
       Query query,
       Class<T> answerType,
       BlockingQueue<Attempt<T>> finishedAttempts) {
+    Optional<Node> preferred = findPreferredNode(query);
     Node node =
         Collections.min(
             unaskedNodes,
             Comparator.<Node, Boolean>comparing(candidate -> candidate.isSuspected)
-                .thenComparing(candidate -> !isPreferred(candidate, query))
+                .thenComparing(candidate -> !preferred.equals(Optional.of(candidate)))
                 .thenComparingInt(candidate -> candidate.pendingCount.get()));
     unaskedNodes.remove(node);
     Attempt<T> attempt = new Attempt<>(node, node.sendQuery(query, answerType), System.nanoTime());
@@ -138,12 +139,16 @@ final class StandbyPool {
   }
 
   /**
-   * A node's disk reads ahead, so requests that alternate between nodes make each read all data.
+   * Divides the epochs among the nodes that answer quickly. A node's disk reads ahead, so requests
+   * that alternate between nodes make each read all data.
    */
-  private boolean isPreferred(Node node, Query query) {
-    return query instanceof ReadFrames read
-        && !node.isSlow
-        && nodes.indexOf(node) == read.epoch() / EPOCHS_PER_STRIPE % nodes.size();
+  private Optional<Node> findPreferredNode(Query query) {
+    List<Node> fastNodes =
+        nodes.stream().filter(node -> !node.isSuspected && !node.isSlow).toList();
+    return query instanceof ReadFrames read && !fastNodes.isEmpty()
+        ? Optional.of(
+            fastNodes.get(Math.floorMod(read.epoch() / EPOCHS_PER_STRIPE, fastNodes.size())))
+        : Optional.empty();
   }
 
   private static <T> @Nullable Attempt<T> pollAttempt(BlockingQueue<Attempt<T>> attempts)

@@ -3,6 +3,7 @@ package io.crosscut.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.core.UsageException;
+import io.crosscut.core.config.ConfigFiles;
 import io.crosscut.core.tls.Credentials;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -85,6 +86,7 @@ public final class Main {
   public static void main(String[] arguments) {
     if (arguments.length > 0 && EARLY_TLS_COMMANDS.contains(arguments[0])) {
       Credentials.initializeInBackground();
+      ConfigFiles.initializeInBackground();
     }
     // Building the models of all subcommands would add a quarter to the startup time.
     List<Class<?>> selected =

@@ -20,8 +20,8 @@ import java.util.concurrent.Future;
 
 /** Copies blobs from the standbys to one source's storage, several at a time. */
 final class BlobCopier implements AutoCloseable {
-  /** SHA-256 limits one blob to the speed of one core. */
-  private static final int THREAD_COUNT = 8;
+  /** A thread waits for each write and sync, so it takes this many to keep the disk busy. */
+  private static final int THREAD_COUNT = 24;
 
   private static final int MAX_PENDING_READS = 4;
 

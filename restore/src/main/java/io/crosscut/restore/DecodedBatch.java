@@ -1,5 +1,7 @@
 package io.crosscut.restore;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.crosscut.catalog.Futures;
 import io.crosscut.core.codec.ByteWriter;
 import io.crosscut.core.codec.Cbor;
@@ -19,6 +21,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +37,7 @@ final class DecodedBatch implements Closeable {
     final DeltaManifest manifest;
     final List<Frame> frames = new ArrayList<>();
 
-    /** For each record, its stream index and then its hash. */
-    final ByteWriter chainInput = new ByteWriter();
-
+    int recordCount;
     boolean endsDelta;
 
     Segment(DeltaManifest manifest) {
@@ -43,6 +45,15 @@ final class DecodedBatch implements Closeable {
     }
   }
 
+  /** The hashes that decoding passes to the commit. */
+  private static final class HashBuffers {
+    /** For each record, its stream index and then its hash. */
+    final ByteWriter chainInput = new ByteWriter();
+
+    final ByteWriter digestEntries = new ByteWriter();
+  }
+
+  private static final Queue<HashBuffers> IDLE_BUFFERS = new ConcurrentLinkedQueue<>();
   private static final int TARGET_BYTES = 1 << 20;
   private static final int MAX_SEGMENTS = 64;
 
@@ -50,7 +61,7 @@ final class DecodedBatch implements Closeable {
   private final List<Segment> segments = new ArrayList<>();
   private final List<Future<Long>> blobSizes = new ArrayList<>();
   private final @Nullable DigestLog digestLog;
-  private final ByteWriter digestEntries = new ByteWriter();
+  private final HashBuffers buffers = requireNonNullElseGet(IDLE_BUFFERS.poll(), HashBuffers::new);
   private final MutationHasher hasher = new MutationHasher(this::addDigestEntry);
   private long contentBytes;
   private long remainingSkipCount;
@@ -97,12 +108,14 @@ final class DecodedBatch implements Closeable {
    * Decodes all records but the first {@code skipCount}, which are already stored, and returns how
    * many later records are still to be skipped.
    */
-  long decodeFrames(long skipCount, BlobCopier blobCopier) throws IOException {
+  long decodeFrames(long skipCount, BlobCopier blobCopier, byte[] contentBuffer)
+      throws IOException {
     remainingSkipCount = skipCount;
     for (Segment segment : segments) {
       for (Frame frame : segment.frames) {
         RecordBatch.readRecords(
-            Frames.decode(frame),
+            Frames.decode(frame, contentBuffer),
+            frame.contentBytes(),
             (streamIndex, bytes, offset, length) -> {
               if (remainingSkipCount > 0) {
                 remainingSkipCount--;
@@ -134,8 +147,9 @@ final class DecodedBatch implements Closeable {
               + streamCount
               + " streams");
     }
-    segment.chainInput.writeLong(streamIndex);
-    segment.chainInput.writeLong(Hashes.computeHash(bytes, offset, length));
+    segment.recordCount++;
+    buffers.chainInput.writeLong(streamIndex);
+    buffers.chainInput.writeLong(Hashes.computeHash(bytes, offset, length));
     records.acceptRecord(streamIndex, bytes, offset, length);
     if (digestLog != null) {
       MutationReader.visitMutations(bytes, offset, length, hasher.selectStream(streamIndex));
@@ -144,9 +158,9 @@ final class DecodedBatch implements Closeable {
   }
 
   private void addDigestEntry(long keyHigh, long keyLow, long entryHash) {
-    digestEntries.writeLong(keyHigh);
-    digestEntries.writeLong(keyLow);
-    digestEntries.writeLong(entryHash);
+    buffers.digestEntries.writeLong(keyHigh);
+    buffers.digestEntries.writeLong(keyLow);
+    buffers.digestEntries.writeLong(entryHash);
   }
 
   /**
@@ -160,11 +174,10 @@ final class DecodedBatch implements Closeable {
     StreamChains chains = new StreamChains(previous.chains());
     long recordCount = previous.recordCount();
     long nextNumber = previous.nextNumber();
+    ByteBuffer chainInput = buffers.chainInput.asByteBuffer();
     for (Segment segment : segments) {
-      for (ByteBuffer input = segment.chainInput.asByteBuffer(); input.hasRemaining(); ) {
-        chains.addRecordHash((int) input.getLong(), input.getLong());
-        recordCount++;
-      }
+      extendChains(chains, chainInput, segment.recordCount);
+      recordCount += segment.recordCount;
       if (segment.endsDelta) {
         if (!Arrays.equals(
             chains.addMarker(segment.manifest.markerEntry().marker()), segment.manifest.chains())) {
@@ -182,15 +195,29 @@ final class DecodedBatch implements Closeable {
             previous.sequence(), nextNumber, recordCount, chains.copyChains(), byteCount);
     records.commitRecords(Cbor.encode(progress));
     if (digestLog != null) {
-      for (ByteBuffer entries = digestEntries.asByteBuffer(); entries.hasRemaining(); ) {
-        digestLog.addEntry(entries.getLong(), entries.getLong(), entries.getLong());
-      }
+      addDigestEntries(digestLog, buffers.digestEntries.asByteBuffer());
     }
     return progress;
   }
 
+  private static void extendChains(StreamChains chains, ByteBuffer chainInput, int recordCount) {
+    for (int index = 0; index < recordCount; index++) {
+      chains.addRecordHash((int) chainInput.getLong(), chainInput.getLong());
+    }
+  }
+
+  private static void addDigestEntries(DigestLog digestLog, ByteBuffer entries) throws IOException {
+    while (entries.hasRemaining()) {
+      digestLog.addEntry(entries.getLong(), entries.getLong(), entries.getLong());
+    }
+  }
+
+  /** Passes the buffers on to another batch, so it must be called only once. */
   @Override
   public void close() throws IOException {
+    buffers.chainInput.clear();
+    buffers.digestEntries.clear();
+    IDLE_BUFFERS.add(buffers);
     records.close();
   }
 }

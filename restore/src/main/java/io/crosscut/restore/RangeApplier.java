@@ -4,6 +4,7 @@ import io.crosscut.catalog.DataUnavailableException;
 import io.crosscut.catalog.DeltaReader;
 import io.crosscut.catalog.Futures;
 import io.crosscut.catalog.TaskScope;
+import io.crosscut.core.frame.Frames;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.restore.SourceWriter;
 import io.crosscut.restore.RecordFrameReader.FrameGroup;
@@ -11,10 +12,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +32,13 @@ final class RangeApplier implements Closeable {
   private static final int MAX_PENDING_BATCHES = 64;
 
   /** More threads only contend on the profile counters of code that is not yet optimized. */
-  private static final Semaphore DECODER_PERMITS = new Semaphore(8, true);
+  private static final int DECODER_COUNT = 8;
+
+  /** A thread of this process decodes only while it holds one of these. */
+  private static final BlockingQueue<byte[]> CONTENT_BUFFERS =
+      Stream.generate(() -> new byte[2 * Frames.TARGET_BYTES])
+          .limit(DECODER_COUNT)
+          .collect(Collectors.toCollection(LinkedBlockingQueue::new));
 
   private record PendingBatch(DecodedBatch batch, Future<Long> decoding) {}
 
@@ -112,11 +122,12 @@ final class RangeApplier implements Closeable {
 
   private long decodeBatch(DecodedBatch batch, long batchSkipCount)
       throws IOException, InterruptedException {
-    DECODER_PERMITS.acquire();
+    byte[] contentBuffer = CONTENT_BUFFERS.take();
     try {
-      return batch.decodeFrames(batchSkipCount, blobCopier);
+      return batch.decodeFrames(
+          batchSkipCount, blobCopier, Boolean.getBoolean("noReuse") ? new byte[0] : contentBuffer);
     } finally {
-      DECODER_PERMITS.release();
+      CONTENT_BUFFERS.add(contentBuffer);
     }
   }
 

@@ -9,6 +9,7 @@ import io.crosscut.core.storage.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import tools.jackson.databind.JsonNode;
 
 /** Reads and writes {@code crosscut.toml}. */
@@ -17,6 +18,17 @@ public final class ConfigFiles {
   public static final String DEFAULT_TLS_DIRECTORY = "tls";
 
   private ConfigFiles() {}
+
+  /**
+   * Builds the deserializers of {@link #read} on another thread, while a command parses its
+   * arguments.
+   */
+  public static void initializeInBackground() {
+    Thread.ofPlatform()
+        .name("config-loader")
+        .daemon()
+        .start(new FutureTask<>(() -> TomlFiles.MAPPER.readerFor(ClusterConfig.class)));
+  }
 
   /** Returns a valid configuration, or throws a {@link UsageException} that names the key. */
   public static ClusterConfig read(Path file) {

@@ -18,7 +18,12 @@ public final class RecordBatch {
   }
 
   public static void readRecords(byte[] batch, RecordSink sink) throws IOException {
-    ByteReader input = new ByteReader(batch, 0, batch.length);
+    readRecords(batch, batch.length, sink);
+  }
+
+  /** Reads the first {@code byteCount} bytes of {@code batch}. */
+  public static void readRecords(byte[] batch, int byteCount, RecordSink sink) throws IOException {
+    ByteReader input = new ByteReader(batch, 0, byteCount);
     while (input.hasRemaining()) {
       int streamIndex = input.readVarInt();
       if (streamIndex > MAX_STREAM_INDEX) {
