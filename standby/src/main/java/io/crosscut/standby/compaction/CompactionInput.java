@@ -80,8 +80,9 @@ final class CompactionInput {
    */
   boolean readNextFrame(long inputIndex, RecordSink sink) throws IOException {
     if (openManifest == null) {
-      openManifest = readDelta(locateInput(inputIndex)).manifest();
+      // In this order, the entry that the reader caches is the one that locates the frames.
       chains = new StreamChains(readStartChains(inputIndex));
+      openManifest = readDelta(locateInput(inputIndex)).manifest();
       nextFrameIndex = 0;
       readBytes += INPUT_OVERHEAD_BYTES;
     }
