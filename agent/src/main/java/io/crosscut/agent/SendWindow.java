@@ -11,6 +11,7 @@ import io.crosscut.core.net.Dialer;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
+import io.crosscut.core.protocol.ShippingProtocol.DirectFrame;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -203,7 +204,7 @@ final class SendWindow {
         ReplicaGroup.needsDirectFrames(route.link(), progress.hasLongBacklog)
             ? group.selectOtherConnections(frameBytes, route.link())
             : List.of();
-    Message message = frame;
+    Message message = others.isEmpty() ? frame : new DirectFrame(frame);
     route.dialer().send(message);
     others.forEach(dialer -> dialer.send(message));
     progress.sentBytes += (1L + others.size()) * frameBytes;

@@ -123,8 +123,9 @@ final class StandbyLink {
     return timelineSealed;
   }
 
+  /** See {@link Acknowledgement#requestsDirectFrames}. */
   boolean requestsDirectFrames() {
-    return false;
+    return acknowledgement != null && acknowledgement.requestsDirectFrames();
   }
 
   Inventory getInventory() {

@@ -5,12 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
-import io.crosscut.core.topology.SourceHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -69,18 +67,6 @@ final class LinkScheduler {
     maxLeadEpochs = 1 + MAX_FAIR_QUEUE_LEAD.dividedBy(epochInterval);
     reports = new RecentReports<>(clock);
     updatedAtNanos = clock.getMonotonicNanos();
-  }
-
-  private Supplier<List<String>> agentLister = List::of;
-
-  LinkScheduler(Clock clock, StoreWriter writer) {
-    this(clock, Duration.ofMillis(100));
-    agentLister =
-        () -> writer.getView().listAssignedSources().stream().map(SourceHistory::agent).toList();
-  }
-
-  Schedule computeSchedule() {
-    return updateSchedule(agentLister.get());
   }
 
   void addReport(String agent, AgentReport report) {
