@@ -68,3 +68,9 @@ Each new scenario was also run with its fix removed.
 Three expectations changed with the product. In `AuditTest` and `TokenRulesTest`, a late wait for a token of a final cut is [`unproven`](old-source-disks.md), not `saved`;
 both now also require `saved` for a timely one, and `AuditTest` requires it for a new token with one standby down. `StandinClientTest` expects the [new handshake fields](standin-sessions.md).
 The simulation became stricter in three ways: it checks `wait`; a rolled-back source excuses only writes on a later disk than the final cut's; and the old primary must refuse writes in the end.
+
+## Slow forwarding after direct frames
+
+A model that had not written it read the change to `pausesInsteadOfRetransmittingWhileAllForwardingIsSlow`. Verdict: accepted. The third standby is cut off from the
+agents instead of killed, and the shared limit doubles because each frame is then forwarded twice. The assertions are unchanged, and still require a backlog. The old schedule has a
+new test, which allows up to twice the link bytes while forwarding is slow, and in return requires a loss window under 600 ms.

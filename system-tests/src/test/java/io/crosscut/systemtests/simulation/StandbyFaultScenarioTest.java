@@ -108,15 +108,37 @@ final class StandbyFaultScenarioTest {
   }
 
   @Test
-  void pausesInsteadOfRetransmittingWhileAllForwardingIsSlow() {
+  void staysFreshWithDirectFramesWhileTheRemainingPairForwardsSlowly() throws IOException {
     system.getNode("standby-2").getProcess().kill();
+    simulation.runFor(Duration.ofSeconds(1));
+    double faultFreeRatio = measureLinkBytesPerPayloadByte(() -> simulation.runFor(FAULT_DURATION));
+
+    SharedLink link = simulation.getNetwork().limitBandwidth(STANDBYS, STANDBYS, 1_000_000);
+    double slowRatio = measureLinkBytesPerPayloadByte(() -> simulation.runFor(FAULT_DURATION));
+    link.setBytesPerSecond(100_000_000);
+    simulation.runFor(Duration.ofMillis(300));
+    double laterRatio = measureLinkBytesPerPayloadByte(() -> simulation.runFor(FAULT_DURATION));
+
+    assertThat(getMaxLossWindow()).isLessThan(Duration.ofMillis(600));
+    assertThat(slowRatio).isBetween(1.2 * faultFreeRatio, 2 * faultFreeRatio);
+    assertThat(laterRatio).isLessThan(1.05 * faultFreeRatio);
+    system.getNode("standby-2").startIfStopped();
+    long lastEpoch = checker.getSavedEpoch();
+    system.runUntilReplicated(lastEpoch, TIMEOUT);
+    RestoreCheck.checkAllStandbys(system, lastEpoch);
+  }
+
+  @Test
+  void pausesInsteadOfRetransmittingWhileAllForwardingIsSlow() {
+    // The agents lose standby-2, but its peers do not, so they request no direct frames.
+    simulation.getNetwork().partition(system.getPrimary().hosts, List.of("standby-2"));
     simulation.runFor(Duration.ofSeconds(1));
     double faultFreeRatio = measureLinkBytesPerPayloadByte(() -> simulation.runFor(FAULT_DURATION));
     double ratio =
         measureLinkBytesPerPayloadByte(
             () -> {
               SharedLink link =
-                  simulation.getNetwork().limitBandwidth(STANDBYS, STANDBYS, 1_000_000);
+                  simulation.getNetwork().limitBandwidth(STANDBYS, STANDBYS, 2_000_000);
               simulation.runFor(FAULT_DURATION);
               link.setBytesPerSecond(100_000_000);
               simulation.runFor(Duration.ofSeconds(1));
