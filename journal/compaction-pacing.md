@@ -52,3 +52,4 @@ The three standbys together used 4.9 cores in that run, so the threads mostly wa
 to a sorted run and read again, which with three standbys is about 1 GB/s on top of the backup. A disk for each standby
 is the next measurement. The next design would read the deltas newest first, and drop overwritten keys and trimmed
 messages before they reach a run.
+[compaction-throughput.md](compaction-throughput.md) continues with it.

@@ -12,8 +12,8 @@ Determinism pays three times. A compaction that was killed starts again and skip
 the rest of a half-built base from a peer. And a restore can read each frame from any node. `CompactionTest` builds one
 base directly and through three earlier bases, and compares the bytes.
 
-The old base passes through the sorter like a delta, although it is sorted already. That costs one more temporary copy
-of it, and saves a second kind of merge input.
+At first the old base passed through the sorter like a delta, although it is sorted already. That saved a second kind of
+merge input, and was [too slow for the peak](compaction-throughput.md).
 
 ## Holds
 
