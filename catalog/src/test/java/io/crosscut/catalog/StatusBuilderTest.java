@@ -91,13 +91,8 @@ class StatusBuilderTest {
   @BeforeEach
   void createConfig() {
     config =
-        new ClusterConfig(
+        ClusterConfig.createWithDefaults(
             new UUID(1, 1),
-            null,
-            null,
-            null,
-            null,
-            null,
             List.of(),
             IntStream.range(0, 3)
                 .mapToObj(
@@ -113,9 +108,7 @@ class StatusBuilderTest {
                             null))
                 .toList(),
             List.of(),
-            List.of(),
-            null,
-            null);
+            List.of());
   }
 
   @Test
