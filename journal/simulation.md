@@ -261,3 +261,9 @@ times out while no epoch opens.
 
 Seeds 1 to 100,000 all passed on the final code: 9.4 billion events and 8.5 million cuts, in under six minutes on 320 cores. The earlier fixes were made for
 failures in this same range, so other seeds may still find something.
+
+## A range that no fix was made for
+
+Seeds 200,001 to 212,500 all passed with the [stricter checker](test-changes.md#restoring-the-lost-strictness): 1.2 billion events and 1.07 million cuts. They ran in three parts
+while the code changed; the last 4,000 ran on b019e72. A further 1,600 runs on earlier commits passed too. They were limited to source disk losses, promotions, filling standbys and related faults, with 2,017 diverged sources and 1,345 promotions.
+Earlier ranges of 100,000 had two to seventeen failures, so this smaller one can have missed such a bug.
