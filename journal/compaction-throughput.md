@@ -23,7 +23,7 @@ The earlier guess was that the threads only waited for the disk. `scripts/benchm
 |---|---|
 | Read the deltas newest first, and drop what a newer one has overwritten or trimmed | The filter holds 8 MiB of exact keys. When it is full it only misses, and the sort removes the rest |
 | Merge the old base instead of sorting it again | Saves a temporary copy. The order is verified instead |
-| Radix sort of `long` values, and a tree of two-way merges | `VarHandle` reads in the comparator were 8 to 10% of all samples |
+| Radix sort of `long` values, and a tree of two-way merges | `VarHandle` reads in the comparator were 7 to 8% of all samples |
 | Merge passes, trimmed bases and skipped parts in bounded steps | Each used to be one unpaced step, of terabytes at a retention of one day |
 
 For each second of deltas, on one thread, with `scripts/benchmark-base-builder small|growing 4 DIRECTORY`:
@@ -74,8 +74,11 @@ peak. So a `DeltaEntry` now lists the sizes of its frames, which saves reading e
 | Final | `56 1333 growing` | 183 | 165 | 217 | Idle between compactions |
 
 Compaction now keeps up with the peak, but three standbys saturate the one disk, and **the rise of 25 to 50% misses the limit there**.
-At a third of the peak that disk carries what one standby's own would carry at the peak, and the rise is 4 and 11%. A disk for
-each standby was not measured.
+At a third of the peak that disk carries what one standby's own would carry at the peak, and the rise is 4 and 11%.
+
+On [separate machines](../docs/scaling.md), with six cores and a disk for each standby (e21b67c), the `small` workload ran for 100 s at the peak. Disk use levelled off
+after 35 s between 2.4 and 3.9 GB, and the three standbys used 5.4 cores against about 3.3 without compaction. The p99 was 212 ms, and was not
+split by compaction. Runs without compaction on other days had 166 to 262 ms.
 
 The worst seconds coincided with deletions, when the file system discarded 2 to 3 GB at once. Expired segments are now renamed and
 truncated by 8 MiB at a time, unless half of the disk limit is used or they have other hard links. That time counts as compaction. Smaller

@@ -21,7 +21,7 @@ traced every 100 ms. There were three limits, one behind the other.
 | With read-ahead | 165 | 158 | 184 | 8.0 s | All hold |
 | **With a window of at most 32 MiB (ed904cd)**, on tmpfs and without CPU priority | Not traced | Not traced | Not traced | 10.5 s | All hold |
 
-The threads alone, with the old window, gave about 100 MB/s for objects and 85 for the queue in a shorter run on tmpfs. The tolerance was not
+The threads alone, with the old window, gave 59 MB/s for objects and 58 for the queue in a shorter run on tmpfs. The tolerance was not
 measured without them. The smaller window was meant to lower the agent's RSS of 527 MB, and did not: 549 MB.
 
 Small records are now limited by the one thread that iterates RocksDB. Reading streams in parallel would need unbounded buffers, because a

@@ -69,19 +69,9 @@ class VerifierTest {
       StandbyConfig standby =
           new StandbyConfig(NAME, ports.allocateAddress(), null, directory, null);
       ClusterConfig config =
-          new ClusterConfig(
-              UUID.randomUUID(),
-              null,
-              null,
-              null,
-              null,
-              null,
-              List.of(),
-              List.of(standby),
-              List.of(),
-              List.of(),
-              null,
-              new TlsConfig(directory, null));
+          ClusterConfig.createWithDefaults(
+                  UUID.randomUUID(), List.of(), List.of(standby), List.of(), List.of())
+              .withTls(new TlsConfig(directory, null));
       CertificateAuthority.issueMissing(config);
       Platform server =
           loop.createPlatform(

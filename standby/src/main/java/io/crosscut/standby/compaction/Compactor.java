@@ -58,23 +58,6 @@ public final class Compactor {
 
   public Compactor(
       Platform platform,
-      StoreLayout layout,
-      StoreWriter writer,
-      ReadService readService,
-      Scrubber scrubber,
-      DiskBudget budget) {
-    this(
-        platform,
-        new DeferredDeletionDisk(platform.disk(), layout),
-        layout,
-        writer,
-        readService,
-        scrubber,
-        budget);
-  }
-
-  public Compactor(
-      Platform platform,
       DeferredDeletionDisk disk,
       StoreLayout layout,
       StoreWriter writer,
