@@ -14,12 +14,18 @@ final class FrameSender {
   private final ReplicaGroup group;
   private final SendWindow window;
   private final BackgroundLimit backgroundLimit = new BackgroundLimit();
+
+  /** Detects a queue on the link alone; {@link #backgroundLimit} also counts that of forwarding. */
+  private final BackgroundLimit linkQueueDetector = new BackgroundLimit();
+
+  private final ClusterProgress progress;
   private @Nullable ShippingSession session;
   private long queueingNanos;
 
   FrameSender(SourceContext context, ReplicaGroup group) {
     this.group = group;
-    window = new SendWindow(context.platform().clock(), group, context.progress());
+    progress = context.progress();
+    window = new SendWindow(context.platform().clock(), group, progress);
   }
 
   SendWindow getWindow() {
@@ -80,6 +86,8 @@ final class FrameSender {
     group.countSilence(INTERVAL_NANOS);
     backgroundLimit.updateLimit(
         INTERVAL_NANOS, group.findLoadedRoundTripNanos(), window.getByteCount());
+    linkQueueDetector.updateLimit(INTERVAL_NANOS, group.findRoundTripNanos(), 0);
+    group.updateLinkLoad(INTERVAL_NANOS, linkQueueDetector.isQueueing(), progress.hasLongBacklog);
     group.getLinks().forEach(StandbyLink::refreshRoundTrip);
     boolean queueing = backgroundLimit.isQueueing() || !window.hasCapacity(SendWindow.MAX_BYTES);
     long stepNanos = session != null && session.isReading() ? -INTERVAL_NANOS : INTERVAL_NANOS;

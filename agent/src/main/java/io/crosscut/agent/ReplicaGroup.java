@@ -14,6 +14,7 @@ import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -41,8 +42,12 @@ final class ReplicaGroup {
   /** Exceeds the round trip, so that a node still has frames to forward when sending resumes. */
   private static final long MAX_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(150);
 
+  private static final long MIN_SPARE_CAPACITY_NANOS = MILLISECONDS.toNanos(200);
+
   private final List<StandbyLink> links;
   private final StripeSelector<Route> routeSelector;
+  private boolean hasLongBacklog;
+  private long spareCapacityNanos;
 
   ReplicaGroup(List<StandbyLink> links) {
     this.links = links;
@@ -220,15 +225,11 @@ final class ReplicaGroup {
    * that the other two get every frame without it. A frame that no node has waits while the
    * remaining nodes are behind with forwarding or storing.
    */
-  Optional<Route> selectRoute(
-      int frameBytes, Predicate<StandbyLink> lacksFrame, boolean hasLongBacklog) {
+  Optional<Route> selectRoute(int frameBytes, Predicate<StandbyLink> lacksFrame) {
     List<StandbyLink> candidates = new ArrayList<>(links);
     candidates.removeIf(
         link -> isSilent(link) || link.getDataDialers().stream().noneMatch(Dialer::isConnected));
-    Optional<StandbyLink> slowLink =
-        candidates.size() > QUORUM
-            ? findSlowLink(hasLongBacklog ? BACKLOG_SLOW_NODE_MARGIN_NANOS : SLOW_NODE_MARGIN_NANOS)
-            : Optional.empty();
+    Optional<StandbyLink> slowLink = candidates.size() > QUORUM ? findSlowLink() : Optional.empty();
     boolean stored = candidates.removeIf(lacksFrame.negate());
     if (candidates.size() > 1) {
       slowLink.ifPresent(candidates::remove);
@@ -237,7 +238,7 @@ final class ReplicaGroup {
       candidates.removeIf(
           link ->
               (link.getForwardingDelayNanos() > MAX_FORWARDING_DELAY_NANOS
-                      && !needsDirectFrames(link, hasLongBacklog))
+                      && !needsDirectFrames(link))
                   || link.getAcknowledgement().orElseThrow().diskCongested());
     }
     return routeSelector.selectStripe(frameBytes, route -> candidates.contains(route.link()));
@@ -261,14 +262,30 @@ final class ReplicaGroup {
     return dialers;
   }
 
-  /** A long backlog suggests that the link has no capacity for further copies. */
-  static boolean needsDirectFrames(StandbyLink link, boolean hasLongBacklog) {
-    return link.requestsDirectFrames() && !hasLongBacklog;
+  /** Records the load of the link, {@code elapsedNanos} after the last call. */
+  void updateLinkLoad(long elapsedNanos, boolean queueing, boolean longBacklog) {
+    hasLongBacklog = longBacklog;
+    spareCapacityNanos = queueing || longBacklog ? 0 : spareCapacityNanos + elapsedNanos;
   }
 
-  private Optional<StandbyLink> findSlowLink(long marginNanos) {
-    return links.stream()
-        .filter(link -> link.getRecentDelayNanos() > marginNanos)
-        .max(Comparator.comparingLong(StandbyLink::getRecentDelayNanos));
+  /** Returns whether {@code link} requests direct frames, and the link has capacity for them. */
+  boolean needsDirectFrames(StandbyLink link) {
+    return link.requestsDirectFrames() && spareCapacityNanos >= MIN_SPARE_CAPACITY_NANOS;
+  }
+
+  /**
+   * Returns a failed node, or else the first slow one of the two slowest. A slow connection delays
+   * both of its nodes, and all agents must leave out the same one. See journal/direct-frames.md.
+   */
+  private Optional<StandbyLink> findSlowLink() {
+    long marginNanos = hasLongBacklog ? BACKLOG_SLOW_NODE_MARGIN_NANOS : SLOW_NODE_MARGIN_NANOS;
+    Comparator<StandbyLink> byDelay = Comparator.comparingLong(StandbyLink::getRecentDelayNanos);
+    StandbyLink fastest = Collections.min(links, byDelay);
+    StandbyLink slowest = Collections.max(links, byDelay);
+    return slowest.hasFailedRecently()
+        ? Optional.of(slowest)
+        : links.stream()
+            .filter(link -> !link.equals(fastest) && link.getRecentDelayNanos() > marginNanos)
+            .findFirst();
   }
 }

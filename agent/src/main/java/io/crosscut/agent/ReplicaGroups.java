@@ -35,10 +35,6 @@ final class ReplicaGroups {
   private int configuredGroup;
   private @Nullable SourceHistory source;
 
-  ReplicaGroups(Platform platform, ClusterConfig config, Hello hello) {
-    this(platform, config, hello, new ClusterProgress());
-  }
-
   ReplicaGroups(Platform platform, ClusterConfig config, Hello hello, ClusterProgress progress) {
     this.platform = platform;
     this.hello = hello;

@@ -181,10 +181,7 @@ final class SendWindow {
     for (int remaining = unsentFrames.size(); remaining > 0; remaining--) {
       PendingFrame pending = unsentFrames.removeFirst();
       Optional<Route> route =
-          group.selectRoute(
-              pending.frame.payload().length,
-              link -> !pending.isStoredBy(link),
-              progress.hasLongBacklog);
+          group.selectRoute(pending.frame.payload().length, link -> !pending.isStoredBy(link));
       if (route.isEmpty()) {
         unsentFrames.addLast(pending);
         continue;
@@ -201,7 +198,7 @@ final class SendWindow {
   private void sendFrame(Frame frame, Route route) {
     int frameBytes = frame.payload().length;
     List<Dialer> others =
-        ReplicaGroup.needsDirectFrames(route.link(), progress.hasLongBacklog)
+        group.needsDirectFrames(route.link())
             ? group.selectOtherConnections(frameBytes, route.link())
             : List.of();
     Message message = others.isEmpty() ? frame : new DirectFrame(frame);

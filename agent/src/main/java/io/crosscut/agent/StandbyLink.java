@@ -192,6 +192,10 @@ final class StandbyLink {
     recentDelayNanos = Math.max(recentDelayNanos, Math.min(nanos, MAX_DELAY_NANOS));
   }
 
+  boolean hasFailedRecently() {
+    return recentDelayNanos > MAX_DELAY_NANOS;
+  }
+
   void recordFailure() {
     recentDelayNanos = FAILURE_DELAY_NANOS;
   }

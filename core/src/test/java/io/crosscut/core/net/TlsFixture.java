@@ -42,19 +42,13 @@ final class TlsFixture implements Closeable {
 
   ClusterConfig createCluster(UUID clusterId, Path directory) throws IOException {
     ClusterConfig cluster =
-        new ClusterConfig(
-            clusterId,
-            null,
-            null,
-            null,
-            null,
-            null,
-            List.of(),
-            List.of(new StandbyConfig("server", address, null, directory, null)),
-            List.of(),
-            List.of(new AgentConfig("client", "source", directory)),
-            null,
-            new TlsConfig(directory, null));
+        ClusterConfig.createWithDefaults(
+                clusterId,
+                List.of(),
+                List.of(new StandbyConfig("server", address, null, directory, null)),
+                List.of(),
+                List.of(new AgentConfig("client", "source", directory)))
+            .withTls(new TlsConfig(directory, null));
     CertificateAuthority.issueMissing(cluster);
     return cluster;
   }
