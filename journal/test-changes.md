@@ -74,3 +74,11 @@ The simulation became stricter in three ways: it checks `wait`; a rolled-back so
 A model that had not written it read the change to `pausesInsteadOfRetransmittingWhileAllForwardingIsSlow`. Verdict: accepted. The third standby is cut off from the
 agents instead of killed, and the shared limit doubles because each frame is then forwarded twice. The assertions are unchanged, and still require a backlog. The old schedule has a
 new test, which allows up to twice the link bytes while forwarding is slow, and in return requires a loss window under 600 ms.
+
+## Segment reuse
+
+A model that had not written e21b67c read it. `TrimmerTest.assertNothingRetained` now allows three spare files beside the one segment. Verdict: accepted.
+It still requires exactly one segment and no other file, and three is the product's own limit.
+
+The reading found one regression. Recovery compared the checkpoint with the file's size, so a state that is newer than a reused log was accepted, and stale
+bytes became part of the log. `ReusedLogRecoveryTest` fails without the comparison with the end mark.

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 public final class DamagedLogException extends CorruptDataException {
   private final long position;
 
-  DamagedLogException(Path directory, long position) {
+  public DamagedLogException(Path directory, long position) {
     super("log " + directory + " is damaged or incomplete at position " + position);
     this.position = position;
   }
