@@ -264,6 +264,6 @@ failures in this same range, so other seeds may still find something.
 
 ## A range that no fix was made for
 
-Seeds 200,001 to 212,500 all passed with the [stricter checker](test-changes.md#restoring-the-lost-strictness): 1.2 billion events and 1.07 million cuts. They ran in three parts
-while the code changed; the last 4,000 ran on b019e72. A further 1,600 runs on earlier commits passed too. They were limited to source disk losses, promotions, filling standbys and related faults, with 2,017 diverged sources and 1,345 promotions.
+Seeds 200,001 to 215,000 all passed with the [stricter checker](test-changes.md#restoring-the-lost-strictness): 1.4 billion events and 1.28 million cuts. They ran in four parts
+while the code changed; the last 2,500 ran on 24ecae8, with segment reuse. A further 1,600 runs on earlier commits passed too. They were limited to source disk losses, promotions, filling standbys and related faults, with 2,017 diverged sources and 1,345 promotions.
 Earlier ranges of 100,000 had two to seventeen failures, so this smaller one can have missed such a bug.
