@@ -67,7 +67,7 @@ public final class RestoredStore implements SourceWriter, Closeable {
   private static Options configureBulkLoad(Options options) {
     return options
         .setMaxWriteBufferNumber(6)
-        .setLevel0FileNumCompactionTrigger(120)
+        .setLevel0FileNumCompactionTrigger(TableLoader.COMPACTION_FILE_COUNT)
         .setMaxBackgroundJobs(24)
         .setMaxSubcompactions(8);
   }

@@ -39,6 +39,12 @@ final class TableLoader implements Closeable {
   /** Ingestion ignores RocksDB's write stalls, so it waits for compaction at this many files. */
   private static final int MAX_LEVEL_0_FILES = 140;
 
+  /**
+   * A compaction that starts earlier is discarded if the load ends first. RocksDB is certain to
+   * compact only above this count.
+   */
+  static final int COMPACTION_FILE_COUNT = MAX_LEVEL_0_FILES - 2;
+
   private static final Duration COMPACTION_POLL_INTERVAL = Duration.ofMillis(20);
 
   /** Bounds the full runs, and so the memory, of all stores of the process. */
