@@ -46,8 +46,8 @@ public final class BackgroundTasks implements AutoCloseable {
 
   public void requireNoFailure() throws IOException {
     Throwable failure = firstFailure.get();
-    if (failure instanceof IOException) {
-      throw new IOException(failure.getMessage(), failure);
+    if (failure instanceof IOException ioFailure) {
+      throw ioFailure;
     }
     if (failure != null) {
       throw new IllegalStateException("a background task failed: " + failure, failure);

@@ -72,7 +72,13 @@ public final class DiskRollback implements Closeable {
         }
         case Relinked change -> {
           if (!syncedDirectories.contains(Path.of(change.path()).getParent())) {
-            changes.add(change);
+            boolean isSourceRemovalSynced =
+                change.source() != null
+                    && syncedDirectories.contains(Path.of(change.source()).getParent());
+            changes.add(
+                isSourceRemovalSynced
+                    ? new Relinked(change.startNanos(), change.path(), change.oldFileLink(), null)
+                    : change);
           }
         }
       }
@@ -134,6 +140,10 @@ public final class DiskRollback implements Closeable {
   /** Also correct if the process was killed before it made the recorded change. */
   private void undoRelink(Relinked change) throws IOException {
     Path path = Path.of(change.path());
+    if (change.source() != null && Files.isDirectory(path) && !disk.listNames(path).isEmpty()) {
+      // The journal omits the creation of directories, so a later one can still have this name.
+      disk.deleteRecursively(Path.of(change.source()));
+    }
     if (change.source() != null
         && Files.notExists(Path.of(change.source()))
         && Files.exists(path)) {
@@ -141,7 +151,7 @@ public final class DiskRollback implements Closeable {
       disk.rename(path, Path.of(change.source()));
     }
     if (Files.exists(path)) {
-      disk.delete(path);
+      disk.deleteRecursively(path);
     }
     if (change.oldFileLink() != null) {
       if (journal != null) {

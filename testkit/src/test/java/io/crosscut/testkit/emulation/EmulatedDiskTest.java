@@ -113,6 +113,45 @@ class EmulatedDiskTest {
   }
 
   @Test
+  void powerLossDoesNotRestoreANameWhoseRemovalWasSynced() throws IOException {
+    Path base = Files.createDirectories(directory.resolve("bases/base"));
+    for (String content : List.of("first", "second")) {
+      writeBase(base, content);
+      deleteBase(base);
+    }
+
+    undoUnsyncedChanges();
+
+    assertThat(base).doesNotExist();
+  }
+
+  @Test
+  void rollbackRestoresADirectoryWhoseNameWasReused() throws IOException {
+    Path base = directory.resolve("bases/base");
+    writeBase(base, "first");
+    long nanos = System.nanoTime();
+    deleteBase(base);
+    writeBase(base, "second");
+
+    undoChangesAfter(nanos);
+
+    assertThat(base.resolve("log/segment")).hasContent("first");
+  }
+
+  private void writeBase(Path base, String content) throws IOException {
+    disk.createDirectories(base.resolve("log"));
+    AtomicFiles.replace(disk, base.resolve("log/segment"), UTF_8.encode(content));
+  }
+
+  /** Uses the same operations as a standby. */
+  private void deleteBase(Path base) throws IOException {
+    Path deleted = Files.createDirectories(directory.resolve("scratch")).resolve("deleted");
+    disk.rename(base, deleted);
+    disk.syncDirectory(directory.resolve("bases"));
+    disk.deleteRecursively(deleted);
+  }
+
+  @Test
   void fullDiskRefusesOnlyGrowth() throws IOException {
     EffectTable table = new EffectTable(directory.resolve("table"));
     Disk limited = new LimitedDisk(disk, new EffectTable(table.getDirectory()), "host");
