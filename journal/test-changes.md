@@ -46,7 +46,7 @@ Another reader found the changes to `StoredBackupTest`, `SecurityTest` and `Loca
 
 ## Restoring the lost strictness
 
-These changes answer the reservations above. They have had no second reader yet.
+These changes answer the reservations above. A [second reader](#before-the-release) accepted them.
 
 | Test | Change | Evidence |
 |---|---|---|
@@ -82,3 +82,20 @@ It still requires exactly one segment and no other file, and three is the produc
 
 The reading found one regression. Recovery compared the checkpoint with the file's size, so a state that is newer than a reused log was accepted, and stale
 bytes became part of the log. `ReusedLogRecoveryTest` fails without the comparison with the end mark.
+
+## Before the release
+
+A model that had written none of them read every change to an existing test or check since 8da66fa. No workload changed.
+
+| Change | Verdict |
+|---|---|
+| `LifeCycleTest` runs the command `verify`, and no longer asserts `intact` | As strict: `parseJson` requires exit code 0, which means intact. It also requires three nodes |
+| `LifeCycleTest` without a good copy; `BenchTest` without its tag | Stricter. The old assertions remain |
+| `AuditTest` and `TokenRulesTest` expect `unproven` | As strict. Both sides of the limit are tested to the nanosecond, and the product confirms less than before |
+| `AuditTest` repeats `wait --timeout 0s` | Accepted. The repetition alone would pass a rarely working wait, but two single attempts must succeed too |
+| The simulator's `STANDBYS_FULL`, lossless switchover and `wait` checks | Stricter. The `wait` check starts 2 s after a possible break, which is the documented assumption; it also does so after a mere process restart on such a source |
+| The outside check treats `SESSION_EXPIRED` as an unknown outcome | As strict: the code is new, and documented so. Such a write still needs its predecessors |
+| `pausesInsteadOfRetransmitting...` and its successor | Accepted as a change of the product. With a standby down and slow forwarding, the link may now carry twice the bytes, where the old test allowed no such increase |
+| `JournalingDisk` reports other links for every file | **Less coverage.** No emulated power loss reaches a reused segment, which is what production writes. `LogPowerLossTest` and the simulation do, and the [outside check](outside-check.md) adds real power loss |
+
+The other changes follow an API or add assertions.

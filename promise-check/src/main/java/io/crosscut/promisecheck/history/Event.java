@@ -53,6 +53,9 @@ public sealed interface Event {
   /** A failure that the client library documents as having changed nothing. */
   record Refusal(String id, String code) implements Event {}
 
+  /** A wait for the token of write {@code id} returned cut {@code epoch} at {@code timeUs}. */
+  record Confirmation(String id, long timeUs, long epoch) implements Event {}
+
   /** The cluster's retention of cuts. Without this event, no cut may expire. */
   record Retention(long seconds) implements Event {}
 

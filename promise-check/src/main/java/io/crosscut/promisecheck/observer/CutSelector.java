@@ -50,13 +50,15 @@ final class CutSelector {
               LongStream.rangeClosed(1, newestEpoch).boxed().toList(), Integer.parseInt(argument));
     } else if (selector.matches("again:[0-9]{1,6}")) {
       epochs = drawEpochs(restoredEpochs, Integer.parseInt(argument));
+    } else if (selector.matches("epoch:[0-9]{1,18}")) {
+      epochs = List.of(Long.parseLong(argument));
     } else if (selector.startsWith("phase:")) {
       epochs = drawEpochs(epochsByPhase.getOrDefault(argument, List.of()), 1);
     } else {
       throw new InputException(
           "--cut '"
               + selector
-              + "' is invalid; use newest, random:COUNT, again:COUNT or phase:NAME");
+              + "' is invalid; use newest, random:COUNT, again:COUNT, epoch:NUMBER or phase:NAME");
     }
     if (epochs.isEmpty()) {
       throw new InputException(

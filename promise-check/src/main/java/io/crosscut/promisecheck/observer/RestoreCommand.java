@@ -53,8 +53,8 @@ public final class RestoreCommand extends OperatorCommand {
       paramLabel = "SELECTOR",
       defaultValue = "newest,random:2",
       description =
-          "newest, random:COUNT, again:COUNT (cuts restored earlier) or phase:NAME (a cut announced"
-              + " in that phase). Default: ${DEFAULT-VALUE}.")
+          "newest, epoch:NUMBER, random:COUNT, again:COUNT (cuts restored earlier) or phase:NAME (a"
+              + " cut announced in that phase). Default: ${DEFAULT-VALUE}.")
   List<String> selectors;
 
   @Option(

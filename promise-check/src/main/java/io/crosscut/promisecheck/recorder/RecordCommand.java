@@ -1,6 +1,8 @@
 package io.crosscut.promisecheck.recorder;
 
+import io.crosscut.client.wait.SavedCutClient;
 import io.crosscut.promisecheck.history.Event.ClockProbe;
+import io.crosscut.promisecheck.history.Event.Confirmation;
 import io.crosscut.promisecheck.history.EventLog;
 import io.crosscut.promisecheck.history.HistoryDirectory;
 import io.crosscut.promisecheck.support.ClusterFile;
@@ -15,6 +17,8 @@ import io.crosscut.standinclient.ServiceDirectory;
 import io.crosscut.standinclient.StandinClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -22,7 +26,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,6 +47,7 @@ public final class RecordCommand implements Callable<Integer> {
   private static final int AUDITOR_COUNT = 2;
   private static final int RECEIVER_COUNT = 2;
   private static final long CLOCK_PROBE_INTERVAL_MS = 200;
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(5);
   private static final double CONSUMER_POLLS_PER_SECOND = 200;
 
   @Mixin ClusterFile cluster;
@@ -89,6 +96,14 @@ public final class RecordCommand implements Callable<Integer> {
       description = "Stops after this time. A signal is safe too. Default: ${DEFAULT-VALUE}.")
   long durationSeconds;
 
+  @Option(
+      names = "--trust",
+      paramLabel = "FILE",
+      description =
+          "The cluster's trust.pem. With it, each payment's token is awaited at the standbys'"
+              + " wait_address.")
+  @Nullable Path trustFile;
+
   private final LoopGroup loops = new LoopGroup();
   private final BlockingQueue<Handoff> handoffs = new ArrayBlockingQueue<>(64);
   private final List<StandinClient> clients = new ArrayList<>();
@@ -102,6 +117,7 @@ public final class RecordCommand implements Callable<Integer> {
       throw new InputException("--rate " + rate + " is invalid; use a positive number");
     }
     ServiceDirectory directory = cluster.readServiceDirectory();
+    SavedCutClient backup = trustFile == null ? null : cluster.createSavedCutClient(trustFile);
     try (var port = new DatagramPort(listenAddress)) {
       String runId =
           port.callObserver(new ClockQuery(MonotonicClock.readMicros()), observer).runId();
@@ -115,7 +131,12 @@ public final class RecordCommand implements Callable<Integer> {
             });
         startSessions(
             new CausalChains(runId, directory),
-            port,
+            handoff -> {
+              port.sendDatagram(handoff, peers.get(CausalChains.drawIndex(peers.size())));
+              if (backup != null) {
+                startWait(backup, handoff, log);
+              }
+            },
             () -> {
               clients.add(new StandinClient(directory));
               return new RecordingSession(
@@ -140,17 +161,25 @@ public final class RecordCommand implements Callable<Integer> {
     }
   }
 
+  /** Records only a confirmation, because a failed wait promises nothing. */
+  private static void startWait(SavedCutClient backup, Handoff handoff, EventLog log) {
+    var _ =
+        backup
+            .awaitSavedAsync(handoff.token(), WAIT_TIMEOUT)
+            .thenAccept(
+                cut ->
+                    log.appendEvent(
+                        new Confirmation(
+                            handoff.operationId(), MonotonicClock.readMicros(), cut.epoch())));
+  }
+
   private void startSessions(
-      CausalChains chains, DatagramPort port, Supplier<RecordingSession> sessionFactory) {
+      CausalChains chains,
+      Consumer<Handoff> handoffSender,
+      Supplier<RecordingSession> sessionFactory) {
     for (int index = 0; index < PAYER_COUNT; index++) {
       RecordingSession session = sessionFactory.get();
-      startChain(
-          rate / PAYER_COUNT,
-          () ->
-              chains.runPayment(
-                  session,
-                  handoff ->
-                      port.sendDatagram(handoff, peers.get(CausalChains.drawIndex(peers.size())))));
+      startChain(rate / PAYER_COUNT, () -> chains.runPayment(session, handoffSender));
     }
     for (int index = 0; index < AUDITOR_COUNT; index++) {
       RecordingSession session = sessionFactory.get();

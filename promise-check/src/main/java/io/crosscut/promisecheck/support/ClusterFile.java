@@ -1,6 +1,8 @@
 package io.crosscut.promisecheck.support;
 
+import io.crosscut.client.wait.SavedCutClient;
 import io.crosscut.standinclient.ServiceDirectory;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -55,10 +57,20 @@ public final class ClusterFile {
                 .forEach(stream -> addressesByStream.put(stream.asString(), address));
           }
           return new ServiceDirectory(
-              UUID.fromString(config.required("cluster_id").asString()),
-              config.path("timeline").asInt(1),
-              addressesByStream);
+              parseClusterId(config), config.path("timeline").asInt(1), addressesByStream);
         });
+  }
+
+  public SavedCutClient createSavedCutClient(Path trustFile) {
+    List<String> addresses = readValue(config -> config.findValuesAsString("wait_address"));
+    try {
+      return new SavedCutClient(readValue(ClusterFile::parseClusterId), addresses, trustFile);
+    } catch (IOException | IllegalArgumentException exception) {
+      throw new InputException(
+          "cannot use --trust %s (%s); name the cluster's trust.pem, and set wait_address in --config"
+              .formatted(trustFile, exception),
+          exception);
+    }
   }
 
   /** Returns the names of the standbys of each replica group. */
@@ -80,6 +92,10 @@ public final class ClusterFile {
   public @Nullable Long readRetentionSeconds() {
     JsonNode retention = readValue(config -> config.path("retention_s"));
     return retention.isNumber() ? retention.asLong() : null;
+  }
+
+  private static UUID parseClusterId(JsonNode config) {
+    return UUID.fromString(config.required("cluster_id").asString());
   }
 
   private <T> T readValue(Function<JsonNode, T> parser) {

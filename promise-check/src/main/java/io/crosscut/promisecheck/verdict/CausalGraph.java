@@ -173,7 +173,7 @@ final class CausalGraph {
     }
   }
 
-  private Operation getOperation(String id) {
+  Operation getOperation(String id) {
     Operation operation = operationsById.get(id);
     if (operation == null) {
       throw new InputException(

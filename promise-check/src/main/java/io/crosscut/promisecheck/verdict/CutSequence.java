@@ -75,6 +75,11 @@ final class CutSequence {
     return cuts.size();
   }
 
+  /** Returns the first cut from {@code epoch} on whose markers are known, or null. */
+  @Nullable Long findCeilingEpoch(long epoch) {
+    return indexesByEpoch.ceilingKey(epoch);
+  }
+
   boolean hasMarkers(long epoch) {
     return indexesByEpoch.containsKey(epoch);
   }

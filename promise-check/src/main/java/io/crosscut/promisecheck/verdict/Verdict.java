@@ -66,6 +66,8 @@ record Verdict(
         new CutSequence(HistoryDirectory.selectEvents(events, CutMarkers.class), graph, findings);
     var announcements = new AnnouncementCheck(events);
     announcements.checkAnnouncements(findings);
+    var confirmations = new ConfirmationCheck(events, graph, cuts);
+    recorderLogs.forEach(log -> confirmations.checkConfirmations(log, findings));
     for (Restore restore : RestoreCheck.checkRestores(events, announcements, findings)) {
       ContentCheck.checkDump(
           restore.requestedEpoch(), history.readDump(restore.dumpSha256()), graph, cuts, findings);

@@ -4,6 +4,7 @@ import io.crosscut.promisecheck.history.Element;
 import io.crosscut.promisecheck.history.ElementKey;
 import io.crosscut.promisecheck.history.Event;
 import io.crosscut.promisecheck.history.Event.ClockProbe;
+import io.crosscut.promisecheck.history.Event.Confirmation;
 import io.crosscut.promisecheck.history.Event.CutListing;
 import io.crosscut.promisecheck.history.Event.CutMarkers;
 import io.crosscut.promisecheck.history.Event.EpochRange;
@@ -91,6 +92,7 @@ final class SampleHistory {
     addWrite("copy", 410, List.of("get-pointer"), createValue("objects/2", "copy", "c"));
 
     addWrite("publish", 110, List.of(), MESSAGE);
+    recorder.add(new Confirmation("publish", toRecorderUs(300), 2));
     addRead("consume", 210, MESSAGE);
     addWrite("effect", 310, List.of("consume"), createValue("db/4", "effect", "e"));
   }

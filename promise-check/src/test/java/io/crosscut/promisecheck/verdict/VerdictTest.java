@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosscut.promisecheck.history.Element;
 import io.crosscut.promisecheck.history.ElementKey;
 import io.crosscut.promisecheck.history.Event.ClockProbe;
+import io.crosscut.promisecheck.history.Event.Confirmation;
 import io.crosscut.promisecheck.history.Event.CutMarkers;
 import io.crosscut.promisecheck.history.Event.EpochRange;
 import io.crosscut.promisecheck.history.Event.Refusal;
@@ -69,6 +70,14 @@ class VerdictTest {
             history.observer.add(history.createMarkers(61));
             history.replaceReading(8500, 61, 2400, "stale", "db/0");
           };
+      case CONFIRMED_CUT_UNLISTED ->
+          () ->
+              history.recorder.add(
+                  new Confirmation("filler5905", SampleHistory.toRecorderUs(6100), LAST_EPOCH + 1));
+      case CONFIRMED_WRITE_MISSING ->
+          () ->
+              history.recorder.add(
+                  new Confirmation("transfer", SampleHistory.toRecorderUs(300), 2));
       case MARKERS_NOT_CLOSED -> () -> history.moveMarkers("objects/1", 2, 3, 100);
       case CONTENT_NOT_CLOSED -> () -> history.dump.remove(SampleHistory.RECEIPT);
       case PARTIAL_TRANSACTION -> () -> history.dump.remove(SampleHistory.CREDIT);
