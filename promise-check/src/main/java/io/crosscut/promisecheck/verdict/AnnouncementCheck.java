@@ -114,13 +114,18 @@ final class AnnouncementCheck {
                 .formatted(command, epoch, earlierEpoch));
   }
 
+  /**
+   * Held cuts precede the oldest cut. {@link Check#CUT_VANISHED} judges the epochs between them.
+   */
   private static void checkSequence(CutListing listing, Findings findings) {
     for (int index = 1; index < listing.epochs().size(); index++) {
       long previous = listing.epochs().get(index - 1);
       long epoch = listing.epochs().get(index);
       findings.addCase(
           Check.EPOCH_SEQUENCE_BROKEN,
-          epoch > previous && LongStream.range(previous + 1, epoch).allMatch(listing::isInGap),
+          epoch > previous
+              && LongStream.range(Math.max(previous + 1, listing.range().first()), epoch)
+                  .allMatch(listing::isInGap),
           () ->
               "'cuts list' has cut %d after cut %d, with gaps %s"
                   .formatted(epoch, previous, listing.gaps()));

@@ -215,6 +215,16 @@ class VerdictTest {
   }
 
   @Test
+  void acceptsSkippedEpochsAfterHeldCutOnlyBelowOldestCut() throws IOException {
+    history.observer.add(new Retention(7));
+    history.addListing(20, List.of(), 5L, 20L, 21L);
+    assertThat(findViolatedChecks()).isEmpty();
+
+    history.addListing(20, List.of(), 5L, 21L);
+    assertThat(findViolatedChecks()).containsExactly(Check.EPOCH_SEQUENCE_BROKEN);
+  }
+
+  @Test
   void neverAcceptsExpiryOfNewestCut() throws IOException {
     history.observer.add(new Retention(1));
     history.observer.add(new RestoreFailure(90_000_000, LAST_EPOCH, "a,b", "expired"));
