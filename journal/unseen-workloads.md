@@ -42,9 +42,9 @@ The agent resent the delta after its timeout of 3 s. The window reached 3.6 s, a
 One run each with only the short retention and with only the kill had no such stall.
 
 The probable cause, from reading the code: a standby discards the chunks of uncommitted uploads when it trims its log. If that happens after the
-agent has consulted the inventories and before the manifest arrives, no node can complete the delta. This is not fixed. Keeping
-the chunks would let one slow upload pin the log of a small disk. The better fix is for the agent to recheck the chunks of its
-oldest incomplete delta against each inventory.
+agent has consulted the inventories and before the manifest arrives, no node can complete the delta. Keeping
+the chunks would let one slow upload pin the log of a small disk. The agent instead compares the blobs that it has sent with the inventories
+until a node has completed their delta. The window was then 490 ms in one run, and the workload now has a limit of 1 s for that phase.
 
 ## Not explained
 
