@@ -1,6 +1,7 @@
 package io.crosscut.agent;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.frame.IntervalSet;
@@ -49,6 +50,12 @@ final class StandbyLink {
 
   /** Higher, so that a failed node stays worse than nodes that its share has overloaded. */
   private static final long FAILURE_DELAY_NANOS = MILLISECONDS.toNanos(1250);
+
+  /**
+   * A node that returns after this long gets its share at once, which leaves its peers more
+   * capacity for repair.
+   */
+  private static final long OUTAGE_NANOS = SECONDS.toNanos(1);
 
   /** A delay counts against a node for this many times its length. */
   private static final int DELAY_DECAY_DIVISOR = 4;
@@ -233,6 +240,9 @@ final class StandbyLink {
         acknowledgement = received;
         partialSets = received.inventory().indexPartialSets();
         acknowledgedAtNanos = clock.getMonotonicNanos();
+        if (silenceNanos > OUTAGE_NANOS) {
+          recentDelayNanos = 0;
+        }
         silenceNanos = 0;
         listener.onInventory(StandbyLink.this, first);
       } else if (message instanceof Reply reply

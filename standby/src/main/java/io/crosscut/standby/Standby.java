@@ -191,7 +191,9 @@ public final class Standby {
     peers
         .values()
         .forEach(
-            peer -> peer.sendState(writer.getHoldings(), sharedClaims, repairer.isCatchingUp()));
+            peer ->
+                peer.sendState(
+                    writer.getHoldings(), sharedClaims, repairer.isCatchingUp(), peers.values()));
   }
 
   private List<Integer> listSealedTimelines() {
@@ -318,7 +320,8 @@ public final class Standby {
     private void acceptState(Peer peer, PeerState state) {
       carriesState = true;
       gate.acceptPeerState(name, state);
-      repairer.updateSource(peer, state.sequences(), state.forwardingDelayNanos());
+      repairer.updateSource(
+          peer, state.sequences(), state.forwardingDelayNanos(), state.otherForwardingDelayNanos());
       peer.acceptState(state);
     }
 

@@ -15,6 +15,7 @@ public sealed interface ReplicationProtocol extends Message {
    * @param claims the cuts above the watermark that the node holds
    * @param recipientWatermark the highest watermark that the recipient is known to have persisted
    * @param forwardingDelayNanos an estimate of how long a forwarded frame takes to the recipient
+   * @param otherForwardingDelayNanos the same for the sender's other peer
    * @param catchingUp the node is repairing cuts that were saved without it
    */
   record PeerState(
@@ -26,6 +27,7 @@ public sealed interface ReplicationProtocol extends Message {
       List<SequenceEnd> sequences,
       Retention retention,
       long forwardingDelayNanos,
+      long otherForwardingDelayNanos,
       boolean catchingUp)
       implements ReplicationProtocol {}
 

@@ -130,7 +130,7 @@ public final class MoveLinks {
     @Override
     public void onMessage(Message message) {
       if (message instanceof SequenceList(List<SequenceEnd> sequences)) {
-        repairer.updateSource(this, sequences, 0);
+        repairer.updateSource(this, sequences, 0, 0);
       } else if (message instanceof RepairReply reply) {
         repairer.acceptReply(this, reply);
       }

@@ -76,7 +76,8 @@ public final class Peer implements RepairSource {
     return name;
   }
 
-  public void sendState(Holdings holdings, List<HeldRange> claims, boolean selfCatchingUp) {
+  public void sendState(
+      Holdings holdings, List<HeldRange> claims, boolean selfCatchingUp, Collection<Peer> peers) {
     if (stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES) {
       NodeState state = holdings.getState();
       topologySender.sendIfNewer(holdings.getTopology(), stateDialer::send);
@@ -92,6 +93,10 @@ public final class Peer implements RepairSource {
               holdings.listSequenceEnds(),
               holdings.getRetention(),
               forwarder.getDelayNanos(),
+              peers.stream()
+                  .filter(other -> !other.equals(this))
+                  .mapToLong(other -> other.forwarder.getDelayNanos())
+                  .reduce(0, Math::max),
               selfCatchingUp));
     }
   }
@@ -119,7 +124,7 @@ public final class Peer implements RepairSource {
                     && peer.isDelayedByForwarding());
   }
 
-  /** Repair yields to forwarding, so a shorter queue already delays a node that has failed. */
+  /** Forwarding competes with repair, so a shorter queue already delays a node that has failed. */
   private boolean isDelayedByForwarding() {
     return !isSilent()
         && (forwarder.isOverloaded()

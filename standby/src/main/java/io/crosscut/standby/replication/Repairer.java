@@ -51,6 +51,7 @@ public final class Repairer {
       RepairSource peer,
       List<SequenceEnd> sequences,
       long forwardingDelayNanos,
+      long otherDelayNanos,
       long receivedAtNanos) {
     /** A peer may have frames of a delta whose manifest only this node has. */
     boolean mayHaveFrames(SequenceId sequence, long completeThrough) {
@@ -92,7 +93,10 @@ public final class Repairer {
   private final Map<String, PeerProgress> peers = new TreeMap<>();
   private final Map<SequenceId, SequenceRepair> repairs = new LinkedHashMap<>();
   private long repairedBytes;
-  private long forwardingDelayNanos;
+
+  /** The forwarding delay between the two peers, which save the cuts while this node is behind. */
+  private long peerPairDelayNanos;
+
   private long savedEpoch;
   private long savedAtNanos;
 
@@ -129,9 +133,11 @@ public final class Repairer {
                             < Math.min(entry.getValue().overdueThroughEpoch, savedEpoch));
   }
 
-  public void updateSource(RepairSource peer, List<SequenceEnd> sequences, long delayNanos) {
+  public void updateSource(
+      RepairSource peer, List<SequenceEnd> sequences, long delayNanos, long otherDelayNanos) {
     peers.put(
-        peer.getName(), new PeerProgress(peer, sequences, delayNanos, clock.getMonotonicNanos()));
+        peer.getName(),
+        new PeerProgress(peer, sequences, delayNanos, otherDelayNanos, clock.getMonotonicNanos()));
   }
 
   public void acceptReply(RepairSource peer, RepairReply reply) {
@@ -176,7 +182,7 @@ public final class Repairer {
   private long computePauseNanos() {
     return isBehindBothPeers(sequence -> !sequence.isBase())
         ? Math.clamp(
-            RepairRequest.STRIPE_COUNT * (forwardingDelayNanos - TARGET_FORWARDING_DELAY_NANOS),
+            RepairRequest.STRIPE_COUNT * (peerPairDelayNanos - TARGET_FORWARDING_DELAY_NANOS),
             0,
             STALLED_SAVING_NANOS)
         : 0;
@@ -197,7 +203,9 @@ public final class Repairer {
       savedEpoch = holdings.getWatermark().epoch();
       savedAtNanos = nowNanos;
     }
-    forwardingDelayNanos =
+    peerPairDelayNanos =
+        peers.values().stream().mapToLong(PeerProgress::otherDelayNanos).reduce(0, Math::max);
+    long forwardingDelayNanos =
         peers.values().stream().mapToLong(peer -> peer.forwardingDelayNanos()).reduce(0, Math::max);
     long overdueNanos = MIN_OVERDUE_NANOS + forwardingDelayNanos * 5 / 4;
     repairs.keySet().retainAll(newestEpochs.keySet());
