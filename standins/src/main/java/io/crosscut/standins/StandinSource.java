@@ -225,7 +225,7 @@ public final class StandinSource implements Source {
 
   @Override
   public boolean readBlob(UUID blobId, long offset, ByteBuffer destination) throws IOException {
-    boolean exists = blobs.readBlob(blobId, offset, destination);
+    boolean exists = blobs.readBlobOnce(blobId, offset, destination);
     if (!exists) {
       getLog().checkRetained(neededPosition);
     }

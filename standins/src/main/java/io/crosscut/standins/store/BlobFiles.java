@@ -33,6 +33,7 @@ public final class BlobFiles {
   /** The synced tail that stays in the page cache for the agent. */
   private static final long CACHED_TAIL_BYTES = 32 << 20;
 
+  private static final long EVICTION_STEP_BYTES = 16 << 20;
   private static final int COPY_CHUNK_BYTES = 1 << 20;
 
   private final Disk disk;
@@ -105,8 +106,28 @@ public final class BlobFiles {
    * Fills {@code destination} from {@code offset}; false if the blob or that range does not exist.
    */
   public boolean readBlob(UUID blobId, long offset, ByteBuffer destination) throws IOException {
+    return readBlob(blobId, offset, destination, false);
+  }
+
+  /**
+   * Acts like {@link #readBlob} for a reader that needs each byte once, in order, and evicts what
+   * it has passed from the page cache. Measurements: journal/burst-page-cache.md.
+   */
+  public boolean readBlobOnce(UUID blobId, long offset, ByteBuffer destination) throws IOException {
+    return readBlob(blobId, offset, destination, true);
+  }
+
+  private boolean readBlob(UUID blobId, long offset, ByteBuffer destination, boolean evicts)
+      throws IOException {
+    long startOffset = FileFormat.HEADER_BYTES + offset;
+    long endOffset = startOffset + destination.remaining();
     try (DiskFile file = FORMAT.openForReading(disk, getPath(blobId))) {
-      file.read(destination, FileFormat.HEADER_BYTES + offset);
+      file.read(destination, startOffset);
+      if (evicts
+          && (startOffset / EVICTION_STEP_BYTES < endOffset / EVICTION_STEP_BYTES
+              || endOffset == file.getSize())) {
+        file.evictCache(endOffset);
+      }
       return true;
     } catch (NoSuchFileException | EOFException absent) {
       return false;
