@@ -108,6 +108,12 @@ final class SendWindow {
         && group.countCopies(epoch, set, index) < QUORUM;
   }
 
+  /** Returns whether a node has all of delta {@code epoch}. */
+  boolean isDeltaComplete(long epoch) {
+    return group.getLinks().stream()
+        .anyMatch(link -> link.getInventory().completeEpochs().contains(epoch));
+  }
+
   boolean containsEpoch(long epoch) {
     return frames.values().stream().anyMatch(pending -> pending.epoch == epoch);
   }

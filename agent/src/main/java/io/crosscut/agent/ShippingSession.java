@@ -27,6 +27,10 @@ final class ShippingSession {
   private final SendWindow window;
   private final LongUnaryOperator windowLimit;
   private final Deque<Transfer> transfers = new ArrayDeque<>();
+
+  /** The blobs that were sent, of deltas that no node has completed yet. */
+  private final Deque<BlobTransfer> sentBlobs = new ArrayDeque<>();
+
   private final Runnable failureListener;
   private long readingEpoch;
   private long contentBytes;
@@ -73,10 +77,12 @@ final class ShippingSession {
   void pollSource() {
     recordsDue = true;
     uploadsDue |= pollCount++ % POLLS_PER_UPLOAD_LISTING == 0;
+    requeueDiscardedBlob();
     fillWindow();
   }
 
   void fillWindow() {
+    sentBlobs.removeIf(sent -> window.isDeltaComplete(sent.epoch()));
     while (hasWork() && window.hasCapacity(windowLimit.applyAsLong(getSendingEpoch()))) {
       Transfer next = transfers.peekFirst();
       if (next instanceof FrameTransfer(long epoch, Frame frame)) {
@@ -105,6 +111,30 @@ final class ShippingSession {
     closed = true;
   }
 
+  /** A node that trims its log discards an upload's chunks until it has the delta's manifest. */
+  private void requeueDiscardedBlob() {
+    if (reading) {
+      return;
+    }
+    sentBlobs.stream()
+        .filter(
+            sent ->
+                sent.epoch() <= getSendingEpoch()
+                    && windowLimit.applyAsLong(sent.epoch()) > 0
+                    && listNeededChunks(sent).findAny().isPresent())
+        .findFirst()
+        .ifPresent(
+            sent -> {
+              sentBlobs.remove(sent);
+              transfers.addFirst(sent);
+            });
+  }
+
+  private IntStream listNeededChunks(BlobTransfer transfer) {
+    return IntStream.range(transfer.firstIndex(), transfer.blob().getChunkCount())
+        .filter(index -> window.needsFrame(transfer.epoch(), transfer.blob().getFrameSet(), index));
+  }
+
   private boolean hasWork() {
     return !closed && (recordsDue || uploadsDue || !transfers.isEmpty());
   }
@@ -127,13 +157,10 @@ final class ShippingSession {
       window.assignEpoch(blob.getFrameSet(), transfer.epoch());
     }
     List<Integer> indexes =
-        IntStream.range(transfer.firstIndex(), blob.getChunkCount())
-            .filter(index -> window.needsFrame(transfer.epoch(), blob.getFrameSet(), index))
-            .limit(BlobReader.MAX_CHUNKS_PER_READ)
-            .boxed()
-            .toList();
+        listNeededChunks(transfer).limit(BlobReader.MAX_CHUNKS_PER_READ).boxed().toList();
     if (indexes.isEmpty()) {
       transfers.removeFirst();
+      sentBlobs.addLast(new BlobTransfer(transfer.epoch(), blob, 0));
       return;
     }
     submitRead(
