@@ -85,7 +85,7 @@ bytes became part of the log. `ReusedLogRecoveryTest` fails without the comparis
 
 ## Before the release
 
-A model that had written none of them read every change to an existing test or check since 8da66fa. No workload changed.
+A model that had written none of them read every change to an existing test or check since 8da66fa. No existing workload changed.
 
 | Change | Verdict |
 |---|---|
@@ -96,9 +96,10 @@ A model that had written none of them read every change to an existing test or c
 | The simulator's `STANDBYS_FULL`, lossless switchover and `wait` checks | Stricter. The `wait` check starts 2 s after a possible break, which is the documented assumption; it also does so after a mere process restart on such a source |
 | The outside check treats `SESSION_EXPIRED` as an unknown outcome | As strict: the code is new, and documented so. Such a write still needs its predecessors |
 | `pausesInsteadOfRetransmitting...` and its successor | Accepted as a change of the product. With a standby down and slow forwarding, the link may now carry twice the bytes, where the old test allowed no such increase |
+| An emulated power loss no longer restores a renamed file's old name after a sync of that directory | Accepted. A real file system cannot do that. The new name is still lost without its own sync |
 | `JournalingDisk` reports other links for every file | **Less coverage.** No emulated power loss reaches a reused segment, which is what production writes. `LogPowerLossTest` and the simulation do, and the [outside check](outside-check.md) adds real power loss |
 
 The other changes follow an API or add assertions.
 
 That reader changed one check after a failure. In a rehearsal with a hold, `epoch_sequence_broken` reported the expired epochs between the held cut and the oldest
-cut. It now starts at the oldest cut; `cut_vanished` already judges the epochs below. A new test has both cases.
+cut. It now starts at the oldest cut; `cut_vanished` already judges the epochs below. A new test has both cases, and another reader accepted the change.
