@@ -25,3 +25,5 @@ The first rule was "the send window was full since the last read". That is also 
 the agent's CPU is the limit, so zstd slowed exactly the catch-up that it was meant for.
 
 [comparisons.md](comparisons.md) has the three options, and forwarding against two copies, in the whole system on a wide and a narrow link.
+
+The switch was later restricted to a backlog of 1.5 s and a mostly idle source thread; see [scale-out.md](scale-out.md#the-second-measurement).

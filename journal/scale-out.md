@@ -2,7 +2,7 @@
 
 2027-01-08. The goal was 4.24 million writes a second, a p99 reported age of at most 300 ms, at least 80% of the smallest run's throughput per
 machine, and a window under 1 s through a coordinator's and a standby's failure. **The rate and the efficiency were reached, the age was not, and
-the window held in one of three runs.** [docs/scaling.md](../docs/scaling.md) has the final tables; [separate-machines.md](separate-machines.md) has the harness.
+the window held in one of three runs.** [docs/scaling.md](../docs/scaling.md) has the tables of [the second measurement](#the-second-measurement); [separate-machines.md](separate-machines.md) has the harness.
 Times are ms, p50 / p99 / maximum of the observed window without a fault. Every row is one run.
 
 ## Three times: the tail is forwarding
@@ -66,3 +66,24 @@ The smaller runs of the published table used f3e45b6 and 7eee2ec.
   Those runs had no trace, so a cause in the product is not excluded.
 
 Not measured: a restore of a run at ten times, which exceeds the observer's 24 GB of disk; retention and compaction at that load; runs longer than 100 s.
+
+## The second measurement
+
+**The object host, at a small scale.** One object host took 62 MB/s, as each did at ten times, beside 24 busy loops for 4 s in every 10. That gave the same symptom: a backlog of
+8 epochs, with the source thread busy 60 to 80% of the time instead of 8%. The product added to it. Long round trips of a starved host looked like a saturated link, so the
+agent switched to zstd at 500 ms of backlog, and loading that library stopped its source thread for 150 to 660 ms. The switch now needs 1.5 s of backlog and a mostly idle source
+thread. Worst windows were 1,025 and 744 ms before, and 884 and 820 after, so no gain is established: the lack of CPU dominates.
+
+**Forwarding.** Sending copies across the link shortens the tail, but breaks rule 7 ([direct-frames.md](direct-frames.md)).
+
+**More and smaller machines** was the alternative that I measured at full size, on c67fde0 with a trace of ten lines a second for each process. It used the same 468 cores for standbys
+and sources, on 108 machines instead of 78. A group then takes 67 MB/s, and an object host 44. Of 149 machines, 13 were left out after one probe.
+
+| Run | Steady window | Steady p99 age | Worst window | Cause of the tail |
+|---|---|---|---|---|
+| 1 | 234 / 1,143 / 1,227 | 1,205 | 1,227 | Forwarding in group 8, up to 360 ms; one of its standbys lost 33% of its CPU time |
+| 2, with that standby replaced | 151 / 270 / 351 | 322 | 488 | Forwarding in group 12, up to 240 ms |
+| 3 | 153 / 349 / 385 | 404 | 576 | Not analyzed |
+
+In runs 1 and 2, no agent but the moved one had a backlog of over two epochs. **The target of 300 ms is still missed.** Every kill stayed under 600 ms.
+The loaders' worst p99 latency was 0.7 to 9.7 s, so they remain near their limit. The run at three times had a p99 age of 428 ms, against 277 in the first measurement.

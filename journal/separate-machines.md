@@ -153,7 +153,9 @@ The agents' memory then peaked at 528 MB instead of 822, and the standbys' at 85
 | Without the startup cache, the first line of `status` printed an age that was over 100 ms old | The formatter is loaded before the measurement |
 | A running `status --watch` stayed `degraded` after a group was added | Fixed, with a test |
 
-## Still open
+## Open after that round
+
+The first two were explained later, in [direct-frames.md](direct-frames.md) and [burst-priority.md](burst-priority.md#on-real-tcp).
 
 - **One of six later runs of the single faults reached 4.3 s.** A standby was paused for 3 s, and one object host fell 15 epochs behind. When the second standby was killed,
   5 s after the first resumed, no cut was saved until it returned, so the first had probably not been repaired. The remaining pair of the pause carried 145 MB/s or more

@@ -37,3 +37,29 @@ reads the whole machine's load too. An independent review called that a loosenin
 a restarted service released 367 held writes within 250 ms, at a median of 73 ms, while a standby happened to be cut off: 60 of one
 stream's 227 writes were slow. The check excused the writes that the service had held, but not the later steps of their chains. Commit
 2a0a93a excused those for one second, and was [reverted](test-changes.md) as a loosening. That this explains the first two runs is likely, not shown.
+
+## The failed latency checks on separate machines
+
+2027-01-08. **No check was changed.** `measure-hosts --no-backup` now keeps the phases of the backup's faults, so that a control run gets the same comparisons.
+I also split the recorded latency by source host and second.
+
+**`single-faults.toml`.** Three of four failures were in the phase of the killed agent, which starts 7.7 s after a queue server is killed.
+
+| Setup | Runs | The queue is slow after its kill for | Failures |
+|---|---|---|---|
+| Two queue servers, `--no-backup` | 3 | 7 to 8 s | 0 |
+| Two queue servers, with backup | 10 | 8 to 9 s, in the three runs that I split | 3, all of the queue |
+| Four queue servers on two hosts | 2 | 4 to 6 s | 1, of the database |
+| Three queue servers | 6 | 5 to 6 s, in three runs | 0 |
+
+A server at 150,000 messages a second drains its backlog about when the next phase starts, with or without backup. With backup it takes about a second longer,
+probably because the agent reads the same surge on the same host. That is enough to cross the boundary, and no control run crossed it. The database's failure was one host
+that became slow 11 s before an agent on another host was killed; it lost 11% of its CPU time to the hypervisor.
+
+The fourth failure was in the phase of the killed leader, in a run with 12 s of warm-up. The queue is slow for about 2 s when the load first reaches the peak, with a p90 of up to
+100 ms without backup too, and that fell into the phase. Published runs use three queue servers and 20 s of warm-up.
+
+**A configuration edit.** Eight edits of a file with 1,120 streams, at 80% of the peak: the median latency was 9.0 to 9.9 ms in the 2 s after an edit, 8.7 to 9.5 in the next 2 s, and
+9.1 to 9.7 otherwise. No check failed. At ten times the peak with 18 queue servers, the queue's median stayed at 11 to 15 ms across the edit in three runs, and no check failed.
+The failed runs had 13 servers at 230,000 messages a second each, near the 250,000 at which one drains a backlog. I could not repeat those, so their cause is probable, not shown.
+There was no run of the edit without backup.
