@@ -56,6 +56,10 @@ final class SendWindow {
     long epoch;
     @Nullable Route route;
     int sendCount;
+
+    /** Excludes the attempts that ended because their connection or node failed. */
+    int backoffCount;
+
     long sentAtNanos;
     long singleCopyNanos;
 
@@ -264,7 +268,7 @@ final class SendWindow {
     }
     // Without a prompt pair a stored frame is probably in a long queue, and peers can repair it.
     boolean hasBetterRoute = hasPromptPair || !stored;
-    int backoffShift = hasBetterRoute ? pending.sendCount - 1 : pending.sendCount;
+    int backoffShift = hasBetterRoute ? pending.backoffCount : pending.backoffCount + 1;
     long timeoutNanos = LOSS_TIMEOUT_NANOS << Math.min(backoffShift, MAX_BACKOFF_SHIFT);
     boolean timedOut =
         link.isSilentFor(SILENCE_TIMEOUT_NANOS)
@@ -278,6 +282,9 @@ final class SendWindow {
         && (nodeFailed ? budgetBytes > 0 : overtaken && budgetBytes > RESERVED_BUDGET_BYTES)) {
       budgetBytes -= pending.frame.payload().length;
       requeueFrame(pending);
+    }
+    if (pending.route == null && !ReplicaGroup.isSilent(link)) {
+      pending.backoffCount++;
     }
   }
 

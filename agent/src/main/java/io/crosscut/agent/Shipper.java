@@ -206,11 +206,16 @@ final class Shipper implements StandbyLink.Listener {
     if (incompleteNanos < INCOMPLETE_DELTA_TIMEOUT_NANOS) {
       return;
     }
+    boolean allNodesHeard = group.listAcknowledgements().size() == group.getLinks().size();
+    if (allNodesHeard && epoch >= firstAssignedEpoch) {
+      // A delta that was skipped because one node had it may still be readable.
+      oldestResumeEpoch = Math.min(oldestResumeEpoch, epoch - 1);
+    }
     if (epoch > oldestResumeEpoch) {
       LOGGER.warn("no standby has all of delta {}, although it was sent; sending it again", epoch);
       sender.closeSession();
       requestResumePoint();
-    } else if (group.listAcknowledgements().size() == group.getLinks().size()) {
+    } else if (allNodesHeard) {
       LOGGER.error("neither a standby nor the source has all of delta {}", epoch);
       reportFailure();
     }
