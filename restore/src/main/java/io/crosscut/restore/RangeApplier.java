@@ -124,8 +124,7 @@ final class RangeApplier implements Closeable {
       throws IOException, InterruptedException {
     byte[] contentBuffer = CONTENT_BUFFERS.take();
     try {
-      return batch.decodeFrames(
-          batchSkipCount, blobCopier, Boolean.getBoolean("noReuse") ? new byte[0] : contentBuffer);
+      return batch.decodeFrames(batchSkipCount, blobCopier, contentBuffer);
     } finally {
       CONTENT_BUFFERS.add(contentBuffer);
     }
