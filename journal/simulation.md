@@ -267,3 +267,19 @@ failures in this same range, so other seeds may still find something.
 Seeds 200,001 to 215,000 all passed with the [stricter checker](test-changes.md#restoring-the-lost-strictness): 1.4 billion events and 1.28 million cuts. They ran in four parts
 while the code changed; the last 2,500 ran on 24ecae8, with segment reuse. A further 1,600 runs on earlier commits passed too. They were limited to source disk losses, promotions, filling standbys and related faults, with 2,017 diverged sources and 1,345 promotions.
 Earlier ranges of 100,000 had two to seventeen failures, so this smaller one can have missed such a bug.
+
+## The release's range
+
+Seeds 300,001 to 400,000 had never run. On d084bfe, 99,998 passed. Both failures were bugs in the agent's recovery, and neither lost a saved cut or gave a wrong answer.
+
+| Seed | Cause | Fix in 5ce24c9 |
+|---|---|---|
+| 365573 | **A needless reseed, and so a gap.** A standby's old disk made the agent resume at a trimmed position. It then skipped every delta that one standby had. That standby lost its disk, and the agent gave up on delta 24, although it had released the log only up to 21 | It first tries to read the delta from the source |
+| 367312 | **No cut for 16 s.** Standby restarts made the agent send a base's last frame five times in 0.7 s. Full standbys dropped the fifth copy, and the backoff had reached its maximum | An attempt that ends because its connection or node failed does not increase the backoff |
+
+My first guess for 367312 was a drop that no acknowledgement had revealed, with no later frame to expose it. A timeout for a base's last frames changed nothing. A trace of that frame showed that its timer
+was running. The guessed case was never observed, and that change was discarded.
+
+`RetransmissionScenarioTest` and a fixed run of seed 367312 both fail without the fixes. Both depend on timing: the scenario hit the bug with one of six delays, and a seed's schedule changes with the code.
+
+On 5ce24c9 all 100,000 passed: 9.5 billion events and 8.6 million cuts. The fixes were made for this range.

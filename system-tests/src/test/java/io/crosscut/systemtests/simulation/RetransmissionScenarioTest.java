@@ -1,0 +1,64 @@
+package io.crosscut.systemtests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.simulation.SimulatedClusters;
+import io.crosscut.simulation.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Only the agent can replace a delta that the standbys have lost. */
+final class RetransmissionScenarioTest extends Scenario {
+  private static final Duration SECOND = Duration.ofSeconds(1);
+
+  @BeforeEach
+  void startSystemWithBacklogLimit() {
+    startSystem(
+        new SystemParameters(
+            100, 2, 2, false, false, 2, 28, 100, 1, 100_000_000, null, null, 40_000L, false, false),
+        ClusterLayout.ONE_GROUP,
+        5);
+  }
+
+  @Test
+  void rereadsASkippedDeltaWhoseOnlyCopyIsLost() {
+    // No cut is saved without agent-1, so source 0 trims released deltas that its journal lists.
+    system.getPrimary().getHost(getSource(1)).losePower();
+    simulation.runFor(SECOND);
+    SimulatedDisk.Snapshot oldDisk = simulation.getHost("standby-1").getDisk().takeSnapshot();
+    simulation.runFor(Duration.ofSeconds(15));
+    system.setDiskLimit("standby-2", 1);
+    system.runUntil(
+        "standby-2 is full",
+        () ->
+            system.getLatestReading().reports().stream()
+                .anyMatch(report -> report.storage().full()),
+        TIMEOUT);
+    simulation.runFor(Duration.ofMillis(200));
+
+    // The agent cannot resume at the old disk's epoch, and skips all deltas that standby-0 has.
+    system.getNode("agent-0").getProcess().kill();
+    simulation.getNetwork().partition(List.of("source-0"), List.of("standby-2"));
+    system.setDiskLimit("standby-1", 1);
+    simulation.getHost("standby-1").rollBackDisk(oldDisk);
+    system.checker.recordDiskLoss("standby-1");
+    system.getNode("standby-1").startIfStopped();
+    system.getNode("agent-0").startIfStopped();
+    // standby-1 recovers its state in this time, but not its deltas.
+    simulation.runFor(Duration.ofMillis(200));
+    simulation.getNetwork().partition(List.of("standby-1"), List.of("standby-0", "standby-2"));
+    simulation.runFor(SECOND);
+    System.out.println("DBG wipe");
+    simulation.getHost("standby-0").wipeDisk();
+    system.checker.recordDiskLoss("standby-0");
+
+    SimulatedClusters.STANDBYS.forEach(name -> system.setDiskLimit(name, Long.MAX_VALUE));
+    simulation.getNetwork().healAll();
+    system.listNodes().forEach(SimulatedNode::startIfStopped);
+    awaitFreshCut();
+
+    assertThat(getHistory(getSource(0)).generations()).hasSize(1);
+  }
+}
