@@ -123,3 +123,19 @@ of each fault's worst window, in ms.
 | `failovers-1` | A | 102 / 253 / 382 | 0.92 / 1.40 / 1.38 | 271 / 155 / 823 | 171, 201 | 167, 196 | 165, 203 | 273, 311 | 315, 382 |
 | `failovers-2` | B | 105 / 233 / 325 | 0.90 / 1.38 / 1.36 | 273 / 154 / 831 | 187, 196 | 182, 226 | 172, 230 | 281, 325 | 280, 299 |
 | `failovers-3` | C | 101 / 245 / 332 | 0.88 / 1.31 / 1.29 | 271 / 155 / 812 | 177, 219 | 162, 190 | 166, 183 | 302, 319 | 292, 332 |
+
+## The last round, alternating on a quiet machine
+
+The two commits of each row ran in turn, on a 32-core machine with nothing else on it. `bench` ran with `--no-restore`.
+
+| Measure | Commits | Before | After |
+|---|---|---|---|
+| `burst.toml`, worst window in s | c67fde0, and with [blob eviction](burst-page-cache.md) alone | 60.6, 55.1, 62.3 | 44.0, 50.7, 43.8 |
+| `peak.toml`, p99 window in ms | 8da66fa, 7987b77 | 4,874; 3,181; 5,109; 159 | 605; 475; 1,244; 2,934 |
+| `benchmark-base-builder small 4`, CPU s for each second of deltas | 6c803f7, 5665e51 | 1.69, 1.21, 1.23 | 0.79, 0.71, 0.74 |
+| The same with `growing` | | 2.35, 1.98, 1.92 | 1.53, 1.49, 1.41 |
+| `long-outage.toml` | | Failed three times | Passed three times |
+| `verify` of 200,000 cuts, s | 3c6cfc5, 63e7c55 | 18.2, 14.6, 14.5 | 2.8, 2.7, 2.7 |
+
+That machine's disk alternated between about 880 and 440 MB/s every 20 s. All six burst runs failed, and five of the eight peak runs exceeded 1 s.
+**The peak's ranges overlap, so this does not confirm the gain of [segment reuse](segment-reuse.md):** the one run without a slow phase was the old code's, at 159 ms.

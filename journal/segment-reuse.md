@@ -11,7 +11,7 @@ deletions a second. The file system is mounted with `discard`, and the device fr
 
 ## Options
 
-`peak.toml` with [the trace](latency-trace.patch), one run each, while other builds used about 10 of the 32 cores:
+`peak.toml` with [the trace](latency-trace.patch), which needs adapting to newer commits, one run each, while other builds used about 10 of the 32 cores:
 
 | Trimmed segments are | Window p99, ms | Standby batches over 15 ms | Write latency p50 / p99, ms |
 |---|---|---|---|
@@ -24,6 +24,9 @@ deletions a second. The file system is mounted with `discard`, and the device fr
 
 Small steps were my first guess, and the worst: the cost seems to be for each discard more than for each byte. That is also why the last
 few kilobytes of a reused file must not be truncated. Overwriting has a second gain, because a sync that changes no size needs no journal commit.
+
+On the idle machine, the final code had 156, 159, 162 and 207 ms, against 168 to 174 the day before.
+[Alternating runs](comparisons.md#the-last-round-alternating-on-a-quiet-machine) on another machine were too noisy to confirm a gain.
 
 ## What reuse can break
 
