@@ -143,3 +143,64 @@ The same plans ran once on the final code, on new machines and without intervent
 Cuts from before, during and after the moves restored, also from two nodes of each group after the region and all standbys had lost power. `promote` then
 gave the same dump as the restore of the newest cut. The limits of the first run still apply, and P5's statistical checks did fail in
 [some runs at the peak and above](scale-out.md#not-explained).
+
+## The release
+
+The recorders now also wait for each payment's token. The background load was again 5 to 6% of the peak, and half of it at the end of runs 1 and 3.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Commit | d084bfe | d084bfe | 5ce24c9, after [two fixes](simulation.md#the-releases-range) that do not concern latency |
+| Faults | The same plans | Power loss, with a retention of 20 s | The same plans |
+| P1 to P4 | Held | Held | Held |
+| P5 | **Broken:** 2 of 63 tail comparisons | Held, in only two phases | Held |
+| Cuts | 4,818 | 2,450 | 6,408 |
+| Acknowledged writes | 314,755 | 175,827 | 328,960 |
+| Confirmed waits, all within the restored final cut | 18,681 | 10,873 | 19,564 |
+| Restores with checked content | 10 | 15 | 10 |
+| Source restarts after a power loss in a reused segment | 7 of 8 | 22 of 23 | 7 of 8 |
+| Worst window of a single fault, a hung agent | 729 to 811 ms | | 735 to 818 ms |
+
+A segment counted as reused if its inode and birth time had been seen under another name. In every run, `promote` gave the same dump as the restore of the final cut, and
+`verify` found the surviving standbys intact. Run 2 had overwritten keys and segments of 5 to 20 MB. Scripts outside the verdict showed:
+
+- A held cut kept its digest in nine restores, also below the floor and after the region's loss.
+- Eleven restores that started when status showed a compaction had the digests of other restores of their cuts. One standby, and later all three, lost power at such a time.
+- A `follow` copy ran through all faults, and was promoted in 1.8 s.
+- `stranded` called all five sources complete. Its 61,576 lines had all 2,075 recorded writes that the final cut lacked, and no position within that cut.
+- Three restores of one cut were refused as expired, after its retention.
+
+No run covered `restore --time`, a planned switchover, failback, drills, reseeding, an old source disk, damaged data, full disks, or faults at the peak.
+
+### The P5 finding
+
+In run 1, 8.6% and 7.7% of the object writes took over 17.3 ms in two consecutive phases, against a limit of 5%: while coordinators were cut off, and while a standby lost power.
+No median failed, and no write stalled. That server's p95 rose from 9 to 27 ms and fell again over 40 s, without following the single partitions. The check was not changed.
+
+Run 3 added a probe on each source: ten 4 KiB `fdatasync` calls a second, and the CPU time that the hypervisor withheld (steal). A control then ran the same load and comparisons
+on the same machines for five minutes, with no backup process and no fault. The figures are for intervals of 6 s.
+
+| | Run 3 | Without backup |
+|---|---|---|
+| Widest range of one server's p95 | 7 to 18 ms | 5 to 23 ms |
+| Its correlation with steal | 0.84 | 0.88 |
+| Its correlation with the probe's `fdatasync` | 0.79 | 0.91 |
+| The correlation with steal on the other four servers | 0.43 to 0.92 | 0.60 to 0.88 |
+
+So these machines drift as much without any backup, and the drift follows steal. That is the probable cause, but not a proven one: run 1 had no probe, the object server
+stayed within 8 to 12 ms afterwards, and the control passed the check, with its slow period overlapping its baseline. Dedicated machines would settle it.
+
+### Thirty minutes with a disk limit
+
+`bounded-disk.toml` passed on d084bfe, on one 8-core virtual machine, with ten restores and no violation. It skipped the comparison across pairs of standbys. The p99 window was 158 ms during
+1,088 s of compaction and 152 ms outside it; the maximum was 529 ms.
+
+| Maximum in MB, in the five minutes up to minute | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|
+| Standby disk, of 1,500 | 706 | 733 | 718 | 743 | 721 | 725 |
+| Standby memory | 803 | 883 | 881 | 882 | 886 | 886 |
+| Agent memory | 258 | 257 | 254 | 251 | 252 | 252 |
+| Stand-in disk | 695 | 861 | 864 | 910 | 886 | 878 |
+| Stand-in memory | 393 | 419 | 434 | 456 | 472 | 489 |
+
+The stand-in's memory met its limit, but was still growing by 3.5 MB a minute. The cause was not examined.

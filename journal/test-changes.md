@@ -99,7 +99,7 @@ A model that had written none of them read every change to an existing test or c
 | An emulated power loss no longer restores a renamed file's old name after a sync of that directory | Accepted. A real file system cannot do that. The new name is still lost without its own sync |
 | `JournalingDisk` reports other links for every file | **Less coverage.** No emulated power loss reaches a reused segment, which is what production writes. `LogPowerLossTest` and the simulation do, and the [outside check](outside-check.md) adds real power loss |
 
-The other changes follow an API or add assertions.
+The other changes follow an API or add assertions. The latency checks of P5 did not change.
 
 That reader changed one check after a failure. In a rehearsal with a hold, `epoch_sequence_broken` reported the expired epochs between the held cut and the oldest
 cut. It now starts at the oldest cut; `cut_vanished` already judges the epochs below. A new test has both cases, and another reader accepted the change.
