@@ -12,6 +12,7 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
    One of them, `seeding_s`, makes `overlapping-faults.toml` fail with `--strict`.
 5. A congested network between standbys can look like a failure and start [direct frames](direct-frames.md), at up to 1.27 link bytes for each payload byte.
 6. Emulated power loss never reaches a [reused log segment](segment-reuse.md). The simulation and real power loss do.
+7. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes. Run it for hours, and try `TrimNativeHeapInterval` as for the other nodes.
 
 ## Speed
 

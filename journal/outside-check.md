@@ -203,4 +203,6 @@ stayed within 8 to 12 ms afterwards, and the control passed the check, with its 
 | Stand-in disk | 695 | 861 | 864 | 910 | 886 | 878 |
 | Stand-in memory | 393 | 419 | 434 | 456 | 472 | 489 |
 
-The stand-in's memory met its limit, but was still growing by 3.5 MB a minute. The cause was not examined.
+The stand-in's memory met its limit, but was still growing by 3.5 MB a minute. In a further run, six stand-ins took twice as many
+bytes in five minutes, while `jcmd PID System.trim_native_heap` ran every 40 s. One trim freed up to 110 MB, so the C library keeps much freed memory. After the trims, memory still
+rose from 358 to 376 MB to 389 to 427 MB, with a constant heap. That is less than RocksDB's block cache of 64 MB, but it does not show a plateau.
