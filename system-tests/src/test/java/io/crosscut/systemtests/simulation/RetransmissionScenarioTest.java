@@ -50,7 +50,6 @@ final class RetransmissionScenarioTest extends Scenario {
     simulation.runFor(Duration.ofMillis(200));
     simulation.getNetwork().partition(List.of("standby-1"), List.of("standby-0", "standby-2"));
     simulation.runFor(SECOND);
-    System.out.println("DBG wipe");
     simulation.getHost("standby-0").wipeDisk();
     system.checker.recordDiskLoss("standby-0");
 
