@@ -37,8 +37,12 @@ final class BlobTransfer {
     for (int attempt = 1; ; attempt++) {
       // The server deletes an uncommitted blob when its connection closes.
       ServerSession session = transport.openDedicatedSession(stream);
-      try (InputStream input = content.openStream()) {
-        UUID blobId = uploadBlob(session, input);
+      try {
+        UUID blobId;
+        // Closing can fail, so it precedes the commit.
+        try (InputStream input = content.openStream()) {
+          blobId = uploadBlob(session, input);
+        }
         checkNotCancelled();
         return transport
             .sendWrite(

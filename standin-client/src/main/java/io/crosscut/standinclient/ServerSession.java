@@ -49,6 +49,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Requests to a stream are held until the server has opened it. Retrying each refused request
  * separately would reorder writes. A server that lost its disk closes its streams again.
+ *
+ * <p>A write that an earlier connection carried may have been applied. It fails with an unknown
+ * outcome unless the refusal proves the opposite, because the address can lead to another server.
  */
 final class ServerSession implements Closeable {
   private record PendingRequest<T>(
@@ -71,7 +74,11 @@ final class ServerSession implements Closeable {
     }
   }
 
-  private record SentRequest(long sequence, int byteCount, PendingRequest<?> request) {}
+  private record SentRequest(long sequence, int byteCount, PendingRequest<?> request) {
+    boolean isWriteAtOrBefore(long maxSequence) {
+      return request.operation().getKind() == Operation.Kind.WRITE && sequence <= maxSequence;
+    }
+  }
 
   private static final int CONNECT_TIMEOUT_MS = 2_000;
   private static final int READ_TIMEOUT_MS = Limits.MAX_POLL_TIMEOUT_MS + 2_000;
@@ -101,9 +108,13 @@ final class ServerSession implements Closeable {
   /** When the server last answered or the thread started. Used by the session's thread only. */
   private long lastContactNanos;
 
-  /** This and the next field are for the {@link Handshake}. Used by the session's thread only. */
+  /**
+   * The last sequence that an earlier connection may have carried. The session's thread writes it
+   * while it holds the lock.
+   */
   private long lastSentSequence;
 
+  /** For the {@link Handshake}. Used by the session's thread only. */
   private long sentAfterPosition;
 
   /** Guarded by this. */
@@ -263,12 +274,15 @@ final class ServerSession implements Closeable {
 
   /** Resends the unanswered requests, and returns when the connection or the session has ended. */
   private void serveConnection(FrameChannel channel) throws IOException {
+    failWritesBehindHeldRequests();
+    long lastResentSequence;
     synchronized (this) {
       if (isClosed) {
         return;
       }
       connection = channel;
-      listPendingRequests().forEach(request -> channel.sendFrame(request.frame()));
+      lastResentSequence = lastSentSequence;
+      listPendingRequests().forEach(sent -> channel.sendFrame(sent.request().frame()));
     }
     try {
       awaitEnd(
@@ -276,9 +290,9 @@ final class ServerSession implements Closeable {
               frame -> {
                 Reply reply = Reply.decode(frame);
                 context.observeTimestamp(reply.clock());
-                PendingRequest<?> request = removeRequest(channel, reply.sequence());
-                if (request != null) {
-                  handleReply(request, reply);
+                SentRequest sent = removeRequest(channel, reply.sequence());
+                if (sent != null) {
+                  handleReply(sent.request(), sent.isWriteAtOrBefore(lastResentSequence), reply);
                 }
                 return true;
               }));
@@ -291,9 +305,53 @@ final class ServerSession implements Closeable {
     }
   }
 
-  private void handleReply(PendingRequest<?> request, Reply reply) {
+  /**
+   * A write that was in flight when the server closed its stream must not be resent, because it
+   * would overtake the held writes.
+   */
+  private void failWritesBehindHeldRequests() {
+    List<SentRequest> writes;
+    synchronized (this) {
+      writes = pendingWrites.stream().filter(this::isBehindHeldRequest).toList();
+      pendingWrites.removeIf(this::isBehindHeldRequest);
+      writes.forEach(write -> pendingBytes -= write.byteCount());
+    }
+    for (SentRequest write : writes) {
+      failWithUnknownOutcome(write.request(), "has closed stream " + write.request().stream());
+    }
+  }
+
+  private synchronized boolean isBehindHeldRequest(SentRequest write) {
+    return heldRequests.containsKey(write.request().stream());
+  }
+
+  private void failWithUnknownOutcome(PendingRequest<?> write, String serverResponse) {
+    write
+        .result()
+        .completeExceptionally(
+            new StandinException(
+                Code.UNAVAILABLE,
+                "the connection broke before the reply, so the write may have been applied; read"
+                    + " whether it was before repeating it. The server at "
+                    + address
+                    + " "
+                    + serverResponse));
+  }
+
+  private void failResentWrite(PendingRequest<?> write, StandinException refusal) {
+    if (refusal.isOutcomeUnknown() || refusal.getCode().coversEarlierAttempts()) {
+      write.result().completeExceptionally(refusal);
+    } else {
+      failWithUnknownOutcome(
+          write, "now answers " + refusal.getCode() + ": " + refusal.getMessage());
+    }
+  }
+
+  private void handleReply(PendingRequest<?> request, boolean isResentWrite, Reply reply) {
     StandinException failure = reply.failure();
-    if (failure != null
+    if (failure != null && isResentWrite) {
+      failResentWrite(request, failure);
+    } else if (failure != null
         && failure.getCode() == Code.NOT_ADMITTED
         && request.operation() != Operation.OPEN_STREAM) {
       holdRequest(request.stream(), request);
@@ -375,8 +433,7 @@ final class ServerSession implements Closeable {
   /**
    * Ignores a late reply on an earlier {@code channel}, because its request may have been resent.
    */
-  private synchronized @Nullable PendingRequest<?> removeRequest(
-      FrameChannel channel, long sequence) {
+  private synchronized @Nullable SentRequest removeRequest(FrameChannel channel, long sequence) {
     if (!channel.equals(connection)) {
       return null;
     }
@@ -398,24 +455,30 @@ final class ServerSession implements Closeable {
       return null;
     }
     pendingBytes -= sent.byteCount();
-    return sent.request();
+    return sent;
   }
 
-  private synchronized List<PendingRequest<?>> listPendingRequests() {
-    return Stream.concat(pendingWrites.stream(), otherRequests.values().stream())
-        .<PendingRequest<?>>map(SentRequest::request)
-        .toList();
+  private synchronized List<SentRequest> listPendingRequests() {
+    return Stream.concat(pendingWrites.stream(), otherRequests.values().stream()).toList();
   }
 
   private void failPendingRequests(StandinException failure) {
-    List<PendingRequest<?>> requests;
+    List<SentRequest> requests;
+    long lastResentSequence;
     synchronized (this) {
+      lastResentSequence = lastSentSequence;
       requests = listPendingRequests();
       pendingWrites.clear();
       otherRequests.clear();
       pendingBytes = 0;
     }
-    requests.forEach(request -> request.result().completeExceptionally(failure));
+    for (SentRequest sent : requests) {
+      if (sent.isWriteAtOrBefore(lastResentSequence)) {
+        failResentWrite(sent.request(), failure);
+      } else {
+        sent.request().result().completeExceptionally(failure);
+      }
+    }
   }
 
   static StandinException createClosedError() {

@@ -6,7 +6,10 @@ public final class StandinException extends RuntimeException {
   public enum Code {
     /** The server refused an argument, or belongs to another cluster or timeline. */
     INVALID_REQUEST,
-    /** A transfer's key exists, or a transfer in progress has locked the key. */
+    /**
+     * A transfer's key exists, or a transfer in progress has locked the key. Also the answer to a
+     * resent write that the server had refused before it applied a later write of the client.
+     */
     CONFLICT,
     /** The client has too many unanswered requests, and did not send this one. */
     OVERLOADED,
@@ -20,7 +23,10 @@ public final class StandinException extends RuntimeException {
     SEALED,
     /** The server could not read or write a file. */
     STORAGE_FAILURE,
-    /** The server did not answer within the outage timeout. A write may have been applied. */
+    /**
+     * The server did not answer within the outage timeout, or its address now leads to a server
+     * that cannot tell the outcome of a resent write. A write may have been applied.
+     */
     UNAVAILABLE,
     /**
      * A resent write arrived after the server had deleted the session's results. It may have been
@@ -28,7 +34,15 @@ public final class StandinException extends RuntimeException {
      */
     SESSION_EXPIRED,
     /** The client was closed. A write may have been applied. */
-    CLOSED
+    CLOSED;
+
+    /**
+     * Returns whether a server sends this code only after it has searched the session's results.
+     * Any other refusal says nothing about an earlier attempt of the same write.
+     */
+    boolean coversEarlierAttempts() {
+      return this == CONFLICT || this == OVERLOADED || this == UPLOAD_LOST || this == SEALED;
+    }
   }
 
   private final Code code;

@@ -74,6 +74,14 @@ public enum Operation {
     return kind;
   }
 
+  /**
+   * Returns whether a write must not be applied after a later write of its session. The others are
+   * steps of a transfer or an upload, which are correct at any later time.
+   */
+  public boolean keepsCallOrder() {
+    return this != DECIDE && this != RESOLVE && this != DELETE_DECISION && this != COMMIT_UPLOAD;
+  }
+
   @SuppressWarnings("EnumOrdinal") // The ordinal is the documented wire code.
   int getCode() {
     return ordinal();

@@ -16,6 +16,7 @@ import io.crosscut.standins.service.ObjectService;
 import io.crosscut.standins.service.Service;
 import io.crosscut.standins.service.UploadReceiver;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -43,6 +44,12 @@ final class ClientConnection {
   private final Handshake handshake;
   private final Semaphore waitingReadPermits = new Semaphore(MAX_WAITING_READS);
   private final Semaphore runningReadPermits = new Semaphore(MAX_RUNNING_READS);
+
+  /**
+   * The streams that refused a write for lack of admission. They stay closed until the client opens
+   * them, so that the requests in flight do not overtake the refused one.
+   */
+  private final BitSet closedStreamIndexes = new BitSet();
 
   private @Nullable Request pendingUpload;
 
@@ -106,7 +113,14 @@ final class ClientConnection {
                 + request.stream()
                 + "'; update the client's configuration");
       }
-      if (streamIndex >= server.log().getServedStreamCount()) {
+      if (request.operation() == Operation.OPEN_STREAM) {
+        closedStreamIndexes.clear(streamIndex);
+      }
+      if (streamIndex >= server.log().getServedStreamCount()
+          || closedStreamIndexes.get(streamIndex)) {
+        if (request.operation().getKind() == Operation.Kind.WRITE) {
+          closedStreamIndexes.set(streamIndex);
+        }
         throw new StandinException(
             StandinException.Code.NOT_ADMITTED,
             "stream "

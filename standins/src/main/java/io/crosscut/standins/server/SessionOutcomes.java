@@ -63,6 +63,10 @@ final class SessionOutcomes {
     return outcomes.size() - firstIndex;
   }
 
+  boolean hasOutcomeAfter(long sequence) {
+    return !outcomes.isEmpty() && outcomes.getLast().sequence() > sequence;
+  }
+
   /** Returns the outcome of an earlier attempt of {@code request}, or null if there was none. */
   @Nullable WriteOutcome findOutcome(RequestIdentity request) {
     Limits.checkRange(

@@ -3,6 +3,7 @@ package io.crosscut.standins.server;
 import io.crosscut.standinclient.StandinException;
 import io.crosscut.standinclient.wire.Handshake;
 import io.crosscut.standinclient.wire.Limits;
+import io.crosscut.standinclient.wire.Operation;
 import io.crosscut.standins.log.RequestIdentity;
 import io.crosscut.standins.server.SessionOutcomes.WriteOutcome;
 import io.crosscut.standins.store.SessionStore;
@@ -34,9 +35,14 @@ final class SessionTable {
     store = new SessionStore(state);
   }
 
-  /** Returns the outcome of an earlier attempt of {@code request}, or null if there was none. */
-  @Nullable WriteOutcome findOutcome(RequestIdentity request, Handshake handshake)
-      throws IOException {
+  /**
+   * Returns the outcome of an earlier attempt of {@code request}, or null if it may be executed.
+   *
+   * <p>A refusal is not logged. A session's writes are executed in sequence order, so one without
+   * an outcome was refused if a later one has an outcome. That evidence survives a crash.
+   */
+  @Nullable WriteOutcome findOutcome(
+      RequestIdentity request, Operation operation, Handshake handshake) throws IOException {
     SessionOutcomes outcomes = getSession(request.sessionId()).outcomes;
     WriteOutcome outcome = outcomes.findOutcome(request);
     if (outcome == null
@@ -50,6 +56,14 @@ final class SessionTable {
               + SessionStore.GENERATION_SIZE
               + " other sessions have written since; read whether the write was applied before"
               + " repeating it");
+    }
+    if (outcome == null
+        && outcomes.hasOutcomeAfter(request.sequence())
+        && operation.keepsCallOrder()) {
+      throw new StandinException(
+          StandinException.Code.CONFLICT,
+          "the server refused this write, the reply was lost, and a later write of this client has"
+              + " been applied since; repeat the write if it should follow that one");
     }
     return outcome;
   }

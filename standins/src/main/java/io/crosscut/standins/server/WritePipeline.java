@@ -78,7 +78,7 @@ public final class WritePipeline implements Closeable {
     long result = 0;
     record.clear();
     try {
-      outcome = sessions.findOutcome(identity, handshake);
+      outcome = sessions.findOutcome(identity, request.operation(), handshake);
       if (outcome == null) {
         if (!log.tryBeginWrites()) {
           throw new StandinException(
