@@ -2,22 +2,55 @@ package io.crosscut.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.client.CausalToken.Coverage;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the greatest timestamp that an application has seen. Share one instance among the threads
- * and service clients of a process. Thread-safe; never reads a clock.
+ * Holds the greatest timestamp that an application has seen, and proofs of the writes that it has
+ * seen. Share one instance among the threads and service clients of a process, and {@linkplain
+ * #createScope create a scope} for each unit of work that ends in a wait. Thread-safe; never reads
+ * a clock.
  */
 public final class CausalContext {
   private final UUID clusterId;
   private final int timeline;
-  private final AtomicReference<HybridTimestamp> greatest =
-      new AtomicReference<>(HybridTimestamp.ZERO);
+  private final AtomicReference<HybridTimestamp> greatest;
+  private final @Nullable CausalContext parent;
 
+  /** Guarded by itself. */
+  private final ProofSet proofs;
+
+  /** Is in {@link #proofs}. The replies of one group commit have the same proof. */
+  private volatile @Nullable WriteProof lastProof;
+
+  /** Creates the context of a process. */
   public CausalContext(UUID clusterId, int timeline) {
     this.clusterId = clusterId;
     this.timeline = timeline;
+    greatest = new AtomicReference<>(HybridTimestamp.ZERO);
+    parent = null;
+    proofs = new ProofSet(Coverage.BY_RUN);
+  }
+
+  private CausalContext(CausalContext parent) {
+    clusterId = parent.clusterId;
+    timeline = parent.timeline;
+    greatest = parent.greatest;
+    this.parent = parent;
+    proofs = new ProofSet(Coverage.EXACT);
+  }
+
+  /**
+   * Returns a context for one unit of work, such as a payment. It shares this context's timestamp,
+   * but its tokens name only the writes that are seen through it. So they are short and exact, and
+   * a write that other work has lost does not keep them from being confirmed. This context also
+   * sees all that the scope sees.
+   */
+  public CausalContext createScope() {
+    return new CausalContext(this);
   }
 
   /** Returns the timestamp that the next request must carry. */
@@ -25,24 +58,81 @@ public final class CausalContext {
     return requireNonNull(greatest.get());
   }
 
-  /** Merges the timestamp of a reply. Call it before the application can see that reply. */
-  public void observeTimestamp(HybridTimestamp timestamp) {
-    if (timestamp.compareTo(getTimestamp()) > 0) {
-      greatest.accumulateAndGet(timestamp, HybridTimestamp::max);
+  /**
+   * Merges a reply. Call it before the application can see that reply.
+   *
+   * @param timestamp the service's clock, which it read after {@code proof}
+   * @param proof the end of the service's log, which it read after the reply's data
+   */
+  public void observeReply(HybridTimestamp timestamp, WriteProof proof) {
+    raiseTimestamp(timestamp);
+    if (!proof.equals(lastProof)) {
+      addProofs(List.of(proof), Coverage.EXACT);
+      lastProof = proof;
     }
   }
 
-  /** Returns a string that makes the writes of its importer follow everything seen here so far. */
-  public String exportToken() {
-    return new CausalToken(clusterId, timeline, getTimestamp()).encode();
+  /** Merges a reply that has no proof. No wait confirms a later token of this context. */
+  public void observeTimestamp(HybridTimestamp timestamp) {
+    raiseTimestamp(timestamp);
+    addProofs(List.of(), Coverage.INCOMPLETE);
   }
 
   /**
-   * Merges a token that another context exported. A token of an earlier timeline is empty.
+   * Records the newest runs in the log of {@code source}, oldest first. This keeps the tokens of a
+   * process from growing with each restart of a service.
+   */
+  public void observeRuns(String source, List<LogRun> runs) {
+    synchronized (proofs) {
+      proofs.setRuns(source, runs);
+    }
+  }
+
+  /**
+   * Returns a string that names the writes seen here so far, and makes the writes of its importer
+   * follow them.
+   */
+  public String exportToken() {
+    CausalToken token;
+    synchronized (proofs) {
+      // A timestamp is merged before its proof, so this one covers every proof.
+      token =
+          new CausalToken(
+              clusterId, timeline, getTimestamp(), proofs.getCoverage(), proofs.listProofs());
+    }
+    return token.encode();
+  }
+
+  /**
+   * Merges a token that another context exported. Later writes follow the writes that it names, and
+   * later tokens name those too.
    *
+   * @throws EndedTimelineException if it is from before a failover
    * @throws InvalidTokenException if it is corrupt, of another cluster or of a later timeline
    */
   public void importToken(String encodedToken) {
+    CausalToken token = parseToken(encodedToken);
+    if (token.timeline() < timeline) {
+      throw new EndedTimelineException(token.timeline(), timeline);
+    }
+    raiseTimestamp(token.timestamp());
+    addProofs(token.proofs(), token.coverage());
+  }
+
+  /**
+   * Makes later writes follow those of a token, but does not make later tokens name them: a wait
+   * can then succeed although they are lost. A token from before a failover has no effect.
+   *
+   * @throws InvalidTokenException if it is corrupt, of another cluster or of a later timeline
+   */
+  public void importOrdering(String encodedToken) {
+    CausalToken token = parseToken(encodedToken);
+    if (token.timeline() == timeline) {
+      raiseTimestamp(token.timestamp());
+    }
+  }
+
+  private CausalToken parseToken(String encodedToken) {
     CausalToken token = CausalToken.parse(encodedToken).requireCluster(clusterId);
     if (token.timeline() > timeline) {
       throw new InvalidTokenException(
@@ -52,8 +142,22 @@ public final class CausalContext {
               + timeline
               + "; update its configuration to the promoted services");
     }
-    if (token.timeline() == timeline) {
-      observeTimestamp(token.timestamp());
+    return token;
+  }
+
+  private void raiseTimestamp(HybridTimestamp timestamp) {
+    if (timestamp.compareTo(getTimestamp()) > 0) {
+      greatest.accumulateAndGet(timestamp, HybridTimestamp::max);
+    }
+  }
+
+  private void addProofs(List<WriteProof> added, Coverage coverage) {
+    synchronized (proofs) {
+      proofs.limitCoverage(coverage);
+      added.forEach(proofs::addProof);
+    }
+    if (parent != null) {
+      parent.addProofs(added, coverage);
     }
   }
 }

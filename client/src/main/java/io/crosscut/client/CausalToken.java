@@ -1,41 +1,98 @@
 package io.crosscut.client;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNullElse;
+
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 
-/** A timestamp with the cluster and timeline in which it has a meaning. */
-public record CausalToken(UUID clusterId, int timeline, HybridTimestamp timestamp) {
-  private static final byte VERSION = 1;
-  private static final int BODY_BYTES = 1 + 2 * Long.BYTES + Integer.BYTES + HybridTimestamp.BYTES;
-  private static final int TOTAL_BYTES = BODY_BYTES + Integer.BYTES;
+/**
+ * A timestamp and the writes behind it, with the cluster and timeline in which they have a meaning.
+ */
+public record CausalToken(
+    UUID clusterId,
+    int timeline,
+    HybridTimestamp timestamp,
+    Coverage coverage,
+    List<WriteProof> proofs) {
+  /** How a token's proofs name the writes that its context has seen, strongest first. */
+  public enum Coverage {
+    /** Each is before a proof of its own connection, whose fingerprint a wait must find. */
+    EXACT,
+    /** Each is before a proof of its own run, or of a run that continued it. */
+    BY_RUN,
+    /** Some have no proof, so no wait confirms the token. */
+    INCOMPLETE
+  }
 
-  /** The length of every encoded token. */
-  public static final int ENCODED_LENGTH = TOTAL_BYTES / 3 * 4;
+  /** A context that needs more proofs becomes {@link Coverage#INCOMPLETE}. */
+  public static final int MAX_PROOF_COUNT = 512;
+
+  private static final byte VERSION = 2;
+
+  /** Release 1.0.0 wrote it. Its fields end after the timestamp. */
+  private static final byte TIMESTAMP_ONLY_VERSION = 1;
+
+  private static final int FIXED_BYTES =
+      2 + 3 * Long.BYTES + 2 * Integer.BYTES + HybridTimestamp.BYTES;
+  private static final int MAX_PROOF_BYTES = 1 + WriteProof.MAX_SOURCE_LENGTH + 4 * Long.BYTES;
+
+  /** No encoded token is longer. */
+  public static final int MAX_ENCODED_LENGTH =
+      (FIXED_BYTES + MAX_PROOF_COUNT * MAX_PROOF_BYTES + 2) / 3 * 4;
+
+  public CausalToken {
+    if (proofs.size() > MAX_PROOF_COUNT) {
+      throw new IllegalArgumentException(proofs.size() + " proofs exceed " + MAX_PROOF_COUNT);
+    }
+    proofs = List.copyOf(proofs);
+  }
+
+  /** Creates a token that orders writes, and that no wait confirms. */
+  public CausalToken(UUID clusterId, int timeline, HybridTimestamp timestamp) {
+    this(clusterId, timeline, timestamp, Coverage.INCOMPLETE, List.of());
+  }
 
   /** Returns the token as URL-safe Base64, for HTTP and message headers. */
   public String encode() {
-    byte[] bytes = new byte[TOTAL_BYTES];
-    ByteBuffer output = ByteBuffer.wrap(bytes);
+    ByteBuffer output = ByteBuffer.allocate(FIXED_BYTES + proofs.size() * MAX_PROOF_BYTES);
     output
         .put(VERSION)
         .putLong(clusterId.getMostSignificantBits())
         .putLong(clusterId.getLeastSignificantBits())
         .putInt(timeline);
     timestamp.writeTo(output);
-    output.putInt(computeChecksum(bytes));
-    return Base64.getUrlEncoder().encodeToString(bytes);
+    output.putLong(timestamp.epochMac()).put(encodeCoverage(coverage));
+    String previousSource = "";
+    for (WriteProof proof : proofs) {
+      String name = proof.source().equals(previousSource) ? "" : proof.source();
+      previousSource = proof.source();
+      output
+          .put((byte) name.length())
+          .put(name.getBytes(US_ASCII))
+          .putLong(proof.runId())
+          .putLong(proof.position())
+          .putLong(proof.fingerprint())
+          .putLong(proof.connectionId());
+    }
+    output.putInt(computeChecksum(output.array(), output.position()));
+    return encodeBase64(Arrays.copyOf(output.array(), output.position()));
   }
 
   /** Parses the result of {@link #encode}, or throws {@link InvalidTokenException}. */
   public static CausalToken parse(String text) {
     try {
       return decode(text);
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException | BufferUnderflowException e) {
       throw new InvalidTokenException(
           "the causal token is corrupt ("
-              + e.getMessage()
+              + requireNonNullElse(e.getMessage(), "a field is truncated")
               + "); pass the exported string unchanged",
           e);
     }
@@ -61,28 +118,72 @@ public record CausalToken(UUID clusterId, int timeline, HybridTimestamp timestam
   }
 
   private static CausalToken decode(String text) {
-    if (text.length() != ENCODED_LENGTH) {
+    if (text.length() > MAX_ENCODED_LENGTH) {
       throw new IllegalArgumentException(
-          "length " + text.length() + ", expected " + ENCODED_LENGTH);
+          "length " + text.length() + " exceeds " + MAX_ENCODED_LENGTH);
     }
     byte[] bytes = Base64.getUrlDecoder().decode(text);
-    ByteBuffer input = ByteBuffer.wrap(bytes);
-    if (bytes.length != TOTAL_BYTES || input.getInt(BODY_BYTES) != computeChecksum(bytes)) {
+    int bodyBytes = bytes.length - Integer.BYTES;
+    // The decoder ignores padding and the unused bits of the last character.
+    if (bodyBytes < 0
+        || ByteBuffer.wrap(bytes).getInt(bodyBytes) != computeChecksum(bytes, bodyBytes)
+        || !encodeBase64(bytes).equals(text)) {
       throw new IllegalArgumentException("checksum mismatch");
     }
+    ByteBuffer input = ByteBuffer.wrap(bytes, 0, bodyBytes);
     byte version = input.get();
-    if (version != VERSION) {
+    if (version != VERSION && version != TIMESTAMP_ONLY_VERSION) {
       throw new IllegalArgumentException("version " + version + ", expected " + VERSION);
     }
-    return new CausalToken(
-        new UUID(input.getLong(), input.getLong()),
-        input.getInt(),
-        HybridTimestamp.readFrom(input));
+    UUID clusterId = new UUID(input.getLong(), input.getLong());
+    int timeline = input.getInt();
+    HybridTimestamp timestamp = HybridTimestamp.readFrom(input);
+    return version == TIMESTAMP_ONLY_VERSION
+        ? new CausalToken(clusterId, timeline, timestamp)
+        : new CausalToken(
+            clusterId,
+            timeline,
+            timestamp.withEpochMac(input.getLong()),
+            decodeCoverage(input.get()),
+            decodeProofs(input));
   }
 
-  private static int computeChecksum(byte[] bytes) {
+  private static List<WriteProof> decodeProofs(ByteBuffer input) {
+    List<WriteProof> proofs = new ArrayList<>();
+    String source = "";
+    while (input.hasRemaining()) {
+      byte[] name = new byte[Byte.toUnsignedInt(input.get())];
+      input.get(name);
+      source = name.length == 0 ? source : new String(name, US_ASCII);
+      proofs.add(
+          new WriteProof(
+              source, input.getLong(), input.getLong(), input.getLong(), input.getLong()));
+    }
+    return proofs;
+  }
+
+  private static byte encodeCoverage(Coverage coverage) {
+    return switch (coverage) {
+      case EXACT -> 1;
+      case BY_RUN -> 2;
+      case INCOMPLETE -> 3;
+    };
+  }
+
+  private static Coverage decodeCoverage(byte code) {
+    return Arrays.stream(Coverage.values())
+        .filter(coverage -> encodeCoverage(coverage) == code)
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("unknown coverage " + code));
+  }
+
+  private static String encodeBase64(byte[] bytes) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+  }
+
+  private static int computeChecksum(byte[] bytes, int byteCount) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, BODY_BYTES);
+    checksum.update(bytes, 0, byteCount);
     return (int) checksum.getValue();
   }
 }

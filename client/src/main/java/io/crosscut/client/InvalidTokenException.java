@@ -1,7 +1,8 @@
 package io.crosscut.client;
 
-/** A causal token is corrupt, or belongs to another cluster or a later timeline. */
-public final class InvalidTokenException extends IllegalArgumentException {
+/** A causal token is corrupt, or belongs to another cluster or timeline. */
+public sealed class InvalidTokenException extends IllegalArgumentException
+    permits EndedTimelineException {
   public InvalidTokenException(String message) {
     super(message);
   }

@@ -3,6 +3,7 @@ package io.crosscut.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.client.CausalToken.Coverage;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -12,6 +13,8 @@ final class CausalContextTest {
   private static final UUID CLUSTER_ID = new UUID(1, 2);
   private static final HybridTimestamp TIMESTAMP =
       new HybridTimestamp(7, 1_800_000_000_000_000L, 3);
+  private static final String VERSION_1_TOKEN =
+      "AQAAAAAAAAABAAAAAAAAAAIAAAACAAAAAAAAAAcABmUXKJiAAAAAAANq_xHT";
 
   private final CausalContext context = new CausalContext(CLUSTER_ID, 2);
 
@@ -26,16 +29,19 @@ final class CausalContextTest {
   @Test
   void exportedTokenCarriesTimestampInHeaderSafeText() {
     CausalContext exporter = new CausalContext(CLUSTER_ID, 2);
-    exporter.observeTimestamp(TIMESTAMP);
+    exporter.observeReply(TIMESTAMP.withEpochMac(-5), createProof(1, 100, 1));
     context.importToken(exporter.exportToken());
 
-    assertThat(exporter.exportToken()).matches("[A-Za-z0-9_-]{60}");
-    assertThat(context.getTimestamp()).isEqualTo(TIMESTAMP);
+    assertThat(exporter.exportToken()).matches("[A-Za-z0-9_-]{119}");
+    assertThat(context.getTimestamp()).isEqualTo(TIMESTAMP.withEpochMac(-5));
+    assertThat(listProofs(context)).containsExactly(createProof(1, 100, 1));
   }
 
   @Test
   void refusesEveryTruncationAndEveryChangedCharacter() {
-    String token = new CausalToken(CLUSTER_ID, 2, TIMESTAMP).encode();
+    String token =
+        new CausalToken(CLUSTER_ID, 2, TIMESTAMP, Coverage.EXACT, List.of(createProof(1, 100, 1)))
+            .encode();
     for (int index = 0; index < token.length(); index++) {
       String prefix = token.substring(0, index);
       String suffix = token.substring(index + 1);
@@ -53,14 +59,97 @@ final class CausalContextTest {
   }
 
   @Test
-  void refusesForeignClusterAndLaterTimelineButIgnoresEarlierTimeline() {
+  void refusesForeignClusterAndEveryOtherTimeline() {
     assertThatThrownBy(
             () -> context.importToken(new CausalToken(new UUID(1, 3), 2, TIMESTAMP).encode()))
         .hasMessageContaining("belongs to cluster");
     assertThatThrownBy(
             () -> context.importToken(new CausalToken(CLUSTER_ID, 3, TIMESTAMP).encode()))
         .hasMessageContaining("timeline 3");
-    context.importToken(new CausalToken(CLUSTER_ID, 1, TIMESTAMP).encode());
+    String endedToken = new CausalToken(CLUSTER_ID, 1, TIMESTAMP).encode();
+    assertThatThrownBy(() -> context.importToken(endedToken))
+        .isInstanceOf(EndedTimelineException.class);
+    context.importOrdering(endedToken);
     assertThat(context.getTimestamp()).isEqualTo(HybridTimestamp.ZERO);
+  }
+
+  @Test
+  void tokenOfFirstReleaseOrdersWritesButProvesNone() {
+    CausalContext scope = context.createScope();
+    scope.importOrdering(VERSION_1_TOKEN);
+    assertThat(context.getTimestamp()).isEqualTo(TIMESTAMP);
+    assertThat(exportToken(scope).coverage()).isEqualTo(Coverage.EXACT);
+
+    scope.importToken(VERSION_1_TOKEN);
+    assertThat(exportToken(scope).coverage()).isEqualTo(Coverage.INCOMPLETE);
+    assertThat(exportToken(context).coverage()).isEqualTo(Coverage.INCOMPLETE);
+    assertThat(exportToken(context.createScope()).coverage()).isEqualTo(Coverage.EXACT);
+  }
+
+  @Test
+  void laterProofReplacesOnlyOneOfItsOwnConnection() {
+    context.observeReply(TIMESTAMP, createProof(1, 100, 1));
+    context.observeReply(TIMESTAMP, createProof(1, 150, 1));
+    context.observeReply(TIMESTAMP, createProof(1, 120, 1));
+    // A memory snapshot continues run 1 on another connection.
+    context.observeReply(TIMESTAMP, createProof(1, 200, 2));
+    context.observeReply(TIMESTAMP, createProof(1, 200, 3));
+
+    assertThat(listProofs(context)).containsExactly(createProof(1, 150, 1), createProof(1, 200, 2));
+  }
+
+  @Test
+  void scopeNamesOnlyItsOwnWritesAndItsParentNamesAll() {
+    context.observeReply(TIMESTAMP, createProof(1, 100, 1));
+    CausalContext scope = context.createScope();
+    assertThat(scope.getTimestamp()).isEqualTo(TIMESTAMP);
+    scope.observeReply(TIMESTAMP, createProof(2, 200, 2));
+
+    assertThat(listProofs(scope)).containsExactly(createProof(2, 200, 2));
+    assertThat(listProofs(context)).containsExactly(createProof(1, 100, 1), createProof(2, 200, 2));
+  }
+
+  @Test
+  void fullScopeBecomesIncompleteInsteadOfDroppingProof() {
+    CausalContext scope = context.createScope();
+    for (int index = 1; index <= CausalToken.MAX_PROOF_COUNT; index++) {
+      scope.observeReply(TIMESTAMP, createProof(1, index, index));
+    }
+    assertThat(listProofs(scope)).hasSize(CausalToken.MAX_PROOF_COUNT);
+
+    scope.observeReply(TIMESTAMP, createProof(1, 1_000, 1_000));
+    assertThat(exportToken(scope).coverage()).isEqualTo(Coverage.INCOMPLETE);
+  }
+
+  @Test
+  void processContextStaysBoundedAndKeepsWriteThatRollbackLost() {
+    WriteProof lost = createProof(1, 150, -1);
+    context.observeReply(TIMESTAMP, lost);
+    for (int runId = 2; runId < 2_000; runId++) {
+      context.observeRuns(
+          "db",
+          IntStream.rangeClosed(1, runId)
+              .mapToObj(endedId -> new LogRun(endedId, 100L * endedId))
+              .toList());
+      context.observeReply(TIMESTAMP, createProof(runId, 100L * runId - 1, 2L * runId));
+      context.observeReply(TIMESTAMP, createProof(runId, 100L * runId, 2L * runId + 1));
+    }
+
+    assertThat(listProofs(context))
+        .hasSize(48)
+        .startsWith(lost)
+        .endsWith(createProof(1_999, 199_900, 3_999));
+  }
+
+  private static WriteProof createProof(long runId, long position, long connectionId) {
+    return new WriteProof("db", runId, position, ~position, connectionId);
+  }
+
+  private static CausalToken exportToken(CausalContext exporter) {
+    return CausalToken.parse(exporter.exportToken());
+  }
+
+  private static List<WriteProof> listProofs(CausalContext exporter) {
+    return exportToken(exporter).proofs();
   }
 }

@@ -1,0 +1,42 @@
+package io.crosscut.client;
+
+/**
+ * Names the writes that a reply can have revealed: those of one source up to a log position.
+ *
+ * @param runId the start of the service that wrote {@code position}. A disk that is rolled back or
+ *     cloned continues under another id, but a memory snapshot keeps it
+ * @param fingerprint identifies the log's content up to {@code position}
+ * @param connectionId a random value for the connection that carried the reply. Two copies of a
+ *     process cannot both continue a connection, so its replies are of one history
+ */
+public record WriteProof(
+    String source, long runId, long position, long fingerprint, long connectionId) {
+  static final int MAX_SOURCE_LENGTH = 64;
+
+  public WriteProof {
+    if (position < 0 || !isValidSource(source)) {
+      throw new IllegalArgumentException(
+          "a proof needs a position of 0 or more, not "
+              + position
+              + ", and a source of 1 to "
+              + MAX_SOURCE_LENGTH
+              + " visible ASCII characters");
+    }
+  }
+
+  /** Returns whether every history that has this proof's writes also has those of {@code other}. */
+  boolean implies(WriteProof other) {
+    return connectionId == other.connectionId
+        ? position >= other.position
+        : position == other.position && runId == other.runId && fingerprint == other.fingerprint;
+  }
+
+  private static boolean isValidSource(String source) {
+    for (int index = 0; index < source.length(); index++) {
+      if (source.charAt(index) < '!' || source.charAt(index) > '~') {
+        return false;
+      }
+    }
+    return !source.isEmpty() && source.length() <= MAX_SOURCE_LENGTH;
+  }
+}
