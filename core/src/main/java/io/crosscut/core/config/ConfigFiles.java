@@ -32,7 +32,9 @@ public final class ConfigFiles {
 
   /** Returns a valid configuration, or throws a {@link UsageException} that names the key. */
   public static ClusterConfig read(Path file) {
-    ClusterConfig config = TomlFiles.read(file, ClusterConfig.class, ConfigValidator::validate);
+    ClusterConfig config =
+        TomlFiles.read(
+            file, ClusterConfig.class, DurationKey::convertDurations, ConfigValidator::validate);
     TlsConfig tls = requireNonNullElse(config.tls(), new TlsConfig(null, null));
     Path defaultTlsDirectory =
         file.toAbsolutePath().normalize().resolveSibling(DEFAULT_TLS_DIRECTORY);

@@ -19,11 +19,10 @@ import org.jspecify.annotations.Nullable;
  * InvalidKeyException}.
  */
 final class ConfigValidator {
-  private static final int MIN_EPOCH_INTERVAL_MS = 10;
+
   private static final long MIN_LIMIT_BYTES = 1_000_000;
 
-  /** One hundred years, which a count of nanoseconds can still represent. */
-  private static final long MAX_RETENTION_S = 3_155_760_000L;
+  private static final long MAX_RETENTION_S = DurationKey.RETENTION.maxMs / 1000;
 
   private final ClusterConfig config;
   private final Map<String, String> keysByName = new HashMap<>();
@@ -61,8 +60,9 @@ final class ConfigValidator {
 
   private void validateTopLevel() {
     requireAtLeast("timeline", config.timeline(), 1);
-    requireAtLeast("epoch_interval_ms", config.epochIntervalMs(), MIN_EPOCH_INTERVAL_MS);
-    requireAtLeast("max_clock_error_ms", config.maxClockErrorMs(), 0);
+    requireAtLeast("epoch_interval_ms", config.epochIntervalMs(), DurationKey.EPOCH_INTERVAL.minMs);
+    requireAtLeast(
+        "max_clock_error_ms", config.maxClockErrorMs(), DurationKey.MAX_CLOCK_ERROR.minMs);
     validateRetention("retention_s", config.retentionS());
     validateName("tls.operator", config.getOperatorName());
     require(

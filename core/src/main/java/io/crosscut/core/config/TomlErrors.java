@@ -4,9 +4,11 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.exc.InputCoercionException;
@@ -28,6 +30,11 @@ final class TomlErrors {
           new SyntaxRemedy("^```", "remove the Markdown code fence"),
           new SyntaxRemedy("^(//|;)", "start a comment with #"),
           new SyntaxRemedy("^[\\w.-]++\\s*+[^=\\s]", "write key = value"),
+          new SyntaxRemedy(
+              Stream.of(DurationKey.values())
+                  .map(duration -> duration.key)
+                  .collect(Collectors.joining("|", "^(", ")\\s*+=\\s*+\\d")),
+              "put the duration in quotes, such as \"35d\""),
           new SyntaxRemedy(
               "=\\s*+\\d[\\d._]*+ ?[A-Za-z%/]++\\s*+($|[,}#])",
               "write the number without a unit, converted to the unit in the key's name"),
@@ -76,14 +83,23 @@ final class TomlErrors {
 
   private static String suggestKey(UnrecognizedPropertyException error, Class<?> rootType) {
     String name = error.getPropertyName();
+    // Only the cluster's configuration has durations with units.
+    Function<String, Optional<DurationKey>> findDuration =
+        key -> DurationKey.findByName(key).filter(_ -> rootType == ClusterConfig.class);
+    String componentName =
+        findDuration.apply(name).map(duration -> duration.numericKey).orElse(name).replace("_", "");
     // A key that is appended to the file belongs to the last table.
     if (error.getPath().size() > 1
         && Arrays.stream(rootType.getRecordComponents())
-            .anyMatch(component -> component.getName().equalsIgnoreCase(name.replace("_", "")))) {
+            .anyMatch(component -> component.getName().equalsIgnoreCase(componentName))) {
       return name + " is a top-level key, so move it above the first table";
     }
     List<String> validKeys =
-        error.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList();
+        error.getKnownPropertyIds().stream()
+            .map(String::valueOf)
+            .map(key -> findDuration.apply(key).map(duration -> duration.key).orElse(key))
+            .sorted()
+            .toList();
     return KeySuggestions.findNearestKey(name, validKeys)
             .map(key -> "did you mean " + key + "? The")
             .orElse("the")

@@ -21,6 +21,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.ValueDeserializer;
@@ -82,13 +83,20 @@ public final class TomlFiles {
    * @param validator throws {@link InvalidKeyException} to refuse the content
    */
   public static <T> T read(Path file, Class<T> type, Consumer<T> validator) {
+    return read(file, type, _ -> {}, validator);
+  }
+
+  /** Lets {@code converter} edit the parsed tree first. It can refuse it like {@code validator}. */
+  static <T> T read(Path file, Class<T> type, Consumer<JsonNode> converter, Consumer<T> validator) {
     String text = readText(file);
     try {
+      JsonNode tree = MAPPER.readTree(text);
+      converter.accept(tree);
       T content =
           MAPPER
               .readerFor(type)
               .withAttribute(BASE_DIRECTORY, file.toAbsolutePath().getParent())
-              .readValue(text);
+              .readValue(tree);
       validator.accept(content);
       return content;
     } catch (JacksonException e) {

@@ -11,10 +11,12 @@ import java.lang.reflect.RecordComponent;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +54,48 @@ class ConfigFilesTest {
     assertThat(config.getStandin("db-0").dataDirectory()).isEqualTo(directory.resolve("data/db-0"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          retention = "35d"       | P35D
+          retention = "35 Days"   | P35D
+          retention = "5w"        | P35D
+          retention = "1h 30m"    | PT90M
+          retention = "1.5h"      | PT90M
+          retention = "250ms"     | PT0.25S
+          retention_s = "35d"     | P35D
+          retention_s = 35        | PT35S
+          retention_s = "35"      | PT35S
+          retention_s = 0.25      | PT0.25S
+          """)
+  void readsRetentionWithAndWithoutAUnit(String line, Duration expectedRetention)
+      throws IOException {
+    assertThat(readText(line + "\n" + VALID).getRetention()).isEqualTo(expectedRetention);
+  }
+
+  @Test
+  void readsEveryDurationWithAUnit() throws IOException {
+    ClusterConfig config =
+        readText(
+            VALID
+                .replace(
+                    "epoch_interval_ms = 50", "epoch_interval = '1s'\nmax_clock_error = '0.5s'")
+                .replace("streams", "retention = '1min'\nstreams"));
+
+    assertThat(config.getEpochInterval()).hasSeconds(1);
+    assertThat(config.getMaxClockError()).hasMillis(500);
+    assertThat(config.getStandin("db-0").retentionS()).isEqualTo(60);
+  }
+
+  @Test
+  void refusesBothKeysOfADuration() {
+    assertThatThrownBy(() -> readText("epoch_interval = '1s'\n" + VALID))
+        .hasMessageContaining("line 1: epoch_interval repeats epoch_interval_ms");
+  }
+
   @Test
   void readsWhatItWrites() throws IOException {
     ClusterConfig config = readText(VALID);
@@ -74,7 +118,19 @@ class ConfigFilesTest {
       quoteCharacter = '`',
       textBlock =
           """
-          epoch_interval_ms = 50 | epoch_interval = 50      | line 2: unknown key epoch_interval; did you mean epoch_interval_ms?
+          epoch_interval_ms = 50 | epoch_interval = 50      | line 2: epoch_interval has no unit; write a quoted duration
+          epoch_interval_ms = 50 | epoch_interval = "9ms"   | line 2: epoch_interval is "9ms"; set it to whole milliseconds between 10ms and
+          epoch_interval_ms = 50 | epoch_interval = "10.5ms" | set it to whole milliseconds
+          epoch_interval_ms = 50 | retention_days = 35      | line 2: unknown key retention_days; did you mean retention?
+          epoch_interval_ms = 50 | retention = 35d          | line 2: invalid TOML in 'retention = 35d'; put the duration in quotes
+          epoch_interval_ms = 50 | retention = "35"         | line 2: retention '35' is not a duration
+          epoch_interval_ms = 50 | retention = "3M"         | '3M' is not a duration
+          epoch_interval_ms = 50 | retention = "3 months"   | '3 months' is not a duration
+          epoch_interval_ms = 50 | retention = "1,5d"       | '1,5d' is not a duration
+          epoch_interval_ms = 50 | retention = "1h1d"       | '1h1d' is not a duration
+          epoch_interval_ms = 50 | retention = "0d"         | between 1ms and 36525d
+          epoch_interval_ms = 50 | retention = "999999w"    | exceeds 292 years
+          service = "database"   | retention = 7            | line 6: standin[0].retention has no unit
           epoch_interval_ms = 50 | epoch_interval_ms = 9    | set it to 10 or more
           epoch_interval_ms = 50 | epoch_interval_ms = 10.5 | epoch_interval_ms has an invalid value; write an integer
           epoch_interval_ms = 50 | epoch_interval_ms 50     | line 2: invalid TOML in 'epoch_interval_ms 50'; write key = value
@@ -95,7 +151,7 @@ class ConfigFilesTest {
           data/db-0              | C:\\data                 | write / in a path
           data_directory         | data_dir                 | data_directory is missing; add it, or rename data_dir
           = 50                   | = 100ms                  | line 2: invalid TOML in 'epoch_interval_ms = 100ms'; write the number without a unit
-          = 50                   | = "100ms"                | line 2: epoch_interval_ms has an invalid value; write an integer without a unit
+          = 50                   | = "100 apples"           | line 2: epoch_interval_ms '100 apples' is not a duration
           = 0.5                  | = 10GB                   | line 15: invalid TOML in 'mbit_s = 10GB'; write the number without a unit
           = 0.5                  | = 0,5                    | write numbers like
           = 50                   | = 99999999999            | line 2: epoch_interval_ms is out of range
@@ -150,6 +206,8 @@ class ConfigFilesTest {
   void explainsATopLevelKeyAtTheEndOfTheFile() {
     assertThatThrownBy(() -> readText(VALID + "retention_s = 60"))
         .hasMessageContainingAll("line 16", "move it above the first table");
+    assertThatThrownBy(() -> readText(VALID + "retention = '1d'"))
+        .hasMessageContainingAll("line 16", "move it above the first table");
   }
 
   @ParameterizedTest
@@ -192,7 +250,14 @@ class ConfigFilesTest {
                 .results()
                 .map(row -> row.group(1)))
         .containsExactlyInAnyOrderElementsOf(
-            Arrays.stream(table.getRecordComponents()).map(ConfigFilesTest::getKey).toList());
+            Arrays.stream(table.getRecordComponents())
+                .map(ConfigFilesTest::getKey)
+                .flatMap(
+                    key ->
+                        Stream.concat(
+                            Stream.of(key),
+                            DurationKey.findByName(key).map(duration -> duration.key).stream()))
+                .toList());
   }
 
   private static String getKey(RecordComponent component) {

@@ -91,6 +91,10 @@ public final class ClusterFile {
   /** Returns the retention of cuts, or null for the default, which outlasts any run. */
   public @Nullable Long readRetentionSeconds() {
     JsonNode retention = readValue(config -> config.path("retention_s"));
+    if (retention.isString() || readValue(config -> config.has("retention"))) {
+      throw new InputException(
+          path + " has a retention with a unit; pass a copy with retention_s as a number");
+    }
     return retention.isNumber() ? retention.asLong() : null;
   }
 
