@@ -192,6 +192,7 @@ class HostRun:
         command = [
             CROSSCUT,
             "load",
+            "--allow-production",
             "--json",
             f"--config={self.config_file}",
             f"--workload={workload_file}",

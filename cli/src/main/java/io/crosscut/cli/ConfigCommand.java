@@ -6,6 +6,7 @@ import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.config.Role;
+import io.crosscut.core.config.SharedHosts;
 import io.crosscut.core.platform.PeerIdentity;
 import io.crosscut.core.tls.TlsDirectory;
 import java.nio.file.Path;
@@ -31,11 +32,13 @@ import picocli.CommandLine.Option;
 final class ConfigCommand {
   @Command(
       name = "check",
-      description = "Validates a configuration file and contacts no node.",
+      description =
+          "Validates a configuration file, names standbys or coordinators that share a host, and"
+              + " contacts no node.",
       footerHeading = "%nExample:%n",
       footer = "  crosscut config check --config crosscut.toml")
   static final class Check implements Runnable {
-    record Summary(int nodeCount, int streamCount) {}
+    record Summary(int nodeCount, int streamCount, List<String> warnings) {}
 
     @Mixin ConfigOption configOption;
     @Mixin ReportOption reportOption;
@@ -43,16 +46,20 @@ final class ConfigCommand {
     @Override
     public void run() {
       ClusterConfig config = configOption.readConfig();
+      List<String> warnings = SharedHosts.listWarnings(config);
+      warnings.forEach(reportOption::printWarning);
       reportOption.printReport(
           new Summary(
               config.listNodes().size(),
-              config.standins().stream().mapToInt(standin -> standin.streams().size()).sum()),
+              config.standins().stream().mapToInt(standin -> standin.streams().size()).sum(),
+              warnings),
           summary ->
               "The configuration is valid: "
                   + summary.nodeCount()
                   + " nodes, "
                   + summary.streamCount()
-                  + " streams.");
+                  + " streams."
+                  + (warnings.isEmpty() ? "" : " Nodes share a host, which suits only tests."));
     }
   }
 

@@ -4,6 +4,7 @@ import io.crosscut.core.OutputPaths;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigFiles;
+import io.crosscut.core.config.SharedHosts;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.tls.CertificateAuthority;
 import java.io.IOException;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Option;
     footerHeading = "%nExample:%n",
     footer = "  crosscut init --dir cluster --coordinators p1,p2,p3 --standbys s1,s2,s3")
 final class InitCommand implements Callable<Integer> {
-  record Report(UUID clusterId, String config, List<String> files) {}
+  record Report(UUID clusterId, String config, List<String> files, List<String> warnings) {}
 
   @Option(
       names = "--dir",
@@ -62,11 +63,14 @@ final class InitCommand implements Callable<Integer> {
       throw new UsageException("the options give an invalid " + e.getMessage(), e);
     }
     List<Path> files = CertificateAuthority.issueMissing(config);
+    List<String> warnings = SharedHosts.listWarnings(config);
+    warnings.forEach(reportOption::printWarning);
     reportOption.printReport(
         new Report(
             config.clusterId(),
             output.file.toString(),
-            files.stream().map(Path::toString).toList()),
+            files.stream().map(Path::toString).toList(),
+            warnings),
         report ->
             """
             Wrote %s and, beside it, tls/.

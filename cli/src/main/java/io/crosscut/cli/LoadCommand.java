@@ -1,5 +1,8 @@
 package io.crosscut.cli;
 
+import io.crosscut.core.UsageException;
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.TestClusters;
 import io.crosscut.standins.ServiceDirectories;
 import io.crosscut.testkit.ScheduleClock;
 import io.crosscut.testkit.bench.ReportFormatter;
@@ -35,16 +38,29 @@ final class LoadCommand implements Callable<Integer> {
       description = "The report leaves out this beginning of the load. Default: 5s.")
   Duration warmUp = LoadGenerator.DEFAULT_WARM_UP;
 
+  @Option(
+      names = "--allow-production",
+      description = "Writes the test data into a cluster that 'crosscut local up' did not create.")
+  boolean allowsProduction;
+
   @Mixin ReportOption report;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Workload scaledWorkload = Workload.read(workload.file).scale(workload.scale);
+    ClusterConfig cluster = config.readConfig();
+    if (!allowsProduction && !TestClusters.isTestCluster(cluster)) {
+      throw new UsageException(
+          "cluster "
+              + cluster.clusterId()
+              + " is not a test cluster of 'crosscut local up', and load would write test data into"
+              + " its services and their backup; add --allow-production if that is intended");
+    }
     LoadReport result;
     boolean drained;
     try (LoadGenerator generator =
         LoadGenerator.createWithoutHistory(
-            scaledWorkload, ServiceDirectories.fromConfig(config.readConfig()))) {
+            scaledWorkload, ServiceDirectories.fromConfig(cluster))) {
       report.printProgress("Connecting to the services and loading the initial data");
       generator.prepare();
       ScheduleClock clock = new ScheduleClock(generator.start(warmUp));

@@ -4,12 +4,12 @@ import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.DeltaClient;
 import io.crosscut.catalog.RestorePlan;
 import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.TestClusters;
 import io.crosscut.restore.BackgroundLease;
 import io.crosscut.restore.Restorer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Objects;
-import java.util.UUID;
 
 /** Writes the selected cut into a directory, or continues an interrupted restore there. */
 public record ColdRestore(
@@ -64,7 +64,11 @@ public record ColdRestore(
         // A new cluster id keeps the copy out of production's history.
         directory.writeAppliedCut(
             AppliedCut.fromPlan(
-                plan, digest, restorer.getProgress().byteCount(), UUID.randomUUID(), 1));
+                plan,
+                digest,
+                restorer.getProgress().byteCount(),
+                TestClusters.createCopyId(config),
+                1));
       }
     }
   }

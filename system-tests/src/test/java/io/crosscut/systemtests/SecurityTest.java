@@ -166,6 +166,7 @@ class SecurityTest {
         new CrosscutProcess(
             scratchDirectory,
             "load",
+            "--allow-production",
             "--config",
             configFile,
             "--workload",

@@ -8,6 +8,7 @@ import io.crosscut.core.config.NodeConfig.AgentConfig;
 import io.crosscut.core.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
+import io.crosscut.core.config.TestClusters;
 import io.crosscut.core.platform.Address;
 import io.crosscut.core.system.PortReservation;
 import io.crosscut.workload.Workload;
@@ -17,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -148,7 +148,7 @@ public record ClusterPlan(
               requireNonNullElse(link.mbitS(), DEFAULT_MBIT_S));
     }
     return new ClusterConfig(
-        UUID.randomUUID(),
+        TestClusters.createTestClusterId(),
         null,
         epochIntervalMs,
         null,
