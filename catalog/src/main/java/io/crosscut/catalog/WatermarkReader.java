@@ -15,10 +15,13 @@ import io.crosscut.core.protocol.Watermark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * Reads the announced watermark so that it never goes back: it asks two nodes, takes the maximum,
@@ -30,10 +33,15 @@ public final class WatermarkReader {
    *
    * @param confirmed whether two nodes have the watermark; otherwise newer cuts may exist
    * @param reports the answers that the watermark was taken from
+   * @param provenAgesNanos the age of {@code watermark} by each node whose clock proves one
    * @param requestedAtNanos the reader's clock before any of {@code reports} was created
    */
   public record Reading(
-      Watermark watermark, boolean confirmed, List<NodeReport> reports, long requestedAtNanos) {
+      Watermark watermark,
+      boolean confirmed,
+      List<NodeReport> reports,
+      List<Long> provenAgesNanos,
+      long requestedAtNanos) {
     /** Returns the newest retention that any of the reports has. */
     public Retention getRetention() {
       return reports.stream()
@@ -42,19 +50,24 @@ public final class WatermarkReader {
           .orElseThrow();
     }
 
-    /** Returns an upper bound on the watermark's age at {@code nowNanos}, if a node proves one. */
+    /**
+     * Returns an upper bound on the watermark's age at {@code nowNanos}, if two nodes prove one. It
+     * is the greatest of their ages, because a paused host's clock omits time.
+     */
     public OptionalLong computeProvenAgeNanos(long nowNanos) {
-      return reports.stream()
-          .filter(report -> report.watermark().epoch() <= watermark.epoch())
-          .flatMap(report -> Stream.ofNullable(report.provenAgeNanos()))
-          .mapToLong(
-              ageNanos -> ageNanos + ClockReading.addDriftMargin(nowNanos - requestedAtNanos))
-          .min();
+      return provenAgesNanos.size() < QUORUM
+          ? OptionalLong.empty()
+          : OptionalLong.of(
+              Collections.max(provenAgesNanos)
+                  + ClockReading.addDriftMargin(nowNanos - requestedAtNanos));
     }
   }
 
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PERSIST_WAIT = Duration.ofSeconds(1);
+
+  /** How long to wait for the third node if only one of the first two proves an age. */
+  private static final Duration SECOND_PROOF_TIMEOUT = Duration.ofMillis(50);
 
   private final Platform platform;
   private final List<StandbyClient> nodes;
@@ -97,70 +110,108 @@ public final class WatermarkReader {
   }
 
   private CompletableFuture<Reading> confirmReports(
-      List<NodeReport> reports, long requestedAtNanos) {
+      Map<String, NodeReport> reports, long requestedAtNanos) {
     Watermark newest =
-        reports.stream().map(NodeReport::watermark).reduce(Watermark.NONE, Watermark::getMaximum);
+        reports.values().stream()
+            .map(NodeReport::watermark)
+            .reduce(Watermark.NONE, Watermark::getMaximum);
     if (reports.size() < QUORUM
-        || reports.stream().allMatch(report -> report.watermark().includes(newest))) {
+        || reports.values().stream().allMatch(report -> report.watermark().includes(newest))) {
       return CompletableFuture.completedFuture(
-          new Reading(newest, reports.size() >= QUORUM, reports, requestedAtNanos));
+          createReading(newest, reports, reports, requestedAtNanos));
     }
     // A later timeline confirms nothing, because its promotion may have dropped the newest cuts.
     return collectReports(new ReadReport(newest, newest.epoch(), PERSIST_WAIT.toMillis(), false, 0))
         .thenCompose(
             confirmations ->
-                confirmations.stream()
+                confirmations.values().stream()
                         .anyMatch(report -> report.watermark().timeline() > newest.timeline())
                     ? confirmReports(confirmations, requestedAtNanos)
                     : CompletableFuture.completedFuture(
-                        new Reading(
-                            newest, confirmations.size() >= QUORUM, reports, requestedAtNanos)));
+                        createReading(newest, reports, confirmations, requestedAtNanos)));
+  }
+
+  /** A node's age for an older cut is also a bound, but its confirmation has a tighter one. */
+  private static Reading createReading(
+      Watermark watermark,
+      Map<String, NodeReport> reports,
+      Map<String, NodeReport> confirmations,
+      long requestedAtNanos) {
+    Map<String, Long> agesByNode = new TreeMap<>();
+    for (Map<String, NodeReport> answers : List.of(reports, confirmations)) {
+      answers.forEach(
+          (node, report) -> {
+            if (report.provenAgeNanos() != null
+                && report.watermark().epoch() <= watermark.epoch()) {
+              agesByNode.put(node, report.provenAgeNanos());
+            }
+          });
+    }
+    return new Reading(
+        watermark,
+        confirmations.size() >= QUORUM,
+        List.copyOf(reports.values()),
+        List.copyOf(agesByNode.values()),
+        requestedAtNanos);
+  }
+
+  private CompletableFuture<Map<String, NodeReport>> collectReports(ReadReport query) {
+    ReportCollector collector = new ReportCollector(query);
+    platform.loop().execute(collector::sendQueries);
+    return collector.result;
   }
 
   /**
-   * Returns the first two usable answers that include the query's known watermark, or fewer when
+   * Collects the first two usable answers that include the query's known watermark, or fewer when
    * all nodes have answered or failed. Fails if there is none.
    */
-  private CompletableFuture<List<NodeReport>> collectReports(ReadReport query) {
-    CompletableFuture<List<NodeReport>> result = new CompletableFuture<>();
-    platform
-        .loop()
-        .execute(
-            () -> {
-              List<NodeReport> reports = new ArrayList<>();
-              List<String> failures = new ArrayList<>();
-              for (StandbyClient node : nodes) {
-                var _ =
-                    node.sendQuery(
-                            query, NodeReport.class, ANSWER_TIMEOUT.plusMillis(query.maxWaitMs()))
-                        .whenComplete(
-                            (report, failure) -> {
-                              if (failure != null) {
+  private final class ReportCollector {
+    final CompletableFuture<Map<String, NodeReport>> result = new CompletableFuture<>();
+    private final ReadReport query;
+    private final Map<String, NodeReport> reports = new LinkedHashMap<>();
+    private final List<String> failures = new ArrayList<>();
 
-                                failures.add(
-                                    requireNonNullElse(failure.getCause(), failure).getMessage());
-                              } else {
-                                if (report.recovering()
-                                    || !report.watermark().includes(query.knownWatermark())) {
-                                  failures.add(
-                                      node.getName() + ": still catching up with its peers");
-                                } else {
-                                  reports.add(report);
-                                }
-                              }
-                              if (failures.size() == nodes.size()) {
-                                result.completeExceptionally(
-                                    new IOException(
-                                        "no standby can answer ("
-                                            + String.join("; ", failures)
-                                            + ")"));
-                              } else if (reports.size() == QUORUM
-                                  || reports.size() + failures.size() == nodes.size()) {
-                                result.complete(List.copyOf(reports));
-                              }
-                            });
-              }
-            });
-    return result;
+    ReportCollector(ReadReport query) {
+      this.query = query;
+    }
+
+    void sendQueries() {
+      for (StandbyClient node : nodes) {
+        var _ =
+            node.sendQuery(query, NodeReport.class, ANSWER_TIMEOUT.plusMillis(query.maxWaitMs()))
+                .whenComplete(
+                    (report, failure) -> {
+                      if (failure != null) {
+                        failures.add(requireNonNullElse(failure.getCause(), failure).getMessage());
+                      } else if (report.recovering()
+                          || !report.watermark().includes(query.knownWatermark())) {
+                        failures.add(node.getName() + ": still catching up with its peers");
+                      } else {
+                        reports.put(node.getName(), report);
+                      }
+                      completeIfSufficient();
+                    });
+      }
+    }
+
+    private void completeIfSufficient() {
+      if (failures.size() == nodes.size()) {
+        result.completeExceptionally(
+            new IOException("no standby can answer (" + String.join("; ", failures) + ")"));
+      } else if (reports.size() + failures.size() == nodes.size()) {
+        completeResult();
+      } else if (reports.size() == QUORUM) {
+        if (reports.values().stream().filter(report -> report.provenAgeNanos() != null).count()
+            == 1) {
+          platform.loop().schedule(SECOND_PROOF_TIMEOUT.toNanos(), this::completeResult);
+        } else {
+          completeResult();
+        }
+      }
+    }
+
+    private void completeResult() {
+      result.complete(new LinkedHashMap<>(reports));
+    }
   }
 }

@@ -36,6 +36,7 @@ import io.crosscut.core.topology.TopologyChange.SourceDefinition;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -112,11 +113,11 @@ class StatusBuilderTest {
   }
 
   @Test
-  void addsTheReadersOwnDelayToTheBestProvenAge() {
+  void addsTheReadersOwnDelayToTheGreatestProvenAge() {
     addReports(1, report -> report.provenAgeMs = 100L);
     addReports(2, report -> report.provenAgeMs = 150L);
     ClusterStatus status = buildStatus();
-    assertThat(status.ageMs()).isBetween(120.0, 120.2);
+    assertThat(status.ageMs()).isBetween(170.0, 170.2);
     assertThat(status.state()).isEqualTo(State.HEALTHY);
     assertThat(status.blockingStreams()).isEmpty();
   }
@@ -261,7 +262,16 @@ class StatusBuilderTest {
   }
 
   private ClusterStatus buildStatus() {
-    Reading reading = new Reading(WATERMARK, reports.size() > 1, List.copyOf(reports.values()), 0);
+    Reading reading =
+        new Reading(
+            WATERMARK,
+            reports.size() > 1,
+            List.copyOf(reports.values()),
+            reports.values().stream()
+                .map(NodeReport::provenAgeNanos)
+                .filter(Objects::nonNull)
+                .toList(),
+            0);
     return new StatusBuilder(config, 1, topology, reading, reports)
         .buildStatus(MILLISECONDS.toNanos(20));
   }

@@ -16,6 +16,9 @@ import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.TopologyProtocol.TopologyUpdate;
 import io.crosscut.core.topology.Topology;
 import io.crosscut.core.topology.TopologyVersion;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,6 +26,12 @@ import java.util.TreeMap;
 /** The connections to the standbys, and what their beacons prove about their clocks. */
 final class StandbyLinks {
   private static final long MAX_QUEUED_BYTES = 4 << 10;
+
+  /**
+   * The least delayed beacon gives the best bound, but one from before a pause of the standby's
+   * host overstates its clock. So only this many of the newest count.
+   */
+  private static final int BEACON_WINDOW_SIZE = 5;
 
   /**
    * A standby's clock had reached {@code reading} when the local one showed {@code
@@ -40,7 +49,7 @@ final class StandbyLinks {
   private final Clock clock;
   private final Map<String, Dialer> dialers = new TreeMap<>();
   private final Map<String, StandbyBeacon> beacons = new TreeMap<>();
-  private final Map<String, ClockBound> clockBounds = new TreeMap<>();
+  private final Map<String, Deque<ClockBound>> clockBounds = new TreeMap<>();
   private long highestEpoch;
   private Topology shownTopology = Topology.NONE;
   private Topology publishedTopology = Topology.NONE;
@@ -81,7 +90,14 @@ final class StandbyLinks {
    */
   List<ClockReading> listClockReadings() {
     long nowNanos = clock.getMonotonicNanos();
-    return clockBounds.values().stream().map(bound -> bound.extrapolateReading(nowNanos)).toList();
+    return clockBounds.values().stream()
+        .map(
+            bounds ->
+                bounds.stream()
+                    .map(bound -> bound.extrapolateReading(nowNanos))
+                    .max(Comparator.comparingLong(ClockReading::monotonicNanos))
+                    .orElseThrow())
+        .toList();
   }
 
   boolean hasBeaconMajority() {
@@ -114,13 +130,11 @@ final class StandbyLinks {
       beacons.put(standby, beacon);
       updateTopology(standby, beacon);
       highestEpoch = Math.max(highestEpoch, beacon.highestEpoch());
-      ClockReading reading = beacon.reading();
-      long nowNanos = clock.getMonotonicNanos();
-      ClockBound best = clockBounds.get(standby);
-      if (best == null
-          || !best.reading.bootId().equals(reading.bootId())
-          || reading.monotonicNanos() > best.extrapolateReading(nowNanos).monotonicNanos()) {
-        clockBounds.put(standby, new ClockBound(reading, nowNanos));
+      Deque<ClockBound> bounds = clockBounds.computeIfAbsent(standby, _ -> new ArrayDeque<>());
+      bounds.removeIf(bound -> !bound.reading.bootId().equals(beacon.reading().bootId()));
+      bounds.addLast(new ClockBound(beacon.reading(), clock.getMonotonicNanos()));
+      if (bounds.size() > BEACON_WINDOW_SIZE) {
+        bounds.removeFirst();
       }
     }
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.protocol.ClockReading;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -22,6 +23,8 @@ public final class SimulatedClock implements Clock {
   private long originNanos;
   private long wallOffsetMicros;
   private UUID bootId;
+  private long omittedNanos;
+  private OptionalLong stoppedAtNanos = OptionalLong.empty();
 
   SimulatedClock(Simulation simulation) {
     this.simulation = simulation;
@@ -49,6 +52,20 @@ public final class SimulatedClock implements Clock {
     wallOffsetMicros += TimeUnit.MICROSECONDS.convert(step);
   }
 
+  void stop() {
+    stoppedAtNanos = OptionalLong.of(stoppedAtNanos.orElse(simulation.getNowNanos()));
+  }
+
+  /** Continues from the values at {@link #stop}, and so omits the time since then. */
+  void resume() {
+    stoppedAtNanos.ifPresent(nanos -> omittedNanos += simulation.getNowNanos() - nanos);
+    stoppedAtNanos = OptionalLong.empty();
+  }
+
+  boolean isStopped() {
+    return stoppedAtNanos.isPresent();
+  }
+
   void startBoot() {
     RandomGenerator random = simulation.getRandom();
     originNanos = random.nextLong(MAX_ORIGIN_NANOS) - getElapsedNanos();
@@ -61,6 +78,6 @@ public final class SimulatedClock implements Clock {
   }
 
   private long getElapsedNanos() {
-    return (long) (simulation.getNowNanos() * rate);
+    return (long) ((stoppedAtNanos.orElse(simulation.getNowNanos()) - omittedNanos) * rate);
   }
 }

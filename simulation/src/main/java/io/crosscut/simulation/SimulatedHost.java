@@ -66,6 +66,17 @@ public final class SimulatedHost {
     clock.startBoot();
   }
 
+  /** Stops all processes and both clocks, as a hypervisor does when it pauses a VM. */
+  public void suspend() {
+    clock.stop();
+  }
+
+  /** Ends {@link #suspend}. The clocks omit the time since then. */
+  public void resume() {
+    clock.resume();
+    processes.forEach(SimulatedProcess::scheduleSuspendedTasks);
+  }
+
   /** Loses power in the middle of a task, after {@code operationCount} more disk modifications. */
   public void losePowerAfterDiskOperations(int operationCount) {
     disk.scheduleFault(operationCount, this::losePower);

@@ -97,8 +97,12 @@ public final class SimulatedProcess {
   }
 
   public void resume() {
-    simulation.schedule(0, this::runSuspendedTask);
+    scheduleSuspendedTasks();
     paused = false;
+  }
+
+  void scheduleSuspendedTasks() {
+    simulation.schedule(0, this::runSuspendedTask);
   }
 
   Simulation getSimulation() {
@@ -125,16 +129,20 @@ public final class SimulatedProcess {
     if (!running) {
       return;
     }
-    if (paused || !suspendedTasks.isEmpty()) {
+    if (!canRun() || !suspendedTasks.isEmpty()) {
       suspendedTasks.add(task);
     } else {
       runGuarded(task);
     }
   }
 
+  private boolean canRun() {
+    return !paused && !host.getClock().isStopped();
+  }
+
   private void runSuspendedTask() {
-    if (!paused && !suspendedTasks.isEmpty()) {
-      simulation.schedule(0, this::runSuspendedTask);
+    if (canRun() && !suspendedTasks.isEmpty()) {
+      scheduleSuspendedTasks();
       runGuarded(suspendedTasks.remove());
     }
   }
@@ -160,10 +168,20 @@ public final class SimulatedProcess {
 
     @Override
     public void schedule(long delayNanos, Runnable task) {
+      SimulatedClock clock = host.getClock();
+      long dueAtNanos = clock.getMonotonicNanos() + delayNanos;
       scheduleTask(
-          host.getClock().toTrueNanos(Math.max(0, delayNanos))
+          clock.toTrueNanos(Math.max(0, delayNanos))
               + simulation.getRandom().nextLong(MAX_TIMER_DELAY_NANOS),
-          task);
+          () -> {
+            // Time remains if the host was suspended meanwhile.
+            long remainingNanos = dueAtNanos - clock.getMonotonicNanos();
+            if (remainingNanos > 0) {
+              schedule(remainingNanos, task);
+            } else {
+              task.run();
+            }
+          });
     }
 
     @Override

@@ -13,6 +13,8 @@ import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadReport;
 import io.crosscut.core.protocol.CatalogProtocol.SourceReport;
 import io.crosscut.core.protocol.CatalogProtocol.StorageReport;
+import io.crosscut.core.protocol.ClockReading;
+import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
 import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.protocol.Watermark;
@@ -36,12 +38,14 @@ import java.util.function.Consumer;
 /** Answers {@link ReadReport}: the watermark, its age and the health of the primary region. */
 final class ReportService {
   private static final long MAX_WAIT_MS = 1000;
+  private static final long MAX_SHORTENED_EPOCHS = 3;
   private static final long RATE_SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private record Waiter(long id, ReadReport query, Consumer<Answer> callback) {}
 
   private final Platform platform;
   private final String nodeName;
+  private final long epochIntervalNanos;
   private final StoreWriter writer;
   private final RecoveryGate gate;
   private final AgentService agents;
@@ -69,6 +73,7 @@ final class ReportService {
       CatalogService catalog) {
     this.platform = platform;
     this.nodeName = nodeName;
+    epochIntervalNanos = config.getEpochInterval().toNanos();
     this.writer = writer;
     this.gate = gate;
     this.agents = agents;
@@ -194,7 +199,25 @@ final class ReportService {
         nowNanos,
         Optional.ofNullable(getUsableWatermark().ageEvidence())
             .flatMap(evidence -> evidence.findReading(nodeName, platform.clock().getBootId()))
+            .filter(reading -> isConsistentAge(nowNanos - reading.monotonicNanos()))
             .map(reading -> OptionalLong.of(reading.monotonicNanos()))
             .orElse(OptionalLong.empty()));
+  }
+
+  /**
+   * Returns false if this node's clock has omitted time, as far as the epoch count shows. Each
+   * epoch from {@code savedEpoch + 1} to the open one has lasted an interval, except that a late
+   * proposal or a new leader shortens one.
+   */
+  private boolean isConsistentAge(long elapsedNanos) {
+    long openEpoch =
+        coordinators.getReports().values().stream()
+            .mapToLong(CoordinatorReport::openEpoch)
+            .max()
+            .orElse(0);
+    long endedEpochCount = openEpoch - (getUsableWatermark().epoch() + 1);
+    return elapsedNanos >= 0
+        && ClockReading.addDriftMargin(elapsedNanos) / epochIntervalNanos
+            >= endedEpochCount - MAX_SHORTENED_EPOCHS;
   }
 }

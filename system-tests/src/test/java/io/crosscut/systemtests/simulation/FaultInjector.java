@@ -1,6 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -40,6 +41,7 @@ final class FaultInjector {
   private final long maxIntervalNanos;
   private boolean stopped;
   private boolean markersDelayed;
+  private SimulatedHost suspendedCatalogHost;
 
   /** Appends a line to {@code trace} for each change. */
   FaultInjector(
@@ -140,6 +142,7 @@ final class FaultInjector {
             node.getProcess().pause();
             yield new Fault(node.name, node.getProcess()::resume);
           }
+          case HOST_SUSPENSION -> suspendHost(host);
           case POWER_LOSS -> cutPower(List.of(host.getName()));
           case POWER_LOSS_IN_DISK_OPERATION -> {
             host.losePowerAfterDiskOperations(random.nextInt(MAX_DISK_OPERATIONS));
@@ -233,6 +236,17 @@ final class FaultInjector {
           case CANCELLED_SWITCHOVER ->
               new Fault("all sources", operator.getOperator().requestSeal());
         });
+  }
+
+  /** Two catalog nodes whose clocks omit time can understate the age, so a run suspends one. */
+  private Fault suspendHost(SimulatedHost host) {
+    SimulatedHost target = host;
+    if (STANDBYS.contains(host.getName())) {
+      suspendedCatalogHost = requireNonNullElse(suspendedCatalogHost, host);
+      target = suspendedCatalogHost;
+    }
+    target.suspend();
+    return new Fault(target.getName(), target::resume);
   }
 
   private Fault killNode(SimulatedNode node) {
