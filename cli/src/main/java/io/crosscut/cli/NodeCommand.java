@@ -1,5 +1,7 @@
 package io.crosscut.cli;
 
+import java.util.function.Consumer;
+import io.netty.channel.Channel;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
@@ -45,6 +47,7 @@ abstract class NodeCommand implements Callable<Integer> {
   @Nullable Path emulationDirectory;
 
   private UnaryOperator<Platform> networkDecorator = UnaryOperator.identity();
+  private Consumer<Channel> socketDecorator = _ -> {};
 
   /** Runs the node, and returns the failure that ended it. */
   abstract Throwable runNode(ClusterConfig config, Clock clock, Disk disk)
@@ -60,6 +63,7 @@ abstract class NodeCommand implements Callable<Integer> {
       clock = host.decorateClock(clock);
       disk = host.decorateDisk(disk);
       networkDecorator = host::decorateNetwork;
+      socketDecorator = host.createSocketDecorator();
     }
     Throwable failure = runNode(config, clock, disk);
     throw failure instanceof Exception exception ? exception : new IllegalStateException(failure);
@@ -74,7 +78,7 @@ abstract class NodeCommand implements Callable<Integer> {
   final Throwable runEventLoop(Clock clock, Disk disk, NodeMonitor monitor, NodeStarter starter) {
     Credentials credentials = Credentials.loadNode(configOption.readConfig(), name);
     monitor.observeCredentials(credentials);
-    SystemEventLoop loop = new SystemEventLoop(getIoThreadCount());
+    SystemEventLoop loop = new SystemEventLoop(getIoThreadCount(), socketDecorator);
     loop.execute(
         () -> {
           try {

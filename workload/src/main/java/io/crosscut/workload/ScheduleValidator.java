@@ -72,6 +72,7 @@ final class ScheduleValidator {
     path.requireRange("reorder_percent", fault.reorderPercent(), 0, 100);
     path.requireRange("mib_s", fault.mibS(), 0, 1e9);
     path.requireRange("iops", fault.iops(), 0, 1e9);
+    path.requireRange("cpu_share", fault.cpuShare(), 0.01, 1);
     path.requireRange("by_ms", fault.byMs(), -1e13, 1e13);
     path.requireName(
         "topic", fault.topic(), workload.getTopology().topics().keySet(), "topology.topics");
@@ -111,6 +112,8 @@ final class ScheduleValidator {
             "pause_ms", fault.pauseMs().isEmpty() ? null : fault.pauseMs(), context);
       }
       case DELAY_BACKUP_TRAFFIC -> path.requirePresent("delay_ms", fault.delayMs(), context);
+      case LIMIT_NETWORK -> path.requirePresent("mbit_s", fault.mbitS(), context);
+      case LIMIT_CPU -> path.requirePresent("cpu_share", fault.cpuShare(), context);
       case SLOW_DISK ->
           path.require(
               fault.mibS() != null || fault.iops() != null,

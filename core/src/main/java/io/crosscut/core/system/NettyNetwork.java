@@ -20,8 +20,10 @@ final class NettyNetwork implements Network {
   private final SystemEventLoop loop;
   private final EventLoopGroup group;
   private final TlsConnections connections;
+  private final Consumer<Channel> socketDecorator;
 
-  NettyNetwork(SystemEventLoop loop, EventLoopGroup group, Credentials credentials) {
+  NettyNetwork(SystemEventLoop loop, EventLoopGroup group, Credentials credentials, Consumer<Channel> socketDecorator) {
+    this.socketDecorator = socketDecorator;
     connections = new TlsConnections(loop, credentials);
     this.loop = loop;
     this.group = group;
@@ -33,7 +35,7 @@ final class NettyNetwork implements Network {
         NettyTransport.bindServer(
             new ServerBootstrap().group(group),
             address,
-            channel -> new NettyConnection(loop, connections, handler).attachTo(channel));
+            channel -> attachConnection(new NettyConnection(loop, connections, handler), channel));
     onFailure(binding, cause -> loop.reportFailure(NettyTransport.createBindError(address, cause)));
   }
 
@@ -44,7 +46,7 @@ final class NettyNetwork implements Network {
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
-            connection.attachTo(channel);
+            attachConnection(connection, channel);
           }
         };
     ChannelFuture attempt =
@@ -58,6 +60,11 @@ final class NettyNetwork implements Network {
             .handler(initializer)
             .connect(address.host(), address.port());
     onFailure(attempt, _ -> loop.dispatchTask(connection::reportClosed));
+  }
+
+  private void attachConnection(NettyConnection connection, Channel channel) {
+    socketDecorator.accept(channel);
+    connection.attachTo(channel);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.

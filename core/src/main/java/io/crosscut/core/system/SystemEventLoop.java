@@ -1,5 +1,6 @@
 package io.crosscut.core.system;
 
+import io.netty.channel.Channel;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -30,6 +31,7 @@ import java.util.function.Consumer;
 public final class SystemEventLoop implements EventLoop, AutoCloseable {
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup("event-loop", 1);
   private final EventLoopGroup ioGroup;
+  private final Consumer<Channel> socketDecorator;
   private final Queue<ExecutorService> workerThreads = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile boolean closed;
@@ -41,6 +43,12 @@ public final class SystemEventLoop implements EventLoop, AutoCloseable {
 
   /** Creates a loop with {@code ioThreadCount} further threads for sockets, TLS and decoding. */
   public SystemEventLoop(int ioThreadCount) {
+    this(ioThreadCount, _ -> {});
+  }
+
+  /** Also passes each new socket to {@code socketDecorator}, whose handlers precede TLS. */
+  public SystemEventLoop(int ioThreadCount, Consumer<Channel> socketDecorator) {
+    this.socketDecorator = socketDecorator;
     ioGroup =
         ioThreadCount == 0
             ? group
@@ -53,7 +61,7 @@ public final class SystemEventLoop implements EventLoop, AutoCloseable {
         new Platform(
             clock,
             this,
-            new NettyNetwork(this, ioGroup, credentials),
+            new NettyNetwork(this, ioGroup, credentials, socketDecorator),
             disk,
             new SplittableRandom(new SecureRandom().nextLong())));
   }

@@ -1,5 +1,7 @@
 package io.crosscut.testkit.emulation;
 
+import java.util.function.Consumer;
+import io.netty.channel.Channel;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigFiles;
 import io.crosscut.core.config.NodeConfig;
@@ -42,6 +44,11 @@ public final class EmulatedHost {
             : disk,
         table,
         host);
+  }
+
+  /** Returns the action that subjects a socket to this host's bandwidth limit. */
+  public Consumer<Channel> createSocketDecorator() {
+    return new BandwidthLimiter(table, host)::attachTo;
   }
 
   /** Returns {@code platform} with its network decorated. */

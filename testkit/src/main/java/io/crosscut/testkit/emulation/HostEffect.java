@@ -20,6 +20,9 @@ public sealed interface HostEffect {
   /** Each message to or from {@code host} takes {@code delayNanos} longer. */
   record Delay(String host, long delayNanos) implements HostEffect {}
 
+  /** Limits the backup traffic of each process of {@code host}, in each direction. */
+  record BandwidthLimit(String host, double bytesPerSecond) implements HostEffect {}
+
   /** Moves the wall clock. Offsets add up. */
   record ClockOffset(String host, long offsetMicros) implements HostEffect {}
 

@@ -68,7 +68,7 @@ public final class AppliedFault {
    */
   public boolean affectsService() {
     return switch (fault.action()) {
-      case DELAY_BACKUP_TRAFFIC, STEP_CLOCK, MOVE_SOURCE -> false;
+      case DELAY_BACKUP_TRAFFIC, LIMIT_NETWORK, STEP_CLOCK, MOVE_SOURCE -> false;
       case PARTITION ->
           listNodes().stream().anyMatch(LocalNode::isClient)
               || fault.parsePeers().stream()

@@ -22,6 +22,7 @@ import java.util.Random;
 final class FaultActions {
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(10);
   private static final double DEFAULT_DOWN_S = 1;
+  private static final double CPU_PERIOD_S = 0.1;
 
   private final FaultContext context;
   private final FaultTargets targets;
@@ -69,7 +70,8 @@ final class FaultActions {
       case FLIP_STORED_BITS -> diskActions.flipStoredBits(applied);
       case SLOW_DISK -> hostActions.slowDisks(applied);
       case PARTITION -> hostActions.partitionHosts(applied);
-      case DELAY_BACKUP_TRAFFIC -> hostActions.delayBackupTraffic(applied);
+      case DELAY_BACKUP_TRAFFIC, LIMIT_NETWORK -> hostActions.slowBackupTraffic(applied);
+      case LIMIT_CPU -> limitCpu(applied);
       case STEP_CLOCK -> hostActions.stepClocks(applied);
       case ADD_PARTITIONS -> operator.addPartitions(applied);
       case ADD_GROUP -> operator.addGroup(applied);
@@ -94,8 +96,7 @@ final class FaultActions {
     Fault fault = applied.getFault();
     List<LocalNode> firstNodes = targets.selectNodes(applied);
     double periodS = requireNonNull(fault.everyMs()) / 1000;
-    double endS =
-        fault.forS() == null ? context.workload().durationS() : fault.atS() + fault.forS();
+    double endS = computeEndS(fault);
     return () -> {
       try (BackgroundTasks pauses = new BackgroundTasks()) {
         for (int index = 0;
@@ -119,6 +120,32 @@ final class FaultActions {
       }
       applied.markUndone();
     };
+  }
+
+  /** Stops the host's processes after {@code cpu_share} of each period, as a cgroup quota does. */
+  private Task limitCpu(AppliedFault applied) throws FaultNotApplicableException {
+    Fault fault = applied.getFault();
+    targets.selectHosts(applied);
+    List<LocalNode> nodes = applied.listNodes();
+    double runningS = requireNonNull(fault.cpuShare()) * CPU_PERIOD_S;
+    return () -> {
+      for (double startS = clock.getElapsedS();
+          startS < computeEndS(fault) && context.isLoadRunning();
+          startS += CPU_PERIOD_S) {
+        clock.sleepUntil(startS + runningS);
+        nodeFaults.pauseNodes(nodes);
+        try {
+          clock.sleepUntil(startS + CPU_PERIOD_S);
+        } finally {
+          nodeFaults.resumeNodes(nodes);
+        }
+      }
+      applied.markUndone();
+    };
+  }
+
+  private double computeEndS(Fault fault) {
+    return fault.forS() == null ? context.workload().durationS() : fault.atS() + fault.forS();
   }
 
   /** Like an operator, waits for each node to rejoin. {@code for_s} spreads the restarts evenly. */

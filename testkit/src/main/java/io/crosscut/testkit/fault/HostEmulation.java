@@ -20,6 +20,7 @@ public final class HostEmulation {
       Set.of(
           Action.PARTITION,
           Action.DELAY_BACKUP_TRAFFIC,
+          Action.LIMIT_NETWORK,
           Action.STEP_CLOCK,
           Action.POWER_LOSS,
           Action.ROLLBACK,

@@ -63,14 +63,23 @@ final class HostFaultActions {
         });
   }
 
-  Task delayBackupTraffic(AppliedFault applied) throws FaultNotApplicableException, IOException {
+  /** Applies the {@code delay_ms} and the {@code mbit_s} that the fault has. */
+  Task slowBackupTraffic(AppliedFault applied) throws FaultNotApplicableException, IOException {
     List<String> hosts = targets.selectHosts(applied);
     if (context.observer() == null) {
       throw new FaultNotApplicableException("the cluster has no backup traffic");
     }
-    long delayNanos = Math.round(requireNonNull(applied.getFault().delayMs()) * 1e6);
-    return applyEffects(
-        applied, hosts.stream().map(host -> new HostEffect.Delay(host, delayNanos)).toList());
+    Fault fault = applied.getFault();
+    List<HostEffect> effects = new ArrayList<>();
+    for (String host : hosts) {
+      if (fault.delayMs() != null) {
+        effects.add(new HostEffect.Delay(host, Math.round(fault.delayMs() * 1e6)));
+      }
+      if (fault.mbitS() != null) {
+        effects.add(new HostEffect.BandwidthLimit(host, fault.mbitS() * 1e6 / Byte.SIZE));
+      }
+    }
+    return applyEffects(applied, effects);
   }
 
   Task stepClocks(AppliedFault applied) throws FaultNotApplicableException, IOException {
