@@ -1,7 +1,5 @@
 package io.crosscut.cli;
 
-import java.util.function.Consumer;
-import io.netty.channel.Channel;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
@@ -12,10 +10,12 @@ import io.crosscut.core.system.SystemEventLoop;
 import io.crosscut.core.tls.Credentials;
 import io.crosscut.monitor.NodeMonitor;
 import io.crosscut.testkit.emulation.EmulatedHost;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -12,6 +12,7 @@ final class Route {
   long jitterNanos = 100_000;
   long sentBytes;
   @Nullable SharedLink link;
+  final List<SharedLink> hostLinks = new ArrayList<>();
   private boolean blocked;
 
   Route(Simulation simulation) {
@@ -29,6 +30,17 @@ final class Route {
             arrival.run();
           }
         });
+  }
+
+  /** Returns the slowest of the route's bandwidth limits, which stands for all of them. */
+  @Nullable SharedLink findBottleneck() {
+    SharedLink slowest = link;
+    for (SharedLink hostLink : hostLinks) {
+      if (slowest == null || hostLink.getBytesPerSecond() < slowest.getBytesPerSecond()) {
+        slowest = hostLink;
+      }
+    }
+    return slowest;
   }
 
   void block() {

@@ -26,6 +26,10 @@ public final class SharedLink {
     this.bytesPerSecond = bytesPerSecond;
   }
 
+  long getBytesPerSecond() {
+    return bytesPerSecond;
+  }
+
   public long getSentBytes() {
     return sentBytes;
   }

@@ -1,18 +1,23 @@
 package io.crosscut.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.core.codec.BinaryCodec;
 import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.ConnectionHandler;
 import io.crosscut.core.platform.PeerIdentity;
+import io.crosscut.core.protocol.CatalogProtocol.Reply;
+import io.crosscut.core.protocol.CatalogProtocol.StoredFrames;
 import io.crosscut.core.protocol.Message;
+import io.crosscut.core.protocol.ReplicationProtocol.RepairReply;
 import io.crosscut.core.protocol.ShippingProtocol.DirectFrame;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
@@ -24,6 +29,7 @@ final class SimulatedConnection implements Connection {
   private static final int WINDOW_BYTES = 4 << 20;
 
   private static final int NOMINAL_MESSAGE_BYTES = 100;
+  private static final long PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   /** What travels to the peer. */
   private sealed interface Segment {}
@@ -33,6 +39,8 @@ final class SimulatedConnection implements Connection {
 
   private enum Control implements Segment {
     OPEN,
+    /** Part of a message. */
+    PROGRESS,
     CLOSE
   }
 
@@ -40,6 +48,7 @@ final class SimulatedConnection implements Connection {
   private final SimulatedProcess process;
   private final ConnectionHandler handler;
   private final Route route;
+  private final SendQueues sendQueues;
   private final boolean initiator;
   private final Queue<Data> unsent = new ArrayDeque<>();
   private final Deque<Segment> inFlight = new ArrayDeque<>();
@@ -47,6 +56,7 @@ final class SimulatedConnection implements Connection {
   private long queuedBytes;
   private long inFlightBytes;
   private long transmittedHeadBytes;
+  private long transmittedAtNanos;
   private boolean waitingForLink;
   private boolean opened;
   private boolean closed;
@@ -56,11 +66,13 @@ final class SimulatedConnection implements Connection {
       SimulatedProcess process,
       ConnectionHandler handler,
       Route route,
+      SendQueues sendQueues,
       boolean initiator) {
     this.network = network;
     this.process = process;
     this.handler = handler;
     this.route = route;
+    this.sendQueues = sendQueues;
     this.initiator = initiator;
   }
 
@@ -76,7 +88,7 @@ final class SimulatedConnection implements Connection {
     }
     process.getHost().countMessage(data.wireBytes());
     unsent.add(data);
-    queuedBytes += data.wireBytes();
+    addQueuedBytes(data.wireBytes());
     transmitUnsent();
   }
 
@@ -97,7 +109,7 @@ final class SimulatedConnection implements Connection {
     }
     closed = true;
     unsent.clear();
-    queuedBytes = 0;
+    addQueuedBytes(-queuedBytes);
     network.removeConnection(this);
     if (peer != null && process.getHost().isPoweredOn()) {
       transmitSegment(Control.CLOSE);
@@ -142,8 +154,16 @@ final class SimulatedConnection implements Connection {
     waitingForLink = false;
     if (!closed) {
       advanceUnsent(byteCount);
+      if (process.getSimulation().getNowNanos() - transmittedAtNanos > PROGRESS_INTERVAL_NANOS) {
+        transmitSegment(Control.PROGRESS);
+      }
       transmitUnsent();
     }
+  }
+
+  private void addQueuedBytes(long byteCount) {
+    queuedBytes += byteCount;
+    sendQueues.addBytes(byteCount, queuedBytes);
   }
 
   private Data createData(Message message) {
@@ -162,23 +182,30 @@ final class SimulatedConnection implements Connection {
     return switch (message) {
       case Frame frame -> frame.payload().length;
       case DirectFrame(Frame frame) -> frame.payload().length;
+      case RepairReply reply -> sumPayloadBytes(reply.frames());
+      case Reply(_, StoredFrames(List<Frame> frames)) -> sumPayloadBytes(frames);
       default -> 0;
     };
   }
 
+  private static int sumPayloadBytes(List<Frame> frames) {
+    return frames.stream().mapToInt(frame -> frame.payload().length).sum();
+  }
+
   private void transmitUnsent() {
     while (!unsent.isEmpty() && !waitingForLink && inFlightBytes < WINDOW_BYTES) {
-      if (route.link == null) {
+      SharedLink link = route.findBottleneck();
+      if (link == null) {
         advanceUnsent(unsent.element().wireBytes());
       } else {
         waitingForLink = true;
-        route.link.addSender(this);
+        link.addSender(this);
       }
     }
   }
 
   private void advanceUnsent(int byteCount) {
-    queuedBytes -= byteCount;
+    addQueuedBytes(-byteCount);
     route.sentBytes += byteCount;
     transmittedHeadBytes += byteCount;
     while (!unsent.isEmpty() && unsent.element().wireBytes() <= transmittedHeadBytes) {
@@ -192,6 +219,7 @@ final class SimulatedConnection implements Connection {
   /** Each arrival delivers the oldest segment, so that jitter does not reorder them. */
   private void transmitSegment(Segment segment) {
     inFlight.add(segment);
+    transmittedAtNanos = process.getSimulation().getNowNanos();
     route.transmit(this::handleArrival);
   }
 
@@ -227,6 +255,8 @@ final class SimulatedConnection implements Connection {
         transmitSegment(Control.OPEN);
       }
       handler.onOpen(this);
+    } else if (segment.equals(Control.PROGRESS)) {
+      handler.onProgress(this);
     } else {
       close();
     }

@@ -28,7 +28,8 @@ public final class SimulatedNetwork {
 
   private record HostPair(String source, String destination) {}
 
-  private record Listener(SimulatedProcess process, ConnectionHandler handler) {}
+  private record Listener(
+      SimulatedProcess process, ConnectionHandler handler, SendQueues sendQueues) {}
 
   private final Simulation simulation;
   private final Map<HostPair, Route> routes = new LinkedHashMap<>();
@@ -41,8 +42,8 @@ public final class SimulatedNetwork {
   }
 
   /**
-   * Without serialization, messages are passed by reference and count as 100 bytes plus a frame's
-   * payload. That makes a run faster, but hides encoding bugs; see journal/simulation.md.
+   * Without serialization, messages are passed by reference and count as 100 bytes plus their
+   * frames' payload. That makes a run faster, but hides encoding bugs; see journal/simulation.md.
    */
   public void setSerializationEnabled(boolean enabled) {
     serializationEnabled = enabled;
@@ -63,6 +64,24 @@ public final class SimulatedNetwork {
     SharedLink link = createLink(bytesPerSecond);
     routeThroughLink(sources, destinations, link);
     return link;
+  }
+
+  /**
+   * Limits the traffic between {@code host} and all of {@code otherHosts}, in each direction, and
+   * returns the action that ends the limit.
+   */
+  public Runnable limitHostBandwidth(
+      String host, Collection<String> otherHosts, long bytesPerSecond) {
+    SharedLink outbound = createLink(bytesPerSecond);
+    SharedLink inbound = createLink(bytesPerSecond);
+    listRoutes(List.of(host), otherHosts).forEach(route -> route.hostLinks.add(outbound));
+    listRoutes(otherHosts, List.of(host)).forEach(route -> route.hostLinks.add(inbound));
+    return () -> {
+      for (SharedLink link : List.of(outbound, inbound)) {
+        link.setBytesPerSecond(Long.MAX_VALUE);
+        routes.values().forEach(route -> route.hostLinks.remove(link));
+      }
+    };
   }
 
   public SharedLink createLink(long bytesPerSecond) {
@@ -107,11 +126,12 @@ public final class SimulatedNetwork {
   }
 
   Network createProcessNetwork(SimulatedProcess process) {
+    SendQueues sendQueues = new SendQueues();
     return new Network() {
       @Override
       public void listen(Address address, ConnectionHandler handler) {
         if (!address.host().equals(process.getHost().getName())
-            || listeners.putIfAbsent(address, new Listener(process, handler)) != null) {
+            || listeners.putIfAbsent(address, new Listener(process, handler, sendQueues)) != null) {
           throw new UncheckedIOException(
               new BindException(
                   address
@@ -124,7 +144,8 @@ public final class SimulatedNetwork {
       public void connect(Address address, ConnectionHandler handler) {
         Route route = getRoute(process.getHost().getName(), address.host());
         SimulatedConnection client =
-            new SimulatedConnection(SimulatedNetwork.this, process, handler, route, true);
+            new SimulatedConnection(
+                SimulatedNetwork.this, process, handler, route, sendQueues, true);
         connections.add(client);
         route.transmit(() -> answerConnectionAttempt(client, address));
         process.scheduleTask(CONNECT_TIMEOUT_NANOS, client::closeUnlessOpened);
@@ -150,7 +171,8 @@ public final class SimulatedNetwork {
     Listener listener = listeners.get(address);
     if (listener != null) {
       SimulatedConnection server =
-          new SimulatedConnection(this, listener.process, listener.handler, returnRoute, false);
+          new SimulatedConnection(
+              this, listener.process, listener.handler, returnRoute, listener.sendQueues, false);
       connections.add(server);
       server.accept(client);
     } else if (simulation.getHost(address.host()).isPoweredOn()) {

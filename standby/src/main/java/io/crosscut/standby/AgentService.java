@@ -8,7 +8,6 @@ import io.crosscut.core.net.Acceptor;
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
-import io.crosscut.core.protocol.CatalogProtocol.Reply;
 import io.crosscut.core.protocol.CatalogProtocol.Request;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
@@ -194,7 +193,7 @@ final class AgentService {
           subscribedBase = base;
         }
         case Request(long id, ReadDeltas query) when ownsSequence(query.sequence()) ->
-            readService.readDeltas(query, answer -> connection.send(new Reply(id, answer)));
+            readService.scheduleRead(connection, id, reply -> readService.readDeltas(query, reply));
         default -> connection.close();
       }
     }
@@ -202,6 +201,7 @@ final class AgentService {
     @Override
     public void onClose() {
       sessions.remove(this);
+      readService.cancelReads(connection);
     }
 
     private boolean ownsSequence(SequenceId sequence) {

@@ -7,6 +7,7 @@ import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Clock;
+import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
 import io.crosscut.core.protocol.CatalogProtocol.Answer;
@@ -15,6 +16,7 @@ import io.crosscut.core.protocol.CatalogProtocol.Deltas;
 import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
 import io.crosscut.core.protocol.CatalogProtocol.ReadFrames;
 import io.crosscut.core.protocol.CatalogProtocol.ReadStart;
+import io.crosscut.core.protocol.CatalogProtocol.Reply;
 import io.crosscut.core.protocol.CatalogProtocol.StoredFrames;
 import io.crosscut.core.protocol.CatalogProtocol.StoredStart;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairReply;
@@ -95,12 +97,14 @@ public final class ReadService {
   private final StoreWriter writer;
   private final Scrubber scrubber;
   private final List<ReaderThread> threads;
+  private final ReplyScheduler replies;
   private long graceEndNanos;
 
   ReadService(Platform platform, StoreLayout layout, StoreWriter writer, Scrubber scrubber) {
     clock = platform.clock();
     this.writer = writer;
     this.scrubber = scrubber;
+    replies = new ReplyScheduler(platform.loop());
     graceEndNanos = clock.getMonotonicNanos();
     threads =
         IntStream.range(0, THREAD_COUNT)
@@ -144,6 +148,24 @@ public final class ReadService {
             requireNonNull(start),
             holdings.getSequence(query.sequence().getBaseAt(start)).partCount())
         : new StoredStart(false, 0, 0);
+  }
+
+  /** Answers {@code requestId} with the result of {@code read}, once there is memory for it. */
+  void scheduleRead(Connection connection, long requestId, Consumer<Consumer<Answer>> read) {
+    replies.submitRead(
+        connection,
+        MAX_REPLY_BYTES,
+        sender -> read.accept(answer -> sender.accept(new Reply(requestId, answer))));
+  }
+
+  void scheduleRepairRead(Connection connection, RepairRequest request) {
+    replies.submitRead(
+        connection, MAX_REPAIR_REPLY_BYTES, sender -> readRepairFrames(request, sender::accept));
+  }
+
+  /** See {@link ReplyScheduler#cancelReads}. */
+  void cancelReads(Connection connection) {
+    replies.cancelReads(connection);
   }
 
   void readDeltas(ReadDeltas query, Consumer<Answer> callback) {
@@ -194,7 +216,7 @@ public final class ReadService {
   }
 
   /** Reads the oldest frames that the sender of {@code request} lacks. */
-  void readRepairFrames(RepairRequest request, Consumer<RepairReply> callback) {
+  private void readRepairFrames(RepairRequest request, Consumer<RepairReply> callback) {
     writer.planRepair(
         request,
         plan ->

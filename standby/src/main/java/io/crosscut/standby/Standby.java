@@ -221,15 +221,7 @@ public final class Standby {
               .filter(coordinator -> coordinator.name().equals(remote.name()))
               .findFirst()
               .map(_ -> coordinators.openSession(remote, connection));
-      case OPERATOR ->
-          Optional.of(
-              message -> {
-                if (message instanceof Request request) {
-                  answerRequest(request, connection);
-                } else if (message instanceof DecisionProtocol decision) {
-                  catalog.handleOperatorMessage(decision, connection);
-                }
-              });
+      case OPERATOR -> Optional.of(new OperatorSession(connection));
       case STANDIN, LINK -> Optional.empty();
     };
   }
@@ -240,15 +232,23 @@ public final class Standby {
       case ReadReport query -> reportService.answerQuery(query, reply);
       case ReadTopology _ -> reply.accept(new StoredTopology(writer.getHoldings().getTopology()));
       case ReadStart query -> reply.accept(readService.findStart(query));
-      case ReadDeltas query -> readService.readDeltas(query, reply);
+      case ReadDeltas query ->
+          readService.scheduleRead(
+              connection, request.id(), sender -> readService.readDeltas(query, sender));
       case ReadLastDelta(SequenceId sequence) ->
-          readService.readDeltas(
-              new ReadDeltas(
-                  sequence,
-                  writer.getHoldings().getSequence(sequence).getStoredEpochs().getLast(),
-                  1),
-              reply);
-      case ReadFrames query -> readService.readFrames(query, reply);
+          readService.scheduleRead(
+              connection,
+              request.id(),
+              sender ->
+                  readService.readDeltas(
+                      new ReadDeltas(
+                          sequence,
+                          writer.getHoldings().getSequence(sequence).getStoredEpochs().getLast(),
+                          1),
+                      sender));
+      case ReadFrames query ->
+          readService.scheduleRead(
+              connection, request.id(), sender -> readService.readFrames(query, sender));
       case Verify query -> reply.accept(scrubber.verifyStore(query, repairer.getRepairedBytes()));
     }
   }
@@ -280,6 +280,28 @@ public final class Standby {
     }
   }
 
+  private final class OperatorSession implements Acceptor.Session {
+    private final Connection connection;
+
+    OperatorSession(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      if (message instanceof Request request) {
+        answerRequest(request, connection);
+      } else if (message instanceof DecisionProtocol decision) {
+        catalog.handleOperatorMessage(decision, connection);
+      }
+    }
+
+    @Override
+    public void onClose() {
+      readService.cancelReads(connection);
+    }
+  }
+
   /** A connection from a standby of any group. */
   private final class StandbySession implements Acceptor.Session {
     private final String name;
@@ -303,7 +325,7 @@ public final class Standby {
         }
         case PeerState state when peers.containsKey(name) ->
             acceptState(requireNonNull(peers.get(name)), state);
-        case RepairRequest request -> readService.readRepairFrames(request, connection::send);
+        case RepairRequest request -> readService.scheduleRepairRead(connection, request);
         case GroupProgress progress when catalogLinks.isEmpty() ->
             groups.acceptProgress(name, connection, progress);
         case ListSequences(List<String> sources) ->
@@ -329,6 +351,7 @@ public final class Standby {
     public void onClose() {
       catalogSession.ifPresent(Acceptor.Session::onClose);
       groups.removeConnection(name, connection);
+      readService.cancelReads(connection);
       if (carriesState) {
         writer.removeNode(name);
       }

@@ -5,6 +5,9 @@ import java.util.Optional;
 
 /** One end of a connection. Messages arrive in order; closing can lose any suffix of them. */
 public interface Connection {
+  /** Senders keep {@link #getQueuedBytes} below this. A connection that exceeds it is closed. */
+  long MAX_QUEUED_BYTES = Message.MAX_BYTES + (16 << 20);
+
   /**
    * Queues {@code message} without blocking. Its byte arrays must not change afterwards. Does
    * nothing on a closed connection.

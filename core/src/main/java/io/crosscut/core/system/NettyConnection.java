@@ -142,12 +142,33 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     long byteCount = outboundBytes;
     outboundBatch = new ArrayList<>();
     outboundBytes = 0;
-    queuedBytes.addAndGet(byteCount);
-    if (target.eventLoop().inEventLoop()) {
+    addQueuedBytes(byteCount);
+    if (getQueuedBytes() > MAX_QUEUED_BYTES) {
+      closeAfterOverflow();
+    }
+    connections.enforceQueueLimit();
+    if (closing) {
+      addQueuedBytes(-byteCount);
+    } else if (target.eventLoop().inEventLoop()) {
       writeBatch(target, bodies, byteCount);
     } else {
       loop.executeGuarded(target.eventLoop(), () -> writeBatch(target, bodies, byteCount));
     }
+  }
+
+  private void addQueuedBytes(long byteCount) {
+    queuedBytes.addAndGet(byteCount);
+    connections.addQueuedBytes(byteCount);
+  }
+
+  /** The peer sees a lost connection, from which every protocol recovers. */
+  void closeAfterOverflow() {
+    LOGGER.warn(
+        "closing the connection with {}: {} bytes wait to be sent; check that host and its network",
+        peerIdentity,
+        getQueuedBytes());
+    outboundBatch.clear();
+    close();
   }
 
   private void writeBatch(Channel target, List<ValueOutput> bodies, long byteCount) {
@@ -156,7 +177,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
         .writeAndFlush(WireCodec.joinBodies(bodies, target.alloc()))
         .addListener(
             write -> {
-              queuedBytes.addAndGet(-byteCount);
+              addQueuedBytes(-byteCount);
               if (!write.isSuccess()) {
                 loop.dispatchTask(() -> closeAfterFailure(write.cause()));
               }
@@ -170,7 +191,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
 
   @Override
   public long getQueuedBytes() {
-    return queuedBytes.get();
+    return closing ? 0 : queuedBytes.get();
   }
 
   @Override

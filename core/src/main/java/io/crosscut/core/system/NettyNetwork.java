@@ -22,7 +22,11 @@ final class NettyNetwork implements Network {
   private final TlsConnections connections;
   private final Consumer<Channel> socketDecorator;
 
-  NettyNetwork(SystemEventLoop loop, EventLoopGroup group, Credentials credentials, Consumer<Channel> socketDecorator) {
+  NettyNetwork(
+      SystemEventLoop loop,
+      EventLoopGroup group,
+      Credentials credentials,
+      Consumer<Channel> socketDecorator) {
     this.socketDecorator = socketDecorator;
     connections = new TlsConnections(loop, credentials);
     this.loop = loop;

@@ -1,6 +1,5 @@
 package io.crosscut.core.system;
 
-import io.netty.channel.Channel;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,6 +12,7 @@ import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
 import io.crosscut.core.platform.Worker.Task;
 import io.crosscut.core.tls.Credentials;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.security.SecureRandom;

@@ -5,15 +5,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.core.UsageException;
 import io.crosscut.core.platform.EventLoop;
+import io.crosscut.core.platform.Network;
 import io.crosscut.core.platform.Worker;
 import io.crosscut.core.tls.Credentials;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The connections of one identity. It reloads the credentials when their files change, applies them
- * to open connections, and bounds the connections that have not authenticated.
+ * to open connections, and bounds the send queues and the connections that have not authenticated.
  */
 final class TlsConnections {
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsConnections.class);
@@ -33,6 +37,7 @@ final class TlsConnections {
   private final Worker worker;
   private final SequencedSet<NettyConnection> acceptedHandshakes = new LinkedHashSet<>();
   private final Set<NettyConnection> authenticated = new HashSet<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
   private final FileReloader trustReloader =
       new FileReloader("trust.pem", Credentials::reloadTrust);
   private final FileReloader keyReloader = new FileReloader("key file", Credentials::reloadKey);
@@ -67,6 +72,22 @@ final class TlsConnections {
   void removeConnection(NettyConnection connection) {
     acceptedHandshakes.remove(connection);
     authenticated.remove(connection);
+  }
+
+  /** Records a change of the bytes in any connection's send queue. Thread-safe. */
+  void addQueuedBytes(long byteCount) {
+    queuedBytes.addAndGet(byteCount);
+  }
+
+  /** Closes the connections with the longest queues until all fit within the limit. */
+  void enforceQueueLimit() {
+    // queuedBytes includes closed connections until their threads have released the buffers.
+    while (queuedBytes.get() > Network.MAX_QUEUED_BYTES
+        && authenticated.stream().mapToLong(NettyConnection::getQueuedBytes).sum()
+            > Network.MAX_QUEUED_BYTES) {
+      Collections.max(authenticated, Comparator.comparingLong(NettyConnection::getQueuedBytes))
+          .closeAfterOverflow();
+    }
   }
 
   private void scheduleReload() {

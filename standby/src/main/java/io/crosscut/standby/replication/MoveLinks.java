@@ -64,13 +64,14 @@ public final class MoveLinks {
             (group, sources) -> {
               for (StandbyConfig node : config.listStandbys(group)) {
                 unusedNodes.remove(node.name());
-                Dialer dialer = links.computeIfAbsent(node.name(), _ -> new Link(node)).dialer;
+                Dialer dialer =
+                    links.computeIfAbsent(node.name(), _ -> new Link(node)).connection.getDialer();
                 if (dialer.getQueuedBytes() == 0) {
                   dialer.send(new ListSequences(sources));
                 }
               }
             });
-    unusedNodes.forEach(node -> requireNonNull(links.remove(node)).dialer.close());
+    unusedNodes.forEach(node -> requireNonNull(links.remove(node)).connection.getDialer().close());
   }
 
   /** Returns, by other group, the sources of which both groups store unexpired cuts. */
@@ -108,13 +109,15 @@ public final class MoveLinks {
             || holdings.getMissingCuts().findFirstPresent(0) <= moveEpoch);
   }
 
-  private final class Link implements RepairSource, Dialer.Listener {
+  private final class Link implements RepairSource {
     private final String name;
-    private final Dialer dialer;
+    private final RepairConnection connection;
 
     Link(StandbyConfig node) {
       name = node.name();
-      dialer = new Dialer(platform, Endpoint.ofStandby(name, node.address()), hello, this);
+      connection =
+          new RepairConnection(
+              platform, Endpoint.ofStandby(name, node.address()), hello, this::handleMessage);
     }
 
     @Override
@@ -123,12 +126,16 @@ public final class MoveLinks {
     }
 
     @Override
-    public void requestRepair(RepairRequest request) {
-      dialer.send(request);
+    public boolean tryRequestRepair(RepairRequest request) {
+      return connection.trySendRequest(request);
     }
 
     @Override
-    public void onMessage(Message message) {
+    public long getReplyNanos() {
+      return connection.getReplyNanos();
+    }
+
+    private void handleMessage(Message message) {
       if (message instanceof SequenceList(List<SequenceEnd> sequences)) {
         repairer.updateSource(this, sequences, 0, 0);
       } else if (message instanceof RepairReply reply) {

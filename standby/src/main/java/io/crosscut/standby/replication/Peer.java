@@ -20,6 +20,7 @@ import io.crosscut.standby.store.NodeState;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -37,7 +38,7 @@ public final class Peer implements RepairSource {
   private final String name;
   private final Dialer stateDialer;
   private final FrameForwarder forwarder;
-  private final List<Dialer> repairDialers;
+  private final List<RepairConnection> repairConnections;
   private int repairRotation;
   private final TopologySender topologySender = new TopologySender();
   private boolean catchingUp;
@@ -59,14 +60,14 @@ public final class Peer implements RepairSource {
 
     forwarder = new FrameForwarder(platform, endpoint, hello);
     stateDialer = new Dialer(platform, endpoint, hello, new StateListener());
-    Dialer.Listener replyListener =
+    Consumer<Message> replyListener =
         message -> {
           if (message instanceof RepairReply reply) {
             repairListener.accept(this, reply);
           }
         };
-    repairDialers =
-        Stream.generate(() -> new Dialer(platform, endpoint, hello, replyListener))
+    repairConnections =
+        Stream.generate(() -> new RepairConnection(platform, endpoint, hello, replyListener))
             .limit(REPAIR_CONNECTION_COUNT)
             .toList();
   }
@@ -157,8 +158,19 @@ public final class Peer implements RepairSource {
   }
 
   @Override
-  public void requestRepair(RepairRequest request) {
-    repairDialers.get(Math.floorMod(repairRotation++, REPAIR_CONNECTION_COUNT)).send(request);
+  public boolean tryRequestRepair(RepairRequest request) {
+    return repairConnections.stream().noneMatch(connection -> connection.isPending(request))
+        && repairConnections
+            .get(Math.floorMod(repairRotation++, REPAIR_CONNECTION_COUNT))
+            .trySendRequest(request);
+  }
+
+  @Override
+  public long getReplyNanos() {
+    return repairConnections.stream()
+        .mapToLong(RepairConnection::getReplyNanos)
+        .max()
+        .orElseThrow();
   }
 
   private final class StateListener implements Dialer.Listener {

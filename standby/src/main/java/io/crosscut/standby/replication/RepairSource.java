@@ -8,5 +8,9 @@ import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
 public interface RepairSource {
   String getName();
 
-  void requestRepair(RepairRequest request);
+  /** Returns false if the node is unreachable, or still owes a reply for the same stripe. */
+  boolean tryRequestRepair(RepairRequest request);
+
+  /** Returns how long recent replies took, or 0. */
+  long getReplyNanos();
 }

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class Repairer {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(25);
   private static final long MIN_OVERDUE_NANOS = MILLISECONDS.toNanos(50);
-  private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(1);
+  private static final long MIN_REPLY_TIMEOUT_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_REPLY_TIMEOUT_NANOS = SECONDS.toNanos(8);
   private static final long PEER_SILENCE_NANOS = MILLISECONDS.toNanos(200);
 
   /** If no cut was saved for this long, the next one may be waiting for this node's repair. */
@@ -44,8 +45,10 @@ public final class Repairer {
   /** Forwarding that takes longer shows a saturated network. */
   static final long TARGET_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(25);
 
-  /** Bounds the memory for replies, here and on the peers, whatever the number of sources. */
   private static final int MAX_BUSY_STRIPE_COUNT = 16;
+
+  /** Bounds the replies that wait for the disk, whatever the number of sources. */
+  private static final long MAX_STORING_BYTES = 52 << 20;
 
   private record PeerProgress(
       RepairSource peer,
@@ -93,6 +96,13 @@ public final class Repairer {
   private final Map<String, PeerProgress> peers = new TreeMap<>();
   private final Map<SequenceId, SequenceRepair> repairs = new LinkedHashMap<>();
   private long repairedBytes;
+  private long storingBytes;
+
+  /**
+   * After this time a request also goes to another node. If all nodes answer slowly, this node's
+   * own network is the cause, and a second copy of each reply would halve the rate.
+   */
+  private long replyTimeoutNanos = MIN_REPLY_TIMEOUT_NANOS;
 
   /** The forwarding delay between the two peers, which save the cuts while this node is behind. */
   private long peerPairDelayNanos;
@@ -158,11 +168,13 @@ public final class Repairer {
         remainingBytes -= frame.payload().length;
       }
     }
-    if (!frames.isEmpty()) {
+    if (!frames.isEmpty() && storingBytes < MAX_STORING_BYTES) {
+      long byteCount = frames.stream().mapToLong(frame -> frame.payload().length).sum();
       stripe.storing = true;
+      storingBytes += byteCount;
       if (frames.getFirst().set().getEpoch()
           <= writer.getHoldings().getCompleteThrough(reply.sequence()) + 1) {
-        repairedBytes += frames.stream().mapToLong(frame -> frame.payload().length).sum();
+        repairedBytes += byteCount;
       }
 
       writer.storeFrames(
@@ -173,6 +185,7 @@ public final class Repairer {
                   computePauseNanos(),
                   () -> {
                     stripe.storing = false;
+                    storingBytes -= byteCount;
                     requestFrames(reply.sequence(), repair, stripe, peer);
                   }));
     }
@@ -207,6 +220,10 @@ public final class Repairer {
         peers.values().stream().mapToLong(PeerProgress::otherDelayNanos).reduce(0, Math::max);
     long forwardingDelayNanos =
         peers.values().stream().mapToLong(peer -> peer.forwardingDelayNanos()).reduce(0, Math::max);
+    long replyNanos =
+        peers.values().stream().mapToLong(peer -> peer.peer().getReplyNanos()).min().orElse(0);
+    replyTimeoutNanos =
+        Math.clamp(2 * replyNanos, MIN_REPLY_TIMEOUT_NANOS, MAX_REPLY_TIMEOUT_NANOS);
     long overdueNanos = MIN_OVERDUE_NANOS + forwardingDelayNanos * 5 / 4;
     repairs.keySet().retainAll(newestEpochs.keySet());
     newestEpochs.forEach(
@@ -255,19 +272,20 @@ public final class Repairer {
     boolean hasSpace = sequence.isBase() ? !budget.isExhausted() : !budget.isFull();
     if (hasSpace
         && hasRequestCapacity(repair)
-        && inventory.getCompleteThrough() < repair.overdueThroughEpoch) {
+        && inventory.getCompleteThrough() < repair.overdueThroughEpoch
+        && peer.tryRequestRepair(
+            new RepairRequest(sequence, inventory, repair.overdueThroughEpoch, stripe.index))) {
       stripe.requestedFrom = peer;
       stripe.requestedAtNanos = clock.getMonotonicNanos();
-      peer.requestRepair(
-          new RepairRequest(sequence, inventory, repair.overdueThroughEpoch, stripe.index));
     }
   }
 
   /** A sequence without a request always gets one, so that none waits for the others to finish. */
   private boolean hasRequestCapacity(SequenceRepair repair) {
-    return countBusyStripes(repair) == 0
-        || repairs.values().stream().mapToLong(this::countBusyStripes).sum()
-            < MAX_BUSY_STRIPE_COUNT;
+    return storingBytes < MAX_STORING_BYTES
+        && (countBusyStripes(repair) == 0
+            || repairs.values().stream().mapToLong(this::countBusyStripes).sum()
+                < MAX_BUSY_STRIPE_COUNT);
   }
 
   private long countBusyStripes(SequenceRepair repair) {
@@ -278,6 +296,6 @@ public final class Repairer {
 
   private boolean isAwaitingReply(Stripe stripe) {
     return stripe.requestedFrom != null
-        && clock.getMonotonicNanos() - stripe.requestedAtNanos < REPLY_TIMEOUT_NANOS;
+        && clock.getMonotonicNanos() - stripe.requestedAtNanos < replyTimeoutNanos;
   }
 }

@@ -1,7 +1,5 @@
 package io.crosscut.testkit.emulation;
 
-import java.util.function.Consumer;
-import io.netty.channel.Channel;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigFiles;
 import io.crosscut.core.config.NodeConfig;
@@ -10,9 +8,11 @@ import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.testkit.local.LocalCluster;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Decorates the clock, disk and network of one node process with the effects on its host. */
