@@ -1,11 +1,8 @@
 package io.crosscut.client;
 
-import static java.util.Objects.requireNonNull;
-
 import io.crosscut.client.CausalToken.Coverage;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class CausalContext {
   private final UUID clusterId;
   private final int timeline;
-  private final AtomicReference<HybridTimestamp> greatest;
+  private final GreatestTimestamp greatest;
   private final @Nullable CausalContext parent;
 
   /** Guarded by itself. */
@@ -30,7 +27,7 @@ public final class CausalContext {
   public CausalContext(UUID clusterId, int timeline) {
     this.clusterId = clusterId;
     this.timeline = timeline;
-    greatest = new AtomicReference<>(HybridTimestamp.ZERO);
+    greatest = new GreatestTimestamp();
     parent = null;
     proofs = new ProofSet(Coverage.BY_RUN);
   }
@@ -55,7 +52,7 @@ public final class CausalContext {
 
   /** Returns the timestamp that the next request must carry. */
   public HybridTimestamp getTimestamp() {
-    return requireNonNull(greatest.get());
+    return greatest.getTimestamp();
   }
 
   /**
@@ -65,7 +62,7 @@ public final class CausalContext {
    * @param proof the end of the service's log, which it read after the reply's data
    */
   public void observeReply(HybridTimestamp timestamp, WriteProof proof) {
-    raiseTimestamp(timestamp);
+    greatest.addReply(timestamp);
     if (!proof.equals(lastProof)) {
       addProofs(List.of(proof), Coverage.EXACT);
       lastProof = proof;
@@ -74,7 +71,7 @@ public final class CausalContext {
 
   /** Merges a reply that has no proof. No wait confirms a later token of this context. */
   public void observeTimestamp(HybridTimestamp timestamp) {
-    raiseTimestamp(timestamp);
+    greatest.addImport(timestamp);
     addProofs(List.of(), Coverage.INCOMPLETE);
   }
 
@@ -115,7 +112,7 @@ public final class CausalContext {
     if (token.timeline() < timeline) {
       throw new EndedTimelineException(token.timeline(), timeline);
     }
-    raiseTimestamp(token.timestamp());
+    greatest.addImport(token.timestamp());
     addProofs(token.proofs(), token.coverage());
   }
 
@@ -128,8 +125,16 @@ public final class CausalContext {
   public void importOrdering(String encodedToken) {
     CausalToken token = parseToken(encodedToken);
     if (token.timeline() == timeline) {
-      raiseTimestamp(token.timestamp());
+      greatest.addImport(token.timestamp());
     }
+  }
+
+  /**
+   * Undoes the import of a timestamp that a service has refused as forged, so that later requests
+   * carry the greatest of the other timestamps.
+   */
+  public void discardTimestamp(HybridTimestamp refused) {
+    greatest.removeImport(refused);
   }
 
   private CausalToken parseToken(String encodedToken) {
@@ -143,12 +148,6 @@ public final class CausalContext {
               + "; update its configuration to the promoted services");
     }
     return token;
-  }
-
-  private void raiseTimestamp(HybridTimestamp timestamp) {
-    if (timestamp.compareTo(getTimestamp()) > 0) {
-      greatest.accumulateAndGet(timestamp, HybridTimestamp::max);
-    }
   }
 
   private void addProofs(List<WriteProof> added, Coverage coverage) {

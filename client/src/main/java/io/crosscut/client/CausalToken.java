@@ -40,7 +40,7 @@ public record CausalToken(
   private static final byte TIMESTAMP_ONLY_VERSION = 1;
 
   private static final int FIXED_BYTES =
-      2 + 3 * Long.BYTES + 2 * Integer.BYTES + HybridTimestamp.BYTES;
+      2 + 2 * Long.BYTES + 2 * Integer.BYTES + HybridTimestamp.BYTES;
   private static final int MAX_PROOF_BYTES = 1 + WriteProof.MAX_SOURCE_LENGTH + 4 * Long.BYTES;
 
   /** No encoded token is longer. */
@@ -68,7 +68,7 @@ public record CausalToken(
         .putLong(clusterId.getLeastSignificantBits())
         .putInt(timeline);
     timestamp.writeTo(output);
-    output.putLong(timestamp.epochMac()).put(encodeCoverage(coverage));
+    output.put(encodeCoverage(coverage));
     String previousSource = "";
     for (WriteProof proof : proofs) {
       String name = proof.source().equals(previousSource) ? "" : proof.source();
@@ -141,11 +141,7 @@ public record CausalToken(
     return version == TIMESTAMP_ONLY_VERSION
         ? new CausalToken(clusterId, timeline, timestamp)
         : new CausalToken(
-            clusterId,
-            timeline,
-            timestamp.withEpochMac(input.getLong()),
-            decodeCoverage(input.get()),
-            decodeProofs(input));
+            clusterId, timeline, timestamp, decodeCoverage(input.get()), decodeProofs(input));
   }
 
   private static List<WriteProof> decodeProofs(ByteBuffer input) {

@@ -5,11 +5,8 @@ import java.nio.ByteBuffer;
 /**
  * A hybrid logical clock value, compared by epoch, then physical time, then logical counter. The
  * epoch decides cuts; the other two order causally related writes within an epoch.
- *
- * @param epochMac a service's proof that {@code epoch} has been opened, or 0. It has no effect on
- *     the order, and {@link #writeTo} omits it
  */
-public record HybridTimestamp(long epoch, long physicalMicros, int logicalCounter, long epochMac)
+public record HybridTimestamp(long epoch, long physicalMicros, int logicalCounter)
     implements Comparable<HybridTimestamp> {
   /** Precedes every write. */
   public static final HybridTimestamp ZERO = new HybridTimestamp(0, 0, 0);
@@ -30,11 +27,6 @@ public record HybridTimestamp(long epoch, long physicalMicros, int logicalCounte
     }
   }
 
-  /** Creates a timestamp without a MAC. */
-  public HybridTimestamp(long epoch, long physicalMicros, int logicalCounter) {
-    this(epoch, physicalMicros, logicalCounter, 0);
-  }
-
   public static HybridTimestamp readFrom(ByteBuffer input) {
     return new HybridTimestamp(input.getLong(), input.getLong(), input.getInt());
   }
@@ -45,10 +37,6 @@ public record HybridTimestamp(long epoch, long physicalMicros, int logicalCounte
 
   public static HybridTimestamp max(HybridTimestamp first, HybridTimestamp second) {
     return first.compareTo(second) >= 0 ? first : second;
-  }
-
-  public HybridTimestamp withEpochMac(long mac) {
-    return mac == epochMac ? this : new HybridTimestamp(epoch, physicalMicros, logicalCounter, mac);
   }
 
   /** Returns this timestamp, or the least timestamp of {@code minEpoch} if that is greater. */
@@ -62,11 +50,11 @@ public record HybridTimestamp(long epoch, long physicalMicros, int logicalCounte
    */
   public HybridTimestamp computeSuccessor(long wallMicros) {
     if (wallMicros > physicalMicros) {
-      return new HybridTimestamp(epoch, wallMicros, 0, epochMac);
+      return new HybridTimestamp(epoch, wallMicros, 0);
     }
     return logicalCounter == Integer.MAX_VALUE
-        ? new HybridTimestamp(epoch, physicalMicros + 1, 0, epochMac)
-        : new HybridTimestamp(epoch, physicalMicros, logicalCounter + 1, epochMac);
+        ? new HybridTimestamp(epoch, physicalMicros + 1, 0)
+        : new HybridTimestamp(epoch, physicalMicros, logicalCounter + 1);
   }
 
   @Override

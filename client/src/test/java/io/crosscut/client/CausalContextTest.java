@@ -29,12 +29,28 @@ final class CausalContextTest {
   @Test
   void exportedTokenCarriesTimestampInHeaderSafeText() {
     CausalContext exporter = new CausalContext(CLUSTER_ID, 2);
-    exporter.observeReply(TIMESTAMP.withEpochMac(-5), createProof(1, 100, 1));
+    exporter.observeReply(TIMESTAMP, createProof(1, 100, 1));
     context.importToken(exporter.exportToken());
 
-    assertThat(exporter.exportToken()).matches("[A-Za-z0-9_-]{119}");
-    assertThat(context.getTimestamp()).isEqualTo(TIMESTAMP.withEpochMac(-5));
+    assertThat(exporter.exportToken()).matches("[A-Za-z0-9_-]{108}");
+    assertThat(context.getTimestamp()).isEqualTo(TIMESTAMP);
     assertThat(listProofs(context)).containsExactly(createProof(1, 100, 1));
+  }
+
+  @Test
+  void discardingAForgedTimestampKeepsThoseThatItHid() {
+    HybridTimestamp early = new HybridTimestamp(8, 0, 0);
+    HybridTimestamp forged = new HybridTimestamp(1_000_000_000, 0, 0);
+    context.importToken(new CausalToken(CLUSTER_ID, 2, forged).encode());
+    context.importToken(new CausalToken(CLUSTER_ID, 2, early).encode());
+    context.observeReply(TIMESTAMP, createProof(1, 100, 1));
+    assertThat(context.getTimestamp()).isEqualTo(forged);
+
+    context.createScope().discardTimestamp(forged);
+    assertThat(context.getTimestamp()).isEqualTo(early);
+    context.discardTimestamp(early);
+    context.discardTimestamp(TIMESTAMP);
+    assertThat(context.getTimestamp()).isEqualTo(TIMESTAMP);
   }
 
   @Test
