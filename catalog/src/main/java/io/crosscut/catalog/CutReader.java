@@ -10,13 +10,21 @@ import io.crosscut.core.protocol.CatalogProtocol.StoredStart;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.topology.Topology;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Combines the sources' deltas and bases into cuts and restore plans. */
 final class CutReader {
+  /** Asks any node for the newest state before one cut. */
+  @FunctionalInterface
+  interface StartReader {
+    StoredStart readStart() throws IOException;
+  }
+
   private static final int MAX_CONCURRENT_SOURCES = 32;
 
   /** Bounds the manifests in memory. */
@@ -88,7 +96,12 @@ final class CutReader {
             MAX_CONCURRENT_SOURCES,
             source ->
                 new SourcePlan(
-                    readDefinition(source, epoch), listRanges(source.getSequenceAt(epoch), epoch))),
+                    readDefinition(source, epoch),
+                    listRanges(
+                        deltas,
+                        () -> deltas.readStart(source.getSequenceAt(epoch), epoch),
+                        source.getSequenceAt(epoch),
+                        epoch))),
         topology.listBreaksBefore(epoch));
   }
 
@@ -106,8 +119,27 @@ final class CutReader {
             .length);
   }
 
-  private List<DeltaRange> listRanges(SequenceId sequence, long epoch) throws IOException {
-    StoredStart start = deltas.readStart(sequence, epoch);
+  /**
+   * A compaction can replace the start between the two queries, or delete its delta during the
+   * second. Only a start that fails twice is therefore unavailable.
+   */
+  static List<DeltaRange> listRanges(
+      DeltaReader deltas, StartReader starts, SequenceId sequence, long epoch) throws IOException {
+    Set<Long> failedStartEpochs = new HashSet<>();
+    while (true) {
+      StoredStart start = starts.readStart();
+      try {
+        return listRangesFrom(deltas, start, sequence, epoch);
+      } catch (DataUnavailableException e) {
+        if (!failedStartEpochs.add(start.epoch())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static List<DeltaRange> listRangesFrom(
+      DeltaReader deltas, StoredStart start, SequenceId sequence, long epoch) throws IOException {
     long[] chains =
         start.epoch() < sequence.generation()
             ? new long[0]
