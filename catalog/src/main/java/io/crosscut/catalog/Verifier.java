@@ -18,15 +18,17 @@ public final class Verifier {
    * @param error why the node could not be checked; null if it was
    * @param damagedCount the deltas and base parts that were damaged or absent
    * @param missingCuts the cuts that the node still lacks, because no peer supplied a good copy
+   * @param corruptObjects the first objects whose stored content fails the SHA-256 in their record
    */
   public record NodeResult(
       String name,
       @Nullable String error,
       long checkedBytes,
       long damagedCount,
-      List<IntervalSet.Range> missingCuts) {
+      List<IntervalSet.Range> missingCuts,
+      List<String> corruptObjects) {
     boolean isIntact() {
-      return error == null && missingCuts.isEmpty();
+      return error == null && missingCuts.isEmpty() && corruptObjects.isEmpty();
     }
   }
 
@@ -69,7 +71,8 @@ public final class Verifier {
           Futures.sleepFor(POLL_INTERVAL);
           continue;
         }
-        return new NodeResult(node.getName(), String.valueOf(e.getMessage()), 0, 0, List.of());
+        return new NodeResult(
+            node.getName(), String.valueOf(e.getMessage()), 0, 0, List.of(), List.of());
       }
       if (!answer.finished() || answer.repairedBytes() != repairedBytes) {
         repairedBytes = answer.repairedBytes();
@@ -84,7 +87,8 @@ public final class Verifier {
             null,
             answer.checkedBytes(),
             answer.damagedCount(),
-            missing.listRanges());
+            missing.listRanges(),
+            answer.corruptObjects());
       }
       Futures.sleepFor(POLL_INTERVAL);
     }

@@ -48,7 +48,7 @@ class VerifierTest {
   @Test
   void continuesTheSameVerificationAfterEachLostConnection() throws IOException {
     assertThat(verifyStandby(queryCount -> queryCount % 2 == 1, 10))
-        .isEqualTo(new NodeResult(NAME, null, 1000, 2, List.of()));
+        .isEqualTo(new NodeResult(NAME, null, 1000, 2, List.of(), List.of()));
     assertThat(receivedQueries).hasSize(10).containsOnly(QUERY);
   }
 
@@ -92,7 +92,8 @@ class VerifierTest {
                       connection.send(
                           new Reply(
                               request.id(),
-                              new Verification(finished, 1000, 2, 0, IntervalSet.EMPTY)));
+                              new Verification(
+                                  finished, 1000, 2, 0, IntervalSet.EMPTY, List.of())));
                     }
                   });
       loop.execute(

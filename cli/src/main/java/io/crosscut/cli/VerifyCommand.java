@@ -2,6 +2,7 @@ package io.crosscut.cli;
 
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.Verifier;
+import io.crosscut.core.frame.IntervalSet;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -42,10 +43,17 @@ final class VerifyCommand implements Callable<Integer> {
     String outcome =
         node.missingCuts().isEmpty()
             ? (node.damagedCount() == 0 ? "intact" : "repaired")
-            : "no reachable peer has a good copy, so this node lacks cuts from "
-                + node.missingCuts().getFirst().first()
-                + " on; start any stopped standby, or run 'crosscut reseed' for the source in the"
-                + " node's log";
+            : "no reachable peer has a good copy, so this node lacks cuts "
+                + node.missingCuts().stream()
+                    .map(range -> IntervalSet.ofRange(range.first(), range.last()))
+                    .reduce(IntervalSet.EMPTY, IntervalSet::unite)
+                + "; start any stopped standby, and run 'crosscut status'";
+    if (!node.corruptObjects().isEmpty()) {
+      outcome =
+          "shipped with wrong content: "
+              + String.join(", ", node.corruptObjects())
+              + (node.missingCuts().isEmpty() ? "" : "; " + outcome);
+    }
     return String.format(
         Locale.ROOT,
         "%s: %,d bytes checked, %,d damaged pieces; %s",

@@ -21,9 +21,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,7 @@ public final class Scrubber {
   private static final long STEP_BYTES = 4 << 20;
   private static final long VERIFY_STEP_BYTES = 64 << 20;
   private static final long MAX_STEP_DELTAS = 2048;
+  private static final int MAX_CORRUPT_OBJECT_COUNT = 100;
 
   /** Only {@code verify} uses more than one. Measurements: journal/verify-speed.md. */
   private static final int THREAD_COUNT = 4;
@@ -60,6 +63,7 @@ public final class Scrubber {
   private final List<Step> runningSteps = new ArrayList<>();
   private final Map<SequenceId, IntervalSet> uncheckedEpochs = new LinkedHashMap<>();
   private final Map<SequenceId, IntervalSet> suspectEpochs = new LinkedHashMap<>();
+  private final Set<String> corruptObjects = new LinkedHashSet<>();
   private long verificationId;
   private boolean verifying;
   private long checkedBytes;
@@ -92,6 +96,7 @@ public final class Scrubber {
       verifying = true;
       checkedBytes = 0;
       damagedCount = 0;
+      corruptObjects.clear();
       startPass();
       startSteps();
     }
@@ -100,7 +105,8 @@ public final class Scrubber {
         checkedBytes,
         damagedCount,
         repairedBytes,
-        writer.getHoldings().getMissingCuts());
+        writer.getHoldings().getMissingCuts(),
+        List.copyOf(corruptObjects));
   }
 
   private void startPass() {
@@ -210,7 +216,7 @@ public final class Scrubber {
           deltaCount++) {
         DeltaCheck check = reader.checkDelta(step.sequence(), step.firstEpoch() + deltaCount);
         byteCount += check.getByteCount();
-        if (check.damage() != null) {
+        if (check.damage() != null || check.corruptObject() != null) {
           failedChecks.add(check);
         }
       }
@@ -233,7 +239,17 @@ public final class Scrubber {
   }
 
   private void reopenDamagedDeltas(
-      SequenceId sequence, List<DeltaCheck> failed, Runnable callback) {
+      SequenceId sequence, List<DeltaCheck> checks, Runnable callback) {
+    IntervalSet knownEpochs = writer.getHoldings().getSequence(sequence).corruptEpochs();
+    List<DeltaCheck> failed = new ArrayList<>();
+    for (DeltaCheck check : checks) {
+      if (check.corruptObject() != null && corruptObjects.size() < MAX_CORRUPT_OBJECT_COUNT) {
+        corruptObjects.add(check.corruptObject() + " of " + sequence.source());
+      }
+      if (check.damage() != null || !knownEpochs.contains(check.epoch())) {
+        failed.add(check);
+      }
+    }
 
     if (failed.isEmpty()) {
       callback.run();
@@ -243,14 +259,24 @@ public final class Scrubber {
         sequence,
         failed,
         damaged -> {
-          if (!damaged.isEmpty()) {
-            LOGGER.error(
-                "stored data of {} is damaged, and will be fetched from a peer: {}",
-                sequence.describeDelta(damaged.getFirst().epoch()),
-                damaged.getFirst().damage());
-          }
+          damaged.stream().findFirst().ifPresent(Scrubber::logDamage);
           damagedCount += verifying ? damaged.size() : 0;
           callback.run();
         });
+  }
+
+  private static void logDamage(DeltaCheck check) {
+    String delta = check.sequence().describeDelta(check.epoch());
+    if (check.corruptObject() == null) {
+      LOGGER.error(
+          "stored data of {} is damaged, and will be fetched from a peer: {}",
+          delta,
+          check.damage());
+    } else {
+      LOGGER.error(
+          "{} fails its SHA-256 check, so the cuts that need {} are lost",
+          check.corruptObject(),
+          delta);
+    }
   }
 }

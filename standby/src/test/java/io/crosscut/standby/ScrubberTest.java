@@ -1,22 +1,32 @@
 package io.crosscut.standby;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.core.codec.ByteWriter;
+import io.crosscut.core.codec.Hashes;
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.frame.DeltaEncoder;
 import io.crosscut.core.frame.DeltaManifest;
+import io.crosscut.core.frame.FrameSetId;
+import io.crosscut.core.frame.Frames;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.frame.Transfer.FrameTransfer;
 import io.crosscut.core.protocol.CatalogProtocol.Verification;
 import io.crosscut.core.protocol.CatalogProtocol.Verify;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import io.crosscut.core.source.BlobReference;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.MarkerEntry;
+import io.crosscut.core.source.MutationWriter;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.Simulation;
 import io.crosscut.standby.store.StoreLayout;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -56,19 +66,62 @@ class ScrubberTest {
     assertThat(result.checkedBytes()).isEqualTo(expectedBytes);
   }
 
+  @Test
+  void findsABlobThatWasShippedWithWrongContent() throws IOException {
+    SequenceId sequence = new SequenceId("objects", 1, 1, 0);
+    DeltaEncoder encoder = new DeltaEncoder(sequence, 1, null);
+    List<Frame> frames = new ArrayList<>();
+    for (int epoch = 1; epoch <= 3; epoch++) {
+      byte[] content = new byte[100];
+      BlobReference blob =
+          new BlobReference(
+              new UUID(0, epoch), content.length, Hashes.createSha256().digest(content));
+      ByteWriter record = new ByteWriter();
+      new MutationWriter(record).putBlob(UTF_8.encode("key-" + epoch), blob);
+      encoder.acceptRecord(0, record.getArray(), 0, record.getSize());
+      finishDelta(encoder, epoch);
+      content[7] = (byte) (epoch == 2 ? 1 : 0);
+      frames.add(
+          Frames.encode(sequence, FrameSetId.forBlob(blob.id()), 0, content, content.length));
+    }
+    frames.addAll(takeFrames(encoder));
+    writer.storeFrames(sequence, frames, () -> {});
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(writer.getHoldings().getSequence(sequence).findUnbrokenEnd(0)).isEqualTo(3);
+
+    for (long id = 1; id <= 2; id++) {
+      var _ = scrubber.verifyStore(new Verify(id), 0);
+      simulation.runFor(Duration.ofSeconds(1));
+      assertThat(scrubber.verifyStore(new Verify(id), 0).corruptObjects())
+          .containsExactly("object 'key-2' in stream 0 of objects");
+    }
+    simulation.getHost("standby-0").losePower();
+    startScrubber();
+
+    assertThat(writer.getHoldings().getSequence(sequence).findUnbrokenEnd(0)).isEqualTo(1);
+  }
+
+  private static void finishDelta(DeltaEncoder encoder, long epoch) {
+    encoder.finishDelta(
+        new MarkerEntry(1, new Marker(epoch, new long[1], new long[1]), null, 0),
+        DeltaManifest.Context.NONE,
+        null);
+  }
+
+  private static List<Frame> takeFrames(DeltaEncoder encoder) {
+    return encoder.takeTransfers().stream()
+        .filter(FrameTransfer.class::isInstance)
+        .map(transfer -> ((FrameTransfer) transfer).frame())
+        .toList();
+  }
+
   private long storeDeltas(String source) {
     SequenceId sequence = new SequenceId(source, 1, 1, 0);
     DeltaEncoder encoder = new DeltaEncoder(sequence, 1, null);
     for (long epoch = 1; epoch <= EPOCH_COUNT; epoch++) {
-      encoder.finishDelta(
-          new MarkerEntry(1, new Marker(epoch, new long[1], new long[1]), null, 0),
-          DeltaManifest.Context.NONE,
-          null);
+      finishDelta(encoder, epoch);
     }
-    List<Frame> frames =
-        encoder.takeTransfers().stream()
-            .map(transfer -> ((FrameTransfer) transfer).frame())
-            .toList();
+    List<Frame> frames = takeFrames(encoder);
     writer.storeFrames(sequence, frames, () -> {});
     return frames.stream().mapToLong(frame -> frame.payload().length).sum();
   }

@@ -1,5 +1,6 @@
 package io.crosscut.core.frame;
 
+import io.crosscut.core.source.BlobObject;
 import io.crosscut.core.source.BlobReference;
 import io.crosscut.core.source.MutationReader;
 import io.crosscut.core.source.MutationVisitor;
@@ -16,9 +17,20 @@ public record BlobExtent(UUID id, long size) {
     }
   }
 
+  public static BlobExtent of(BlobReference blob) {
+    return new BlobExtent(blob.id(), blob.size());
+  }
+
   /** Passes each blob that one encoded record refers to to {@code consumer}. */
   public static void findReferences(
       byte[] bytes, int offset, int length, Consumer<BlobReference> consumer) throws IOException {
+    findObjects(0, bytes, offset, length, object -> consumer.accept(object.blob()));
+  }
+
+  /** Acts like {@link #findReferences}, with the key of each blob. */
+  public static void findObjects(
+      int streamIndex, byte[] bytes, int offset, int length, Consumer<BlobObject> consumer)
+      throws IOException {
     MutationReader.visitMutations(
         bytes,
         offset,
@@ -26,7 +38,7 @@ public record BlobExtent(UUID id, long size) {
         new MutationVisitor() {
           @Override
           public void putBlob(ByteBuffer key, BlobReference blob) {
-            consumer.accept(blob);
+            consumer.accept(BlobObject.copyOf(streamIndex, key, blob));
           }
 
           @Override

@@ -141,13 +141,15 @@ public sealed interface CatalogProtocol extends Message {
    *
    * @param damagedCount the damaged deltas and parts that it has found
    * @param repairedBytes what the node has fetched from peers for its oldest missing data so far
+   * @param corruptObjects the first objects that were shipped with wrong content
    */
   record Verification(
       boolean finished,
       long checkedBytes,
       long damagedCount,
       long repairedBytes,
-      IntervalSet missingCuts)
+      IntervalSet missingCuts,
+      List<String> corruptObjects)
       implements Answer {}
 
   /** The sources that the node's cuts cover. */

@@ -1,6 +1,7 @@
 package io.crosscut.standby.store;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.frame.DeltaManifest;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the frames of one sequence, which arrive in any order and possibly twice, until they
@@ -40,7 +42,8 @@ final class DeltaAssembler {
       List<DeltaManifest> manifests,
       NewestMarker newestMarker,
       ChainLinks.SavedState links,
-      long partCount) {}
+      long partCount,
+      @Nullable IntervalSet corruptEpochs) {}
 
   /** Chunks that no delta has claimed after this many further deltas are an abandoned upload. */
   private static final long BLOB_EXPIRY_EPOCHS = 6000;
@@ -62,6 +65,7 @@ final class DeltaAssembler {
   private final Map<FrameSetId, DeltaManifest> manifests = new LinkedHashMap<>();
   private final ChainLinks links;
   private IntervalSet completeEpochs;
+  private IntervalSet corruptEpochs;
   private long expiredThrough;
   private NewestMarker newestMarker;
   private long partCount;
@@ -76,7 +80,8 @@ final class DeltaAssembler {
             List.of(),
             NewestMarker.NONE,
             ChainLinks.SavedState.EMPTY,
-            0));
+            0,
+            null));
     expireThrough(sequence.getFirstNumber() - 1);
   }
 
@@ -87,6 +92,7 @@ final class DeltaAssembler {
     newestMarker = state.newestMarker();
     links = new ChainLinks(state.links());
     partCount = state.partCount();
+    corruptEpochs = requireNonNullElse(state.corruptEpochs(), IntervalSet.EMPTY);
     state.manifests().forEach(manifest -> manifests.put(manifest.getManifestSet(), manifest));
     addSets(state.sets(), 0);
   }
@@ -100,7 +106,8 @@ final class DeltaAssembler {
         List.copyOf(manifests.values()),
         newestMarker,
         links.saveState(),
-        partCount);
+        partCount,
+        corruptEpochs.isEmpty() ? null : corruptEpochs);
   }
 
   SequenceSnapshot createSnapshot() {
@@ -113,6 +120,7 @@ final class DeltaAssembler {
         newestMarker,
         expiredThrough,
         links.getBrokenEpochs(),
+        corruptEpochs,
         partCount);
   }
 
@@ -175,9 +183,14 @@ final class DeltaAssembler {
                             < expiryEpoch));
   }
 
-  /** Makes a damaged delta incomplete, so that repair fetches the frames that are not intact. */
+  /**
+   * Makes a damaged delta incomplete, so that repair fetches the frames that are not intact. A
+   * corrupt one stays complete, because repair would fetch the same content.
+   */
   void reopenDelta(DeltaCheck check) {
-    if (check.epoch() > expiredThrough) {
+    if (check.corruptObject() != null) {
+      corruptEpochs = corruptEpochs.add(check.epoch());
+    } else if (check.epoch() > expiredThrough) {
       completeEpochs = completeEpochs.subtract(IntervalSet.ofRange(check.epoch(), check.epoch()));
       check
           .intactFrames()
@@ -194,6 +207,7 @@ final class DeltaAssembler {
   void expireThrough(long epoch) {
     expiredThrough = Math.max(expiredThrough, epoch);
     completeEpochs = completeEpochs.unite(IntervalSet.ofRange(1, epoch));
+    corruptEpochs = corruptEpochs.subtract(IntervalSet.ofRange(1, epoch));
     links.expireThrough(epoch);
     openSets.keySet().removeIf(set -> completeEpochs.contains(set.getEpoch()));
     manifests.keySet().retainAll(openSets.keySet());
@@ -237,7 +251,8 @@ final class DeltaAssembler {
                                 .add(frame.position()));
               }
             });
-    return new RepairPlan(request, createSnapshot().getStoredEpochs(), positionsByEpoch);
+    return new RepairPlan(
+        request, createSnapshot().getStoredEpochs().subtract(corruptEpochs), positionsByEpoch);
   }
 
   /** Returns the epoch of each open set; 0 for a blob that no manifest names. */

@@ -10,6 +10,7 @@ import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
  *
  * @param inventory counts expired deltas as complete, because nobody needs to send them
  * @param brokenEpochs the deltas that do not continue their predecessor's hash chains
+ * @param corruptEpochs the complete deltas with a blob that fails the SHA-256 in its record
  * @param partCount the length of a base, once its last part is known; otherwise 0
  */
 public record SequenceSnapshot(
@@ -17,6 +18,7 @@ public record SequenceSnapshot(
     NewestMarker newestMarker,
     long expiredThrough,
     IntervalSet brokenEpochs,
+    IntervalSet corruptEpochs,
     long partCount) {
   /** Returns the snapshot of a sequence of which nothing is stored. */
   public static SequenceSnapshot createEmpty(SequenceId sequence) {
@@ -41,7 +43,9 @@ public record SequenceSnapshot(
         ? epoch
         : Math.min(
                 inventory.completeEpochs().findFirstAbsent(epoch + 1),
-                brokenEpochs.findFirstPresent(epoch + 1))
+                Math.min(
+                    brokenEpochs.findFirstPresent(epoch + 1),
+                    corruptEpochs.findFirstPresent(epoch + 1)))
             - 1;
   }
 }

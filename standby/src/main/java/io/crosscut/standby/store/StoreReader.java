@@ -116,24 +116,28 @@ public final class StoreReader implements Closeable {
       entry = readDeltaEntry(sequence, epoch);
     } catch (IOException e) {
       return new DeltaCheck(
-          sequence, epoch, describeDamage(e), null, findUnlistedFrames(sequence, epoch));
+          sequence, epoch, describeDamage(e), null, null, findUnlistedFrames(sequence, epoch));
     }
     String damage = null;
     Map<FrameSetId, List<FrameLocation>> intactFrames = new LinkedHashMap<>();
+    DeltaManifest manifest = entry.delta().manifest();
+    BlobHashCheck blobCheck = new BlobHashCheck(manifest);
     for (SetPositions set : entry.sets()) {
       for (long position : set.positions()) {
         try {
-          addLocation(intactFrames, readFrame(sequence, position), position);
+          Frame frame = readFrame(sequence, position);
+          blobCheck.addFrame(frame);
+          addLocation(intactFrames, frame, position);
         } catch (IOException e) {
           damage = requireNonNullElse(damage, describeDamage(e));
         }
       }
     }
-    DeltaManifest manifest = entry.delta().manifest();
     return new DeltaCheck(
         sequence,
         epoch,
         damage,
+        damage == null ? blobCheck.getCorruptObject() : null,
         intactFrames.containsKey(manifest.getManifestSet()) ? manifest : null,
         intactFrames);
   }
