@@ -6,6 +6,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.crosscut.core.net.Acceptor;
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.EventLoop;
+import io.crosscut.core.protocol.EpochKey;
+import io.crosscut.core.protocol.EpochProtocol.EpochKeyCommitted;
+import io.crosscut.core.protocol.EpochProtocol.EpochKeyStored;
 import io.crosscut.core.protocol.EpochProtocol.EpochsOpened;
 import io.crosscut.core.protocol.EpochProtocol.QueryEpoch;
 import io.crosscut.core.protocol.EpochProtocol.RequestPromise;
@@ -117,6 +120,12 @@ final class AgentSubscriptions {
         .toList();
   }
 
+  /** Returns what each open connection from {@code agent} has shown of its key. */
+  Stream<EpochKeyStored> streamStoredKeys(String agent) {
+    return subscriptionsByAgent.getOrDefault(agent, List.of()).stream()
+        .flatMap(subscription -> Stream.ofNullable(subscription.storedKey));
+  }
+
   /** Returns the newest topology that an agent has stored. */
   Topology getShownTopology() {
     return shownTopology;
@@ -177,6 +186,8 @@ final class AgentSubscriptions {
     private final String agent;
     private final Connection connection;
     private @Nullable SubscribeEpochs request;
+    private @Nullable EpochKeyStored storedKey;
+    private @Nullable EpochKey sentKey;
 
     /** What the agent had reported before this connection; null once it is sent. */
     private @Nullable NewestMarker earlierMarker;
@@ -209,6 +220,7 @@ final class AgentSubscriptions {
             listener.onChangeRequest(change, connection);
         case UnshippedMarker(NewestMarker marker) ->
             unshippedMarkersByAgent.merge(agent, marker, NewestMarker::getMaximum);
+        case EpochKeyStored stored -> storedKey = stored;
         case QueryEpoch(long epoch) -> listener.onEpochQuery(epoch, connection);
         default -> {}
       }
@@ -261,6 +273,14 @@ final class AgentSubscriptions {
       }
     }
 
+    private void pushKey() {
+      EpochKey key = state.epochKey();
+      if (key != null && !key.equals(sentKey)) {
+        sentKey = key;
+        connection.send(new EpochKeyCommitted(key));
+      }
+    }
+
     private void pushTopology() {
       TopologyVersion sentVersion = sentTopology.getVersion();
       TopologyVersion knownVersion =
@@ -280,6 +300,7 @@ final class AgentSubscriptions {
       sentEpoch = Math.max(sentEpoch, source.getFirstEpoch() - 1);
       boolean queueFull = connection.getQueuedBytes() >= MAX_QUEUED_BYTES;
       if (!queueFull) {
+        pushKey();
         pushTopology();
         if (earlierMarker != null) {
           connection.send(new UnshippedMarker(earlierMarker));

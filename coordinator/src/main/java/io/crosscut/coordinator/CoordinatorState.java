@@ -1,15 +1,19 @@
 package io.crosscut.coordinator;
 
+import io.crosscut.core.protocol.EpochKey;
 import io.crosscut.core.topology.Topology;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state.
  *
  * @param incarnation identifies the log's unbroken history; see {@link IncarnationStart}
+ * @param epochKey null before the first epoch, and in a state that version 1.0.0 has stored
  */
-record CoordinatorState(long incarnation, Topology topology, EpochHistory history) {
+record CoordinatorState(
+    long incarnation, Topology topology, EpochHistory history, @Nullable EpochKey epochKey) {
   static final CoordinatorState INITIAL =
-      new CoordinatorState(0, Topology.NONE, EpochHistory.EMPTY);
+      new CoordinatorState(0, Topology.NONE, EpochHistory.EMPTY, null);
 
   long getLastEpoch() {
     return history.getLastEpoch();

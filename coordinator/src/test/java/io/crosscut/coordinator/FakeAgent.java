@@ -8,6 +8,7 @@ import io.crosscut.core.platform.ConnectionHandler;
 import io.crosscut.core.platform.ForwardingConnectionHandler;
 import io.crosscut.core.platform.Network;
 import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.EpochKey;
 import io.crosscut.core.protocol.EpochProtocol.EpochsOpened;
 import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.protocol.Message;
@@ -24,6 +25,8 @@ final class FakeAgent implements EpochFeed.Listener {
   EpochFeed feed;
   Topology topology = Topology.NONE;
   long sourceEpoch;
+  EpochKey epochKey;
+  boolean isServiceUpgraded = true;
 
   private long highestEpoch;
 
@@ -57,6 +60,12 @@ final class FakeAgent implements EpochFeed.Listener {
   @Override
   public void readSourceEpoch(LongConsumer callback) {
     callback.accept(Math.max(sourceEpoch, highestEpoch));
+  }
+
+  @Override
+  public void installKey(EpochKey key, Consumer<Boolean> callback) {
+    epochKey = key;
+    callback.accept(isServiceUpgraded);
   }
 
   @Override

@@ -8,6 +8,9 @@ import io.crosscut.core.net.Dialer;
 import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
+import io.crosscut.core.protocol.EpochKey;
+import io.crosscut.core.protocol.EpochProtocol.EpochKeyCommitted;
+import io.crosscut.core.protocol.EpochProtocol.EpochKeyStored;
 import io.crosscut.core.protocol.EpochProtocol.EpochNotOpened;
 import io.crosscut.core.protocol.EpochProtocol.EpochsOpened;
 import io.crosscut.core.protocol.EpochProtocol.QueryEpoch;
@@ -33,7 +36,9 @@ import io.crosscut.core.topology.TopologyVersion;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +56,12 @@ public final class EpochFeed {
     /** Passes the source's highest epoch to {@code callback}, or 0 if it cannot be read. */
     void readSourceEpoch(LongConsumer callback);
 
+    /**
+     * Passes {@code key} to the service, and the result of {@code Source.installEpochKey} to {@code
+     * callback}. The first call precedes any topology or record.
+     */
+    default void installKey(EpochKey key, Consumer<Boolean> callback) {}
+
     /** Receives each newer topology, once it is durable and before any record that refers to it. */
     void onTopology(Topology topology);
 
@@ -64,7 +75,11 @@ public final class EpochFeed {
   }
 
   /** The content of the file {@value #FILE_NAME} in the agent's data directory. */
-  record StoredState(long promisedIncarnation, long acceptedIncarnation, Topology topology) {}
+  record StoredState(
+      long promisedIncarnation,
+      long acceptedIncarnation,
+      Topology topology,
+      @Nullable EpochKey epochKey) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(EpochFeed.class);
   private static final String FILE_NAME = "subscription";
@@ -76,11 +91,12 @@ public final class EpochFeed {
   private final Listener listener;
   private final Worker worker;
   private final List<Dialer> dialers = new ArrayList<>();
-  private StoredState state = new StoredState(0, 0, Topology.NONE);
+  private StoredState state = new StoredState(0, 0, Topology.NONE, null);
   private long announcedEpoch;
   private long queriedEpoch;
   private long unopenedEpoch;
   private int pendingTaskCount;
+  private int pendingInstallCount;
 
   /**
    * Subscribes to the records that the markers after {@code markerEpoch} need. The caller must have
@@ -102,6 +118,7 @@ public final class EpochFeed {
         () -> AtomicFiles.readValue(platform.disk(), getPath(), FORMAT, StoredState.class),
         stored -> {
           state = stored.orElse(state);
+          installKey(state.epochKey);
           if (!state.topology.equals(Topology.NONE)) {
             listener.onTopology(state.topology);
           }
@@ -147,7 +164,8 @@ public final class EpochFeed {
   /** Closing the connections discards what earlier incarnations still have in flight. */
   private void promiseIncarnation(long incarnation) {
     if (incarnation > state.promisedIncarnation) {
-      renewSubscriptions(new StoredState(incarnation, state.acceptedIncarnation, state.topology));
+      renewSubscriptions(
+          new StoredState(incarnation, state.acceptedIncarnation, state.topology, state.epochKey));
     }
   }
 
@@ -155,6 +173,32 @@ public final class EpochFeed {
     dialers.forEach(Dialer::close);
     dialers.clear();
     storeState(newState, this::connectToCoordinators);
+  }
+
+  /** A follower that lags can send the same secret without its enforcement. */
+  private void acceptKey(EpochKey key) {
+    EpochKey stored = state.epochKey;
+    if (stored == null || !stored.hasSecretOf(key) || (key.isEnforced() && !stored.isEnforced())) {
+      storeState(
+          new StoredState(
+              state.promisedIncarnation, state.acceptedIncarnation, state.topology, key),
+          () -> installKey(key));
+    }
+  }
+
+  private void installKey(@Nullable EpochKey key) {
+    if (key == null) {
+      return;
+    }
+    pendingInstallCount++;
+    listener.installKey(
+        key,
+        isInUse -> {
+          pendingInstallCount--;
+          if (isInUse && !key.isEnforced() && key.equals(state.epochKey)) {
+            broadcastMessage(new EpochKeyStored(key, true));
+          }
+        });
   }
 
   private void acceptTopology(Topology topology) {
@@ -170,7 +214,16 @@ public final class EpochFeed {
       announcedEpoch = newRecords.getLast().epoch();
       // An unanswered query may have been lost, so it is repeated once in each epoch.
       queriedEpoch = unopenedEpoch;
-      storeAcceptance(state.topology, () -> listener.onRecords(newRecords));
+      EpochKey key = state.epochKey;
+      storeAcceptance(
+          state.topology,
+          () -> {
+            listener.onRecords(newRecords);
+            // The service may have been upgraded, or have lost its copy.
+            if (pendingInstallCount == 0) {
+              installKey(key);
+            }
+          });
     }
   }
 
@@ -179,7 +232,8 @@ public final class EpochFeed {
       unopenedEpoch = epoch;
       LOGGER.warn(
           "source '{}' showed epoch {} before the coordinators opened it, so a client has sent a"
-              + " forged causal token; no cut claims freshness from that epoch",
+              + " forged causal token to a service that did not verify it; the coordinators skip"
+              + " that epoch",
           self.source(),
           epoch);
     }
@@ -187,7 +241,9 @@ public final class EpochFeed {
 
   private void storeAcceptance(Topology topology, Runnable callback) {
     storeState(
-        new StoredState(state.promisedIncarnation, state.promisedIncarnation, topology), callback);
+        new StoredState(
+            state.promisedIncarnation, state.promisedIncarnation, topology, state.epochKey),
+        callback);
   }
 
   /** Runs {@code callback} when {@code newState} is durable, and after all earlier callbacks. */
@@ -235,6 +291,9 @@ public final class EpochFeed {
           shown,
           () -> {
             dialer.send(new TopologyStored(shown.topology.getVersion()));
+            if (shown.epochKey != null) {
+              dialer.send(new EpochKeyStored(shown.epochKey, false));
+            }
             dialer.send(
                 new SubscribeEpochs(
                     announcedEpoch,
@@ -274,6 +333,7 @@ public final class EpochFeed {
         case EpochsOpened(List<EpochRecord> records) -> acceptRecords(records);
         case UnshippedMarker(NewestMarker marker) ->
             storeState(state, () -> listener.onReportedMarker(marker));
+        case EpochKeyCommitted(EpochKey key) -> acceptKey(key);
         case EpochNotOpened(long epoch) -> reportUnopenedEpoch(epoch);
         case ChangeRefused(String reason) ->
             LOGGER.error("the coordinators refuse a topology change: {}", reason);

@@ -15,17 +15,15 @@ import java.util.regex.Pattern;
 public record SequenceId(String source, int timeline, long generation, long baseEpoch) {
   private static final int MAX_SOURCE_LENGTH = 64;
   private static final int MAX_TIMELINE = 999_999_999;
-  private static final long MAX_EPOCH = 999_999_999_999_999_999L;
   private static final Pattern SYNTAX =
-      Pattern.compile("([\\w-]{1,64})\\.(\\d{1,9})\\.(\\d{1,18})\\.(\\d{1,18})");
+      Pattern.compile("([\\w-]{1,64})\\.(\\d{1,9})\\.(\\d{1,19})\\.(\\d{1,19})");
 
   /** Accepts only what {@link #parse} accepts, because a received id becomes a file name. */
   public SequenceId {
     if (!isValidSource(source)
         || timeline < 0
         || timeline > MAX_TIMELINE
-        || Math.min(generation, baseEpoch) < 0
-        || Math.max(generation, baseEpoch) > MAX_EPOCH) {
+        || Math.min(generation, baseEpoch) < 0) {
       throw new IllegalArgumentException(
           "'%s.%d.%d.%d' is not a sequence id".formatted(source, timeline, generation, baseEpoch));
     }

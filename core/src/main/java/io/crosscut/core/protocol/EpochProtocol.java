@@ -31,6 +31,17 @@ public sealed interface EpochProtocol extends Message {
    */
   record UnshippedMarker(ShippingProtocol.NewestMarker marker) implements EpochProtocol {}
 
+  /** From a coordinator, before any topology or record that is committed with or after it. */
+  record EpochKeyCommitted(EpochKey key) implements EpochProtocol {}
+
+  /**
+   * From an agent, before its subscription, and in each epoch while {@code key} is in use but not
+   * enforced.
+   *
+   * @param isInUse whether the agent's service attaches MACs of the durable {@code key}
+   */
+  record EpochKeyStored(EpochKey key, boolean isInUse) implements EpochProtocol {}
+
   /** From an agent whose source shows {@code epoch} before it has been announced. */
   record QueryEpoch(long epoch) implements EpochProtocol {}
 
