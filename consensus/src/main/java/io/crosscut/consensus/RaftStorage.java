@@ -25,6 +25,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A member's durable state: a checkpoint file, replaced at each snapshot, and a {@link RecordLog}
@@ -53,6 +55,7 @@ final class RaftStorage implements RaftStore, Closeable {
   /** The state that the updates from {@code replayPosition} modify. */
   record Checkpoint(Entry snapshot, Update update, long replayPosition) {}
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftStorage.class);
   private static final FileFormat CHECKPOINT_FORMAT = new FileFormat("XRFT", 3);
   private static final long SEGMENT_BYTES = 1 << 20;
   private static final Entry NO_SNAPSHOT = new Entry(0, 0, new byte[0]);
@@ -70,28 +73,45 @@ final class RaftStorage implements RaftStore, Closeable {
   private long writeCount;
   private boolean stale = true;
   private @Nullable IOException failure;
+  private boolean damaged;
   private boolean termChanged;
   private boolean peerWriteCountsChanged;
 
   RaftStorage(Disk disk, Path directory) throws IOException {
     this.disk = disk;
     checkpointPath = directory.resolve("checkpoint");
-    Optional<Checkpoint> checkpoint =
-        AtomicFiles.readValue(disk, checkpointPath, CHECKPOINT_FORMAT, Checkpoint.class);
-    if (checkpoint.isPresent()) {
-      // A killed process can leave the rename unsynced.
-      disk.syncDirectory(directory);
-      snapshot = checkpoint.get().snapshot;
-      replayUpdate(checkpoint.get().update);
+    long replayPosition = 0;
+    try {
+      Optional<Checkpoint> checkpoint =
+          AtomicFiles.readValue(disk, checkpointPath, CHECKPOINT_FORMAT, Checkpoint.class);
+      if (checkpoint.isPresent()) {
+        // A killed process can leave the rename unsynced.
+        disk.syncDirectory(directory);
+        snapshot = checkpoint.get().snapshot;
+        replayPosition = checkpoint.get().replayPosition;
+        replayUpdate(checkpoint.get().update);
+      }
+    } catch (CorruptDataException e) {
+      recordDamage(String.valueOf(e.getMessage()));
     }
     log =
-        new RecordLog(
+        RecordLog.openSkippingDamage(
             disk,
             directory.resolve("log"),
             SEGMENT_BYTES,
-            checkpoint.map(Checkpoint::replayPosition).orElse(0L),
-            record -> replayUpdate(BinaryCodec.decode(record.body(), Update.class)));
+            replayPosition,
+            record -> replayUpdate(BinaryCodec.decode(record.body(), Update.class)),
+            e -> recordDamage(String.valueOf(e.getMessage())));
     log.preallocate();
+    if (log.getEndPosition() > 0 && !disk.exists(checkpointPath)) {
+      // A member writes a checkpoint when it joins a group, before its first update.
+      recordDamage(checkpointPath + " is missing");
+    }
+    if (damaged) {
+      // What precedes the damage is a state that this disk once had, so it is an old disk.
+      stale = true;
+      writeCheckpoint();
+    }
   }
 
   long getGroupId() {
@@ -289,7 +309,18 @@ final class RaftStorage implements RaftStore, Closeable {
     peerWriteCountsChanged = false;
   }
 
-  private void replayUpdate(Update update) throws CorruptDataException {
+  private void recordDamage(String cause) {
+    if (!damaged) {
+      LOGGER.error("{}; this member must catch up with both peers", cause);
+    }
+    damaged = true;
+  }
+
+  /** Ignores the updates after damage. */
+  private void replayUpdate(Update update) {
+    if (damaged) {
+      return;
+    }
     groupId = update.header.groupId;
     term = update.header.term;
     votedFor = update.header.votedFor;
@@ -299,12 +330,10 @@ final class RaftStorage implements RaftStore, Closeable {
     for (Entry entry : update.entries) {
       truncateLogEntriesFrom(entry.index());
       if (entry.index() != getLastPosition().index() + 1) {
-        throw new CorruptDataException(
-            "the Raft log lacks the entries before index "
-                + entry.index()
-                + ", so "
-                + checkpointPath
-                + " is missing or old; start the node with an empty data_directory");
+        recordDamage(
+            "%s is missing or old: the log lacks the entries before index %d"
+                .formatted(checkpointPath, entry.index()));
+        return;
       }
       entries.put(entry.index(), entry);
     }

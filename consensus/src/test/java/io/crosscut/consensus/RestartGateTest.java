@@ -3,6 +3,7 @@ package io.crosscut.consensus;
 import static io.crosscut.consensus.SimulatedGroup.NAMES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.core.storage.RecordLog;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedNetwork;
 import io.crosscut.simulation.Simulation;
@@ -12,8 +13,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In most cases the leader and one follower commit commands that the other follower lacks. */
 class RestartGateTest {
@@ -42,6 +46,34 @@ class RestartGateTest {
     simulation.getHost(leader).losePower();
     simulation.getHost(follower).rollBackDisk(oldDisk);
     simulation.getHost(laggingFollower).losePower();
+    assertWaitsForLeader();
+  }
+
+  /** The lagging follower never saw the lost writes, so only the damage can expose them. */
+  @Test
+  void memberWithAFlippedBitInItsLogWaitsForBothPeers() throws IOException {
+    SimulatedDisk disk = simulation.getHost(follower).getDisk();
+    network.partition(List.of(laggingFollower), NAMES);
+    simulation.runFor(Duration.ofMillis(200));
+    AtomicLong endPosition = new AtomicLong();
+    RecordLog.scanEntries(
+        disk.openDurableView(),
+        Path.of("/raft/log"),
+        entry -> endPosition.set(entry.endPosition()));
+    commitWithoutLaggingFollower(NAMES);
+    simulation.getHost(leader).losePower();
+    simulation.getHost(follower).losePower();
+    disk.flipDurableBit(Path.of("/raft/log/0000000000000000000.log"), endPosition.get() + 30);
+    assertWaitsForLeader();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7, 10, 30})
+  void memberWithAFlippedBitInItsCheckpointWaitsForBothPeers(int offset) {
+    commitWithoutLaggingFollower(NAMES);
+    simulation.getHost(leader).losePower();
+    simulation.getHost(follower).losePower();
+    simulation.getHost(follower).getDisk().flipDurableBit(Path.of("/raft/checkpoint"), offset);
     assertWaitsForLeader();
   }
 

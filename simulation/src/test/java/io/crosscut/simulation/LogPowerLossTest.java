@@ -3,16 +3,29 @@ package io.crosscut.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.core.platform.Disk;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.storage.DamagedLogException;
 import io.crosscut.core.storage.RecordLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
+/** {@code -Dcrosscut.seeds=N} sets the number of runs for each mode. */
 class LogPowerLossTest {
+  enum Mode {
+    REUSED,
+    PREALLOCATED,
+    DIRECT
+  }
+
+  private static final int SEED_COUNT = Integer.getInteger("crosscut.seeds", 500);
+  private static final int SEGMENT_HEADER_BYTES = 16;
   private static final Path DIRECTORY = Path.of("/log");
   private static final int SEGMENT_BYTES = 10_000;
 
@@ -20,30 +33,94 @@ class LogPowerLossTest {
   void logWithReusedSegmentsKeepsEverySyncedEntryAndInventsNone() throws IOException {
     int runsWithSpareCount = 0;
     for (int seed = 0; seed < 400; seed++) {
-      Simulation simulation = new Simulation(seed);
-      SimulatedHost host = simulation.getHost("host");
-      Map<Long, byte[]> bodiesByPosition = new HashMap<>();
-      AtomicLong syncedPosition = new AtomicLong();
-      host.losePowerAfterDiskOperations(50 + seed);
-      host.startProcess(
-          "writer",
-          platform -> {
-            RecordLog log = new RecordLog(platform.disk(), DIRECTORY, SEGMENT_BYTES, 0, _ -> {});
-            log.reuseSegments();
-            while (true) {
-              byte[] body = new byte[platform.random().nextInt(1, 6000)];
-              platform.random().nextBytes(body);
-              bodiesByPosition.put(log.append(body), body);
-              log.sync();
-              syncedPosition.set(log.getEndPosition());
-              log.trimBefore(log.getEndPosition() - 1);
-            }
-          });
-      simulation.runFor(Duration.ofMinutes(1));
-
-      Disk disk = host.getDisk().openDirectly();
+      InterruptedLog log = new InterruptedLog(seed, Mode.REUSED, 50 + seed, 1);
       runsWithSpareCount +=
-          disk.listNames(DIRECTORY).stream().anyMatch(name -> name.endsWith(".spare")) ? 1 : 0;
+          log.disk.listNames(DIRECTORY).stream().anyMatch(name -> name.endsWith(".spare")) ? 1 : 0;
+      log.assertRecoversSyncedEntries();
+    }
+    assertThat(runsWithSpareCount).isGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void tornAndReorderedWritesAreNotTakenForDamage(Mode mode) throws IOException {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      new InterruptedLog(seed, mode, 50 + seed % 100, 4).assertRecoversSyncedEntries();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void flippedBitAfterAPowerLossIsNotTakenForATornTail(Mode mode) throws IOException {
+    int reportCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      InterruptedLog log = new InterruptedLog(seed, mode, 50 + seed % 100, 4);
+      log.flipBitNearSyncedEnd();
+      try {
+        log.assertRecoversSyncedEntries();
+      } catch (DamagedLogException _) {
+        reportCount++;
+      }
+    }
+    assertThat(reportCount).isGreaterThan(SEED_COUNT / 2);
+  }
+
+  /** A log whose writer has lost power inside a disk operation. */
+  private static final class InterruptedLog {
+    final Disk disk;
+    private final long seed;
+    private final SimulatedHost host;
+    private final Map<Long, byte[]> bodiesByPosition = new HashMap<>();
+    private long syncedPosition;
+
+    InterruptedLog(long seed, Mode mode, int operationCount, int maxBatchSize) {
+      this.seed = seed;
+      Simulation simulation = new Simulation(seed);
+      host = simulation.getHost("host");
+      host.losePowerAfterDiskOperations(operationCount);
+      host.startProcess("writer", platform -> appendEntries(platform, mode, maxBatchSize));
+      simulation.runFor(Duration.ofMinutes(1));
+      disk = host.getDisk().openDirectly();
+    }
+
+    private void appendEntries(Platform platform, Mode mode, int maxBatchSize) throws IOException {
+      RecordLog log = new RecordLog(platform.disk(), DIRECTORY, SEGMENT_BYTES, 0, _ -> {});
+      switch (mode) {
+        case REUSED -> log.reuseSegments();
+        case PREALLOCATED -> log.preallocate();
+        case DIRECT -> log.bypassCache();
+      }
+      while (true) {
+        for (int count = platform.random().nextInt(maxBatchSize); count >= 0; count--) {
+          byte[] body = new byte[platform.random().nextInt(1, 6000)];
+          platform.random().nextBytes(body);
+          bodiesByPosition.put(log.append(body), body);
+        }
+        log.sync();
+        syncedPosition = log.getEndPosition();
+        log.trimBefore(log.getEndPosition() - 1);
+      }
+    }
+
+    /** Flips a bit of the last synced entry, or of one shortly before it in the same segment. */
+    void flipBitNearSyncedEnd() throws IOException {
+      String name =
+          disk.listNames(DIRECTORY).stream()
+              .filter(file -> file.endsWith(".log") && parseBasePosition(file) < syncedPosition)
+              .toList()
+              .getLast();
+      long byteCount = Math.min(syncedPosition - parseBasePosition(name), 16L << seed % 10);
+      long position = syncedPosition - 1 - new SplittableRandom(seed).nextLong(byteCount);
+      host.getDisk()
+          .flipDurableBit(
+              DIRECTORY.resolve(name), SEGMENT_HEADER_BYTES + position - parseBasePosition(name));
+    }
+
+    private static long parseBasePosition(String name) {
+      return Long.parseLong(name.substring(0, name.indexOf('.')));
+    }
+
+    void assertRecoversSyncedEntries() throws IOException {
       try (RecordLog log =
           new RecordLog(
               disk,
@@ -55,9 +132,8 @@ class LogPowerLossTest {
         assertThat(log.getEndPosition())
             .as("seed %d", seed)
             .isPositive()
-            .isGreaterThanOrEqualTo(syncedPosition.get());
+            .isGreaterThanOrEqualTo(syncedPosition);
       }
     }
-    assertThat(runsWithSpareCount).isGreaterThan(100);
   }
 }

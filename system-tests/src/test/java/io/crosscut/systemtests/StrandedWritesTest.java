@@ -312,6 +312,8 @@ class StrandedWritesTest {
   private void writeToOldDisk(byte[] oldLog) throws IOException {
     stopServers();
     Files.write(getFirstSegment(), oldLog);
+    // With the newer synced position, the old segment would be a truncated one.
+    Files.delete(getFirstSegment().resolveSibling("synced"));
     Directories.deleteRecursively(directory.resolve("data/db-0/state"));
     servers.add(
         StandinServer.start(

@@ -42,16 +42,23 @@ public final class AtomicFiles {
     replace(disk, path, content.asByteBuffer());
   }
 
-  /** Reads what {@link #writeValue} stored; empty if the file does not exist. */
+  /**
+   * Reads what {@link #writeValue} stored; empty if the file does not exist.
+   *
+   * @throws CorruptDataException if any part of the file is damaged
+   */
   public static <T> Optional<T> readValue(Disk disk, Path path, FileFormat format, Class<T> type)
       throws IOException {
     if (!disk.exists(path)) {
       return Optional.empty();
     }
     try (DiskFile file = format.openForReading(disk, path)) {
+      int bodyOffset = FileFormat.HEADER_BYTES + Integer.BYTES;
+      if (file.getSize() <= bodyOffset) {
+        throw new CorruptDataException(path + " is truncated");
+      }
       ByteBuffer checksum = ByteBuffer.allocate(Integer.BYTES);
       file.read(checksum, FileFormat.HEADER_BYTES);
-      int bodyOffset = FileFormat.HEADER_BYTES + Integer.BYTES;
       byte[] body = new byte[Math.toIntExact(file.getSize() - bodyOffset)];
       file.read(ByteBuffer.wrap(body), bodyOffset);
       if (checksum.getInt(0) != Hashes.computeCrc32c(body, 0, body.length)) {

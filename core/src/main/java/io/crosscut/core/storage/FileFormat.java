@@ -1,5 +1,6 @@
 package io.crosscut.core.storage;
 
+import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.DiskFile;
 import java.io.IOException;
@@ -11,6 +12,9 @@ import java.nio.file.Path;
 public record FileFormat(String magic, int version) {
   public static final int HEADER_BYTES = 8;
 
+  private static final int MAGIC_BYTES = 4;
+  private static final int MAX_VERSION = 15;
+
   public ByteBuffer encodeHeader() {
     return ByteBuffer.allocate(HEADER_BYTES)
         .put(magic.getBytes(StandardCharsets.US_ASCII))
@@ -18,26 +22,39 @@ public record FileFormat(String magic, int version) {
         .flip();
   }
 
-  /** Opens {@code path} and verifies that it has this format. */
+  /**
+   * Opens {@code path} and verifies that it has this format.
+   *
+   * @throws CorruptDataException if the header is damaged. Another release's version is a plain
+   *     {@link IOException}, because recovery must never truncate or replace such a file
+   */
   public DiskFile openForReading(Disk disk, Path path) throws IOException {
     DiskFile file = disk.openForReading(path);
     try {
       ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-      file.read(header, 0);
-      // Not a CorruptDataException: recovery must never truncate a file from a newer release.
-      if (!header.flip().equals(encodeHeader())) {
+      file.read(header.slice(0, (int) Math.min(HEADER_BYTES, file.getSize())), 0);
+      if (isOtherVersion(header)) {
         throw new IOException(
-            path
-                + " is not in format "
-                + magic
-                + " version "
-                + version
-                + "; it is damaged or was written by a newer release");
+            "%s is in format %s version %d of another release; this release reads version %d"
+                .formatted(path, magic, header.getInt(MAGIC_BYTES), version));
+      }
+      if (!header.equals(encodeHeader())) {
+        throw new CorruptDataException(
+            path + " lacks the header of format " + magic + " version " + version);
       }
       return file;
     } catch (IOException e) {
       file.close();
       throw e;
     }
+  }
+
+  /** A new version must differ from the released ones in two bits, or it reads as damage. */
+  private boolean isOtherVersion(ByteBuffer header) {
+    int storedVersion = header.getInt(MAGIC_BYTES);
+    return header.getInt(0) == encodeHeader().getInt(0)
+        && storedVersion > 0
+        && storedVersion <= MAX_VERSION
+        && Integer.bitCount(storedVersion ^ version) > 1;
   }
 }

@@ -3,6 +3,7 @@ package io.crosscut.core.storage;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.core.codec.ByteWriter;
+import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.codec.Hashes;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.DiskFile;
@@ -37,6 +38,22 @@ final class LogFormat {
 
   static long getEntryBytes(int bodyLength) {
     return (long) ENTRY_HEADER_BYTES + bodyLength + ENTRY_TRAILER_BYTES;
+  }
+
+  static long computeFingerprint(long previousFingerprint, int bodyLength, int bodyChecksum) {
+    return Hashes.extendChain(
+        previousFingerprint, ((long) bodyLength << Integer.SIZE) ^ bodyChecksum);
+  }
+
+  static ByteBuffer encodeEntry(LogReader.Entry entry) {
+    byte[] body = entry.body();
+    int bodyChecksum = Hashes.computeCrc32c(body, 0, body.length);
+    return new ByteWriter()
+        .writeInt(body.length)
+        .writeBytes(body, 0, body.length)
+        .writeLong(entry.fingerprint())
+        .writeInt(computeEntryChecksum(entry.position(), bodyChecksum, entry.fingerprint()))
+        .asByteBuffer();
   }
 
   /** Covers the position, so that a valid entry at a wrong offset is rejected. */
@@ -112,8 +129,14 @@ final class LogFormat {
     return new ByteWriter().writeBytes(FORMAT.encodeHeader()).writeLong(fingerprint);
   }
 
+  /** Accepts a damaged header, because every entry has a checksum of its own. */
   static DiskFile openSegment(Disk disk, Path directory, long basePosition) throws IOException {
-    return FORMAT.openForReading(disk, getSegmentPath(directory, basePosition));
+    Path path = getSegmentPath(directory, basePosition);
+    try {
+      return FORMAT.openForReading(disk, path);
+    } catch (CorruptDataException _) {
+      return disk.openForReading(path);
+    }
   }
 
   /** Returns the fingerprint of the entry that precedes a segment's first entry. */

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,7 @@ public final class RecordLog implements Closeable {
   private final long segmentBytes;
   private final NavigableSet<Long> basePositions;
   private final ByteWriter unwritten = new ByteWriter();
+  private final SyncedPositionFile syncedPositionFile;
   private DiskFile segment;
   private long endPosition;
   private long syncedPosition;
@@ -66,7 +68,8 @@ public final class RecordLog implements Closeable {
    *
    * @param segmentBytes the size after which a new segment file starts
    * @param replayPosition a position that was synced earlier, or 0 for the oldest retained entry
-   * @throws DamagedLogException if entries that must have been durable are damaged or absent
+   * @throws DamagedLogException if entries that must have been durable are damaged or absent; see
+   *     {@link LogRecovery}. The log is then unchanged
    */
   public RecordLog(
       Disk disk, Path directory, long segmentBytes, long replayPosition, EntryVisitor visitor)
@@ -77,27 +80,25 @@ public final class RecordLog implements Closeable {
     disk.createDirectories(directory);
     basePositions = new ConcurrentSkipListSet<>(LogFormat.listBasePositions(disk, directory));
     if (basePositions.isEmpty()) {
+      new SyncedPositionFile(disk, directory, 0).close();
       LogFormat.createSegment(disk, directory, 0, 0);
       basePositions.add(0L);
     }
-    long lastBasePosition = basePositions.last();
-    segment = disk.openForWriting(LogFormat.getSegmentPath(directory, lastBasePosition));
-    try (LogReader reader = new LogReader(disk, directory)) {
+    segment = disk.openForWriting(LogFormat.getSegmentPath(directory, basePositions.last()));
+    try {
       // A killed process leaves unsynced entries, which the visitor must not see before they are
       // durable.
       segment.sync();
       disk.syncDirectory(directory);
-      endPosition =
-          reader.scanEntries(replayPosition == 0 ? basePositions.first() : replayPosition, visitor);
-      if (endPosition < lastBasePosition || getFileOffset(endPosition) > segment.getSize()) {
-        throw new DamagedLogException(directory, endPosition);
+      LogRecovery.End end = LogRecovery.findEnd(disk, directory, replayPosition, visitor);
+      endPosition = end.position();
+      fingerprint = end.fingerprint();
+      for (LogReader.Entry entry : end.correctedEntries()) {
+        segment.write(LogFormat.encodeEntry(entry), getFileOffset(entry.position()));
       }
-      fingerprint =
-          endPosition == lastBasePosition
-              ? LogFormat.readBaseFingerprint(segment)
-              : reader.readFingerprint(endPosition);
       segment.truncate(getFileOffset(endPosition));
       segment.sync();
+      syncedPositionFile = new SyncedPositionFile(disk, directory, endPosition);
     } catch (IOException e) {
       segment.close();
       throw e;
@@ -105,22 +106,43 @@ public final class RecordLog implements Closeable {
     syncedPosition = endPosition;
   }
 
+  /**
+   * Acts like the constructor, but reports each damaged range to {@code damageListener} and
+   * continues at the next valid entry. The range is reported at every opening until the caller
+   * replays from a later position or trims it, so a crash does not hide the loss.
+   */
+  public static RecordLog openSkippingDamage(
+      Disk disk,
+      Path directory,
+      long segmentBytes,
+      long replayPosition,
+      EntryVisitor visitor,
+      Consumer<DamagedLogException> damageListener)
+      throws IOException {
+    for (long position = replayPosition; ; ) {
+      try {
+        return new RecordLog(disk, directory, segmentBytes, position, visitor);
+      } catch (DamagedLogException damage) {
+        damageListener.accept(damage);
+        position = LogRecovery.skipDamage(disk, directory, damage.getPosition());
+      }
+    }
+  }
+
+  /**
+   * Passes to {@code visitor} every retained entry that recovery would keep, and changes nothing.
+   *
+   * @throws DamagedLogException as the constructor does
+   */
+  public static void scanEntries(Disk disk, Path directory, EntryVisitor visitor)
+      throws IOException {
+    LogRecovery.findEnd(disk, directory, 0, visitor);
+  }
+
   /** Returns the position of the oldest retained entry of the log in {@code directory}. */
   public static long findStartPosition(Disk disk, Path directory) throws IOException {
     NavigableSet<Long> basePositions = LogFormat.listBasePositions(disk, directory);
     return basePositions.isEmpty() ? 0 : basePositions.first();
-  }
-
-  /** Returns where a damaged log can continue: at the next segment, which is created if need be. */
-  public static long skipDamage(Disk disk, Path directory, long damagedPosition)
-      throws IOException {
-    NavigableSet<Long> basePositions = LogFormat.listBasePositions(disk, directory);
-    Long position = basePositions.higher(damagedPosition);
-    if (position == null) {
-      position = damagedPosition + 1;
-      LogFormat.createSegment(disk, directory, position, 0);
-    }
-    return position;
   }
 
   /**
@@ -174,7 +196,7 @@ public final class RecordLog implements Closeable {
     startSegmentIfFull();
     long position = endPosition;
     int bodyChecksum = Hashes.computeCrc32c(body, offset, length);
-    fingerprint = Hashes.extendChain(fingerprint, ((long) length << Integer.SIZE) ^ bodyChecksum);
+    fingerprint = LogFormat.computeFingerprint(fingerprint, length, bodyChecksum);
     unwritten.writeInt(length);
     if (directBufferBytes > 0) {
       // The file has a buffer of its own.
@@ -210,6 +232,7 @@ public final class RecordLog implements Closeable {
     writeBufferedEntries();
     segment.sync();
     syncedPosition = endPosition;
+    syncedPositionFile.writePosition(endPosition);
     long evictablePosition = endPosition - CACHED_TAIL_BYTES;
     if (evictablePosition
         >= Math.max(evictedPosition, basePositions.last()) + EVICTION_STEP_BYTES) {
@@ -307,6 +330,8 @@ public final class RecordLog implements Closeable {
   /** Closes the log without syncing it. */
   @Override
   public void close() throws IOException {
-    segment.close();
+    try (syncedPositionFile) {
+      segment.close();
+    }
   }
 }

@@ -10,6 +10,7 @@ import io.crosscut.core.platform.DiskFile;
 import io.crosscut.core.system.SystemDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,15 +33,23 @@ class RecordLogTest {
       assertThat(log.getFingerprint())
           .isEqualTo(fingerprint)
           .isEqualTo(reader.readFingerprint(log.getEndPosition()));
-      assertThat(disk.listNames(directory)).hasSize(4);
+      assertThat(LogFormat.listBasePositions(disk, directory)).hasSize(4);
     }
   }
 
   @Test
   void removesTornTailAndAppendsAfterIt() throws IOException {
-    writeEntries(5);
+    writeEntries(4);
+    byte[] syncedPosition = Files.readAllBytes(directory.resolve("synced"));
+    try (RecordLog log = openLog(0)) {
+      log.append("entry-4".getBytes(UTF_8));
+      log.sync();
+    }
+    // The state after a power loss during that sync.
+    Files.write(directory.resolve("synced"), syncedPosition);
+    long basePosition = LogFormat.listBasePositions(disk, directory).last();
     try (DiskFile segment =
-        disk.openForWriting(directory.resolve(disk.listNames(directory).getLast()))) {
+        disk.openForWriting(LogFormat.getSegmentPath(directory, basePosition))) {
       segment.truncate(segment.getSize() - 3);
     }
     try (RecordLog log = openLog(0)) {

@@ -96,7 +96,8 @@ class SegmentReuseTest {
         appendEntry(log);
       }
       log.trimBefore(log.getEndPosition());
-      List<String> names = disk.listNames(directory);
+      List<String> names =
+          disk.listNames(directory).stream().filter(name -> name.contains(".log")).toList();
       assertThat(names).hasSize(SpareSegments.MAX_COUNT + 1);
       Path link = Files.createLink(copyDirectory.resolve("link"), directory.resolve(names.get(0)));
       byte[] expectedContent = Files.readAllBytes(link);

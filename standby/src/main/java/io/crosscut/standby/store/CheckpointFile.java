@@ -6,7 +6,6 @@ import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.storage.AtomicFiles;
 import io.crosscut.core.storage.FileFormat;
 import io.crosscut.core.topology.Topology;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,7 +46,7 @@ final class CheckpointFile {
   Checkpoint readCheckpoint() throws IOException {
     try {
       return AtomicFiles.readValue(disk, path, FORMAT, Checkpoint.class).orElse(Checkpoint.EMPTY);
-    } catch (CorruptDataException | EOFException e) {
+    } catch (CorruptDataException e) {
       LOGGER.error(
           "replaying the whole log, because the checkpoint is damaged: {}", e.getMessage());
       return Checkpoint.EMPTY;

@@ -245,21 +245,21 @@ public final class FrameStore implements Closeable {
 
   /** Skips damage. The lost entries may include a watermark, so the disk then counts as old. */
   private RecordLog recoverLog(long segmentBytes, long replayPosition) throws IOException {
-    Path logDirectory = StoreLayout.getLogDirectory(directory);
-    try {
-      return new RecordLog(
-          disk,
-          logDirectory,
-          segmentBytes,
-          replayPosition,
-          entry -> applyEntry(StoreEntry.decode(entry.body()), entry.position()));
-    } catch (DamagedLogException e) {
-      LOGGER.error("{}; the lost part will be fetched from the peers", e.getMessage());
-      RecordLog recovered =
-          recoverLog(segmentBytes, RecordLog.skipDamage(disk, logDirectory, e.getPosition()));
+    List<DamagedLogException> damage = new ArrayList<>();
+    RecordLog recovered =
+        RecordLog.openSkippingDamage(
+            disk,
+            StoreLayout.getLogDirectory(directory),
+            segmentBytes,
+            replayPosition,
+            entry -> applyEntry(StoreEntry.decode(entry.body()), entry.position()),
+            damage::add);
+    if (!damage.isEmpty()) {
+      LOGGER.error(
+          "{}; the lost part will be fetched from the peers", damage.getFirst().getMessage());
       state = new NodeState(state.timeline(), state.watermark(), true, state.peerWatermarks());
-      return recovered;
     }
+    return recovered;
   }
 
   private void appendEntry(StoreEntry entry) throws IOException {

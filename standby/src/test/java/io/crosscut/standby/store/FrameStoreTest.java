@@ -16,6 +16,7 @@ import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.protocol.Watermark;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.MarkerEntry;
+import io.crosscut.core.storage.LogReader;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.topology.Topology;
 import java.io.IOException;
@@ -231,7 +232,7 @@ class FrameStoreTest {
 
   private List<Path> listSegments(String name) throws IOException {
     Path log = directory.resolve(name).resolve("log");
-    return disk.listNames(log).stream().map(log::resolve).toList();
+    return disk.listNames(log).stream().map(log::resolve).filter(LogReader::isSegment).toList();
   }
 
   private static void flipBit(Path file, int offset) throws IOException {

@@ -8,7 +8,6 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigFiles;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.storage.DataDirectory;
-import io.crosscut.core.storage.LogReader;
 import io.crosscut.core.storage.RecordLog;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.tls.CertificateAuthority;
@@ -71,11 +70,8 @@ class FileFuzzTest {
               logDirectory.resolve(disk.listNames(logDirectory).getFirst()),
               () -> {
                 List<byte[]> readBodies = new ArrayList<>();
-                try (LogReader reader = new LogReader(disk, logDirectory)) {
-                  reader.scanEntries(0, entry -> readBodies.add(entry.body()));
-                }
-                return assertThat(readBodies)
-                    .containsExactlyElementsOf(bodies.subList(0, readBodies.size()));
+                RecordLog.scanEntries(disk, logDirectory, entry -> readBodies.add(entry.body()));
+                return assertThat(readBodies).containsExactlyElementsOf(bodies);
               });
         });
   }
