@@ -185,10 +185,10 @@ final class MarkerPlacer {
       long lastEpoch, Map<Long, EpochRecord> records, Map<Long, Long> ageMargins)
       throws IOException {
     MarkerEntry lastEntry = journal.getLastEntry();
-    Marker marker = lastEntry == null ? null : lastEntry.marker();
+    Marker previous = lastEntry == null ? null : lastEntry.marker();
     List<MarkerEntry> entries = new ArrayList<>();
-    for (long epoch = journal.getLastEpoch() + 1; epoch <= lastEpoch; epoch++) {
-      marker = source.placeMarker(epoch, marker);
+    for (Marker marker : source.placeMarkers(journal.getLastEpoch() + 1, lastEpoch, previous)) {
+      long epoch = marker.epoch();
       entries.add(
           new MarkerEntry(
               journal.getGeneration(),

@@ -7,7 +7,6 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigWatcher;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
-import io.crosscut.core.source.Source;
 import io.crosscut.monitor.NodeMonitor;
 import io.crosscut.standins.StandinSource;
 import java.io.IOException;
@@ -21,7 +20,7 @@ final class AgentCommand extends NodeCommand {
   @Override
   Throwable runNode(ClusterConfig config, Clock clock, Disk disk) throws IOException {
     NodeMonitor monitor = new NodeMonitor(config, name);
-    Source source = StandinSource.open(config, config.getAgent(name).source(), clock, disk);
+    StandinSource source = StandinSource.open(config, config.getAgent(name).source(), clock, disk);
     AgentWatchdog watchdog = new AgentWatchdog(config, name);
     return runEventLoop(
         clock,
@@ -37,6 +36,7 @@ final class AgentCommand extends NodeCommand {
               config,
               edited -> {
                 var _ = edited.getAgent(name);
+                source.updateConfig(edited);
                 platform.loop().execute(() -> agent.updateConfig(edited));
               });
         });

@@ -9,6 +9,7 @@ import io.crosscut.core.source.RecordSink;
 import io.crosscut.core.source.Source;
 import io.crosscut.core.source.Source.Upload;
 import io.crosscut.core.source.SourceCursor;
+import io.crosscut.core.source.SourceReplacedException;
 import io.crosscut.core.source.SourceSnapshot;
 import io.crosscut.core.source.SourceTrimmedException;
 import io.crosscut.standins.backlog.SnapshotPin;
@@ -16,7 +17,6 @@ import io.crosscut.standins.backlog.StateReader;
 import io.crosscut.standins.log.ControlBlock;
 import io.crosscut.standins.log.ControlBlockDirectory;
 import io.crosscut.standins.log.MappedControlBlockDirectory;
-import io.crosscut.standins.log.PlacedEpochFile;
 import io.crosscut.standins.log.PublishedLog;
 import io.crosscut.standins.store.BlobFiles;
 import io.crosscut.standins.store.FlushedStateReader;
@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The backup's view of one stand-in: its log, state, blobs and control block. */
@@ -34,17 +35,18 @@ public final class StandinSource implements Source {
   /** A longer log is not shipped as a first delta, which would hold back every cut. */
   private static final long MAX_INITIAL_LOG_BYTES = 16 << 20;
 
-  private final StandinConfig standin;
+  private final String name;
   private final Clock clock;
   private final Disk disk;
-  private final ControlBlockDirectory controlBlocks;
+  private final Function<ClusterConfig, ControlBlockDirectory> controlBlocks;
   private final StateReader.Factory stateReaders;
   private final String blockName;
-  private final BlobFiles blobs;
+  private volatile ClusterConfig config;
 
-  /** Null if the stand-in has no agent. */
-  private final @Nullable PlacedEpochFile placedEpoch;
+  /** The table with which {@link #log} and {@link #blobs} were opened. */
+  private StandinConfig standin;
 
+  private BlobFiles blobs;
   private @Nullable PublishedLog log;
 
   /** The caller may read the blobs of the records after this position. */
@@ -68,6 +70,18 @@ public final class StandinSource implements Source {
       Disk disk,
       ControlBlockDirectory controlBlocks,
       StateReader.Factory stateReaders) {
+    this(config, standinName, clock, disk, stateReaders, _ -> controlBlocks);
+  }
+
+  private StandinSource(
+      ClusterConfig config,
+      String standinName,
+      Clock clock,
+      Disk disk,
+      StateReader.Factory stateReaders,
+      Function<ClusterConfig, ControlBlockDirectory> controlBlocks) {
+    this.config = config;
+    name = standinName;
     standin = config.getStandin(standinName);
     this.clock = clock;
     this.stateReaders = stateReaders;
@@ -75,11 +89,6 @@ public final class StandinSource implements Source {
     this.controlBlocks = controlBlocks;
     blockName = ControlBlockDirectory.getBlockName(config, standinName, clock);
     blobs = new BlobFiles(disk, standin.dataDirectory());
-    placedEpoch =
-        config
-            .findAgentOf(standinName)
-            .map(agent -> new PlacedEpochFile(disk, agent, clock))
-            .orElse(null);
   }
 
   /** Creates a source that uses the memory-mapped control block. */
@@ -90,21 +99,41 @@ public final class StandinSource implements Source {
         standinName,
         clock,
         disk,
-        new MappedControlBlockDirectory(config.getControlDirectory()));
+        FlushedStateReader::open,
+        current -> new MappedControlBlockDirectory(current.getControlDirectory()));
   }
 
-  /** Also returns false after the control block was deleted, until the service has restarted. */
+  /**
+   * Follows an edit of {@code control_directory} or of the stand-in's {@code data_directory}. Any
+   * thread may call it.
+   *
+   * @throws io.crosscut.core.UsageException if {@code edited} lacks the stand-in
+   */
+  public void updateConfig(ClusterConfig edited) {
+    var _ = edited.getStandin(name);
+    config = edited;
+  }
+
+  /** Also returns false while the control block is not that of the service's last run. */
   @Override
   public boolean isReady() throws IOException {
-    if (log == null || !log.isCurrent()) {
-      Optional<ControlBlock> control = controlBlocks.findBlock(blockName);
+    if (log == null || hasMovedDirectory() || !log.isCurrent()) {
+      ClusterConfig current = config;
+      Optional<ControlBlock> control = controlBlocks.apply(current).findBlock(blockName);
       if (control.isEmpty() || control.get().load(ControlBlock.Field.READY) == 0) {
         return false;
       }
       close();
+      standin = current.getStandin(name);
+      blobs = new BlobFiles(disk, standin.dataDirectory());
       log = new PublishedLog(standin, disk, control.get());
+      return log.isCurrent();
     }
     return true;
+  }
+
+  private boolean hasMovedDirectory() {
+    return !config.getStandin(name).dataDirectory().equals(standin.dataDirectory());
   }
 
   @Override
@@ -149,19 +178,18 @@ public final class StandinSource implements Source {
   }
 
   @Override
-  public Marker placeMarker(long epoch, @Nullable Marker previous) throws IOException {
-    Marker marker = getLog().placeMarker(epoch, previous);
-    if (placedEpoch != null) {
-      placedEpoch.writeEpoch(epoch);
+  public List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
+      throws IOException {
+    // The previous directory and its block would look like those of a stopped service.
+    if (hasMovedDirectory()) {
+      throw new SourceReplacedException(
+          "the data_directory of [[standin]] '"
+              + name
+              + "' is no longer "
+              + standin.dataDirectory()
+              + "; restart that stand-in and its agent");
     }
-    // A block that is current here can only be replaced by a service that reads the epoch above.
-    if (!getLog().isCurrent()) {
-      throw new IOException(
-          "the control block of '"
-              + standin.name()
-              + "' was deleted or replaced; restart that stand-in");
-    }
-    return marker;
+    return getLog().placeMarkers(firstEpoch, lastEpoch, previous);
   }
 
   @Override
@@ -228,6 +256,7 @@ public final class StandinSource implements Source {
     boolean exists = blobs.readBlobOnce(blobId, offset, destination);
     if (!exists) {
       getLog().checkRetained(neededPosition);
+      getLog().checkCurrent();
     }
     return exists;
   }
@@ -244,9 +273,6 @@ public final class StandinSource implements Source {
   public void close() throws IOException {
     if (log != null) {
       log.close();
-    }
-    if (placedEpoch != null) {
-      placedEpoch.close();
     }
   }
 

@@ -16,6 +16,7 @@ import io.crosscut.core.source.MutationWriter;
 import io.crosscut.core.source.RecordSink;
 import io.crosscut.core.source.SourceCursor;
 import io.crosscut.core.source.SourceDivergedException;
+import io.crosscut.core.storage.AtomicFiles;
 import io.crosscut.core.storage.FileFormat;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
@@ -23,11 +24,11 @@ import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.simulation.Simulation;
 import io.crosscut.standins.log.Checkpoint;
 import io.crosscut.standins.log.CommitLog;
+import io.crosscut.standins.log.LogHistory;
 import io.crosscut.standins.log.LogRecord;
 import io.crosscut.standins.log.RequestIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.Test;
 /** Rules 2 to 6 on a simulated host. */
 final class CutRulesTest {
   private static final String NAME = "source-0";
+  private static final int MAX_RECOVERY_ACCESS_COUNT = 36;
 
   private record Acknowledgement(long position, HybridTimestamp replyClock) {}
 
@@ -139,14 +141,7 @@ final class CutRulesTest {
   @Test
   void rebootInvalidatesControlBlockUntilLogIsRecovered() throws IOException {
     commitWrite(HybridTimestamp.ZERO);
-    try (MarkerJournal journal =
-        new MarkerJournal(
-            host.getDisk().openDirectly(), config.agents().getFirst().dataDirectory())) {
-      for (int epoch = 1; epoch <= 3; epoch++) {
-        placeMarker();
-        journal.append(List.of(new MarkerEntry(1, lastMarker, null, 0)));
-      }
-    }
+    journalMarkers();
     long unpublishedPosition = appendRecord(HybridTimestamp.ZERO);
     log.syncRecords();
     host.losePower();
@@ -211,32 +206,117 @@ final class CutRulesTest {
   }
 
   @Test
-  void placedEpochMustBeIntactOnlyInItsOwnBoot() throws IOException {
-    placeMarker();
-    Disk disk = host.getDisk().openDirectly();
-    Path directory = config.agents().getFirst().dataDirectory().resolve("placed-epoch");
-    try (DiskFile file =
-        disk.openForWriting(directory.resolve(disk.listNames(directory).getFirst()))) {
-      file.write(ByteBuffer.allocate(Long.BYTES), FileFormat.HEADER_BYTES);
-      file.sync();
-    }
-    disk.syncDirectory(directory);
-    controlBlocks.deleteBlocks();
-    assertThatThrownBy(this::startService).hasMessageContaining("fails its checksum");
+  void markerIsRefusedOrClosedWhereverServiceMovesToAnotherControlDirectory() throws IOException {
+    int refusedCount = 0;
+    for (int accessCount = 0, lateCount = 0; lateCount == 0; accessCount++) {
+      assertThat(source.isReady()).isTrue();
+      placeMarker();
+      AtomicReference<Acknowledgement> write = new AtomicReference<>();
+      controlBlocks.scheduleAction(accessCount, () -> write.set(moveServiceAndWrite()));
+      try {
+        placeMarker();
+      } catch (UncheckedIOException e) {
+        assertThat(e).hasMessageContaining("control_directory");
+        refusedCount++;
+      }
+      lateCount += controlBlocks.runRemainingAction() ? 1 : 0;
+      assertClosed(write.get());
+      assertThatThrownBy(this::placeMarker).hasMessageContaining("control_directory");
+      assertThat(source.isReady()).isFalse();
 
-    host.losePower();
-    startService();
-    source = createSource();
+      // The block in the first directory is still there, with an outdated position.
+      startService();
+      assertThatThrownBy(this::placeMarker).hasMessageContaining("control_directory");
+      assertThat(source.isReady()).isTrue();
+      assertClosed(commitWrite(HybridTimestamp.ZERO));
+    }
+    assertThat(refusedCount).isPositive();
+  }
+
+  @Test
+  void serviceThatReturnsToEarlierControlDirectoryStartsAboveLaterMarkers() throws IOException {
+    MemoryControlBlocks otherBlocks = new MemoryControlBlocks();
+    startService(otherBlocks);
+    source = createSource(otherBlocks);
     assertThat(source.isReady()).isTrue();
-    source.placeMarker(1, null);
-    assertThat(host.getDisk().openDirectly().listNames(directory))
-        .containsExactly(host.getClock().getBootId().toString());
+    placeMarker();
+    placeMarker();
+    startService();
+    assertClosed(commitWrite(HybridTimestamp.ZERO));
+  }
+
+  @Test
+  void sourceIsNotReadyWithCopyOfDataDirectoryThatServiceNoLongerUses() throws IOException {
+    Disk disk = host.getDisk().openDirectly();
+    Path directory = config.getStandin(NAME).dataDirectory();
+    LogHistory copy = LogHistory.read(disk, directory).orElseThrow();
+    startService();
+    AtomicFiles.writeValue(disk, directory.resolve("history"), new FileFormat("XHIS", 1), copy);
+
+    assertThatThrownBy(this::placeMarker).hasMessageContaining("data_directory");
+    assertThat(source.isReady()).isFalse();
+  }
+
+  @Test
+  void serviceThatIsKilledAtAnyStepOfRestartHoldsNoMarker() throws IOException {
+    for (int firstCount = 0; firstCount < MAX_RECOVERY_ACCESS_COUNT; firstCount++) {
+      for (int secondCount = 0; secondCount < MAX_RECOVERY_ACCESS_COUNT; secondCount++) {
+        runUntilKilled(firstCount, this::startService);
+        placeMarker();
+        runUntilKilled(secondCount, this::startService);
+        placeMarker();
+      }
+    }
+  }
+
+  @Test
+  void restartAtAnyStepOfMarkerDoesNotRefuseIt() {
+    for (int accessCount = 0, lateCount = 0; lateCount == 0; accessCount++) {
+      controlBlocks.scheduleAction(accessCount, this::startService);
+      placeMarker();
+      lateCount += controlBlocks.runRemainingAction() ? 1 : 0;
+    }
+  }
+
+  @Test
+  void openEpochStartsAboveMarkersWhileAgentDirectoryIsAbsent() throws IOException {
+    journalMarkers();
+    host.losePower();
+    host.getDisk().openDirectly().deleteRecursively(getAgentDirectory());
+    startService();
+    assertClosed(commitWrite(HybridTimestamp.ZERO));
+  }
+
+  @Test
+  void serviceStartsAboveMarkersWithAnyByteOfJournalDamaged() throws IOException {
+    journalMarkers();
+    Path directory = getAgentDirectory().resolve("markers");
+    assertClosedWithEachByteDamaged(
+        directory.resolve(host.getDisk().openDirectly().listNames(directory).getFirst()));
+  }
+
+  @Test
+  void serviceStartsAboveMarkersWithAnyByteOfPlacedEpochDamaged() throws IOException {
+    placeMarker();
+    placeMarker();
+    assertClosedWithEachByteDamaged(getPlacedEpochFile());
+  }
+
+  @Test
+  void journalOfAgentThatWritesNoPlacedEpochStillRaisesOpenEpoch() throws IOException {
+    journalMarkers();
+    host.losePower();
+    host.getDisk().openDirectly().delete(getPlacedEpochFile());
+    startService();
+    assertClosed(commitWrite(HybridTimestamp.ZERO));
   }
 
   @Test
   void killAtAnyStepOfCommitOrRecoveryIsNotDivergence() throws IOException {
     for (int commitAccessCount = 0; commitAccessCount < 10; commitAccessCount++) {
-      for (int recoveryAccessCount = 0; recoveryAccessCount < 24; recoveryAccessCount++) {
+      for (int recoveryAccessCount = 0;
+          recoveryAccessCount < MAX_RECOVERY_ACCESS_COUNT;
+          recoveryAccessCount++) {
         long position = appendRecord(HybridTimestamp.ZERO);
         runUntilKilled(commitAccessCount, () -> log.commitRecords(_ -> {}));
         runUntilKilled(recoveryAccessCount, this::startService);
@@ -313,19 +393,64 @@ final class CutRulesTest {
     return commitWrite(HybridTimestamp.ZERO);
   }
 
+  private Acknowledgement moveServiceAndWrite() throws IOException {
+    startService(new MemoryControlBlocks());
+    return commitWrite(HybridTimestamp.ZERO);
+  }
+
+  private void assertClosedWithEachByteDamaged(Path path) throws IOException {
+    host.losePower();
+    SimulatedDisk.Snapshot intactDisk = host.getDisk().takeSnapshot();
+    long fileBytes;
+    try (DiskFile file = host.getDisk().openDirectly().openForReading(path)) {
+      fileBytes = file.getSize();
+    }
+    for (long offset = 0; offset < fileBytes; offset++) {
+      host.rollBackDisk(intactDisk);
+      host.getDisk().flipDurableBit(path, offset);
+      startService();
+      assertThat(log.readClock().epoch()).isEqualTo(lastMarker.epoch() + 1);
+    }
+  }
+
+  private void journalMarkers() throws IOException {
+    try (MarkerJournal journal =
+        new MarkerJournal(host.getDisk().openDirectly(), getAgentDirectory())) {
+      for (int epoch = 1; epoch <= 3; epoch++) {
+        placeMarker();
+        journal.append(List.of(new MarkerEntry(1, lastMarker, null, 0)));
+      }
+    }
+  }
+
+  private Path getAgentDirectory() {
+    return config.agents().getFirst().dataDirectory();
+  }
+
+  private Path getPlacedEpochFile() {
+    return config.getStandin(NAME).dataDirectory().resolve("placed-epoch");
+  }
+
   private StandinSource createSource() {
-    return new StandinSource(
-        config, NAME, host.getClock(), host.getDisk().openDirectly(), controlBlocks);
+    return createSource(controlBlocks);
+  }
+
+  private StandinSource createSource(MemoryControlBlocks blocks) {
+    return new StandinSource(config, NAME, host.getClock(), host.getDisk().openDirectly(), blocks);
   }
 
   private void startService() throws IOException {
+    startService(controlBlocks);
+  }
+
+  private void startService(MemoryControlBlocks blocks) throws IOException {
     log =
         new CommitLog(
             config,
             NAME,
             host.getClock(),
             host.getDisk().openDirectly(),
-            controlBlocks,
+            blocks,
             Checkpoint.START,
             _ -> {});
   }

@@ -54,6 +54,11 @@ final class MemoryControlBlocks implements ControlBlockDirectory {
     return Optional.ofNullable(blocks.get(name));
   }
 
+  @Override
+  public void deleteBlock(String name) {
+    blocks.remove(name);
+  }
+
   private final class MemoryBlock implements ControlBlock {
     private final Map<Field, Long> values = new EnumMap<>(Field.class);
 

@@ -10,6 +10,7 @@ import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.SourceCursor;
 import io.crosscut.core.source.SourceDivergedException;
+import io.crosscut.core.source.SourceReplacedException;
 import io.crosscut.standinclient.DatabaseClient;
 import io.crosscut.standinclient.PublishResult;
 import io.crosscut.standinclient.Row;
@@ -155,6 +156,42 @@ final class ServerRulesTest {
         .hasMessageContaining("deleted or replaced");
     assertThat(source.isReady()).isTrue();
     assertThat(source.placeMarker(1, null).positions()[0]).isGreaterThanOrEqualTo(write.position());
+  }
+
+  @Test
+  void sourceRefusesMarkersOfAbandonedControlDirectoryAndFollowsTheEdit() throws IOException {
+    cluster.startServers("db-0");
+    StandinSource source = cluster.openSource("db-0");
+    cluster.stopServer("db-0");
+    cluster.updateConfig(
+        TestCluster.createConfig(
+            cluster.config.clusterId(),
+            directory.resolve("other-control"),
+            cluster.config.standins()));
+    cluster.startServers("db-0");
+    WriteResult write = cluster.createClient().getDatabase().put(0, "k", new byte[1]).join();
+
+    assertThatThrownBy(() -> source.placeMarker(1, null))
+        .isInstanceOf(SourceReplacedException.class);
+    assertThat(source.isReady()).isFalse();
+    source.updateConfig(cluster.config);
+    assertThat(source.isReady()).isTrue();
+    assertThat(source.placeMarker(1, null).positions()[0]).isGreaterThanOrEqualTo(write.position());
+  }
+
+  @Test
+  void sourceRefusesMarkersOfAbandonedDataDirectory() throws IOException {
+    cluster.startServers("db-0");
+    StandinSource source = cluster.openSource("db-0");
+    cluster.stopServer("db-0");
+    try (TestCluster moved = new TestCluster(directory.resolve("moved"))) {
+      source.updateConfig(moved.config);
+    }
+
+    assertThatThrownBy(() -> source.placeMarker(1, null))
+        .isInstanceOf(SourceReplacedException.class)
+        .hasMessageContaining("data_directory");
+    assertThat(source.isReady()).isFalse();
   }
 
   @Test

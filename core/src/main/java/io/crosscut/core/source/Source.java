@@ -50,11 +50,20 @@ public interface Source extends Closeable {
   SourceSnapshot openSnapshot() throws IOException;
 
   /**
-   * Ends {@code epoch} in every stream. The caller makes the result durable before it ships it.
+   * Ends each epoch from {@code firstEpoch} to {@code lastEpoch} in every stream. The service then
+   * opens none of them again, even after a reboot without the agent's directory. The caller makes
+   * the result durable before it ships it.
    *
-   * @param previous the marker of {@code epoch - 1} or of a snapshot; null for the log's start
+   * @param previous the marker of {@code firstEpoch - 1} or of a snapshot; null for the log's start
+   * @throws SourceReplacedException unless the markers are proven to be in the live service's log
    */
-  Marker placeMarker(long epoch, @Nullable Marker previous) throws IOException;
+  List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
+      throws IOException;
+
+  /** Acts like {@link #placeMarkers} for one epoch. */
+  default Marker placeMarker(long epoch, @Nullable Marker previous) throws IOException {
+    return placeMarkers(epoch, epoch, previous).getFirst();
+  }
 
   /** Returns the greatest epoch that is open at the source or that a committed record carries. */
   long getHighestEpoch() throws IOException;

@@ -16,6 +16,7 @@ import io.crosscut.core.storage.RecordLog;
 import io.crosscut.standins.log.ControlBlock.Field;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -78,9 +79,6 @@ public final class CommitLog implements Closeable {
     dataDirectory = standin.dataDirectory();
     segmentBytes =
         Math.clamp(standin.getBacklogLimitBytes() / MIN_SEGMENTS_PER_BACKLOG, 1, MAX_SEGMENT_BYTES);
-    control =
-        controlBlocks.openOrCreateBlock(ControlBlockDirectory.getBlockName(config, name, clock));
-    seal = new Seal(disk, dataDirectory, control);
     admission = Admission.read(disk, dataDirectory);
     history = LogHistory.read(disk, dataDirectory).orElse(LogHistory.EMPTY);
     lastTimestamp = checkpoint.timestamp();
@@ -93,18 +91,9 @@ public final class CommitLog implements Closeable {
             record -> lastTimestamp = record.timestamp());
     try (LogReader reader = new LogReader(disk, getLogDirectory(dataDirectory))) {
       log.reuseSegments();
-      if (control.load(Field.READY) == 0) {
-        control.raise(
-            Field.OPEN_EPOCH, Math.max(admission.epoch(), readLastMarkerEpoch(config, name) + 1));
-        seal.initializeField();
-      } else if (!containsPublishedHistory(reader)) {
-        LOGGER.error(
-            "{} has lost records that it had acknowledged; it keeps serving, but its backup has"
-                + " diverged",
-            name);
-        control.store(Field.HISTORY_VERSION, control.load(Field.HISTORY_VERSION) | 1);
-      }
-      published = startRun();
+      control = openControlBlock(config, name, controlBlocks, reader);
+      seal = new Seal(disk, dataDirectory, control);
+      published = startRun(config, name);
       reader.scanEntries(checkpoint.position(), entry -> visitBlock(entry, replayVisitor));
     } catch (IOException | RuntimeException e) {
       log.close();
@@ -302,18 +291,59 @@ public final class CommitLog implements Closeable {
     log.trimBefore(history.trimPosition() - 1);
   }
 
+  /**
+   * Returns this boot's block. Replaces one that a run with another control directory has left
+   * outdated, and keeps one that proves a loss.
+   */
+  private ControlBlock openControlBlock(
+      ClusterConfig config, String name, ControlBlockDirectory controlBlocks, LogReader reader)
+      throws IOException {
+    String blockName = ControlBlockDirectory.getBlockName(config, name, clock);
+    ControlBlock block = controlBlocks.openOrCreateBlock(blockName);
+    if (block.load(Field.READY) == 0) {
+      return block;
+    }
+    boolean isIntact = containsPublishedHistory(block, reader);
+    boolean isOutdated = !LogHistory.isLastRunOf(disk, dataDirectory, block);
+    if (isOutdated
+        && block.load(Field.HISTORY_VERSION) == block.load(Field.ACCEPTED_HISTORY_VERSION)
+        && (isIntact || block.load(Field.COMMITTED_POSITION) < history.trimPosition())) {
+      controlBlocks.deleteBlock(blockName);
+      return controlBlocks.openOrCreateBlock(blockName);
+    }
+    if (isOutdated || !isIntact) {
+      LOGGER.error("{} has lost records that it had acknowledged; its backup has diverged", name);
+      block.store(Field.HISTORY_VERSION, block.load(Field.HISTORY_VERSION) | 1);
+    }
+    return block;
+  }
+
   /** Publishes the recovered log under a new run id. */
-  private Checkpoint startRun() throws IOException {
+  private Checkpoint startRun(ClusterConfig config, String name) throws IOException {
     UUID bootId = clock.getBootId();
     long runId =
         LongStream.of(
                 bootId.getMostSignificantBits(),
                 bootId.getLeastSignificantBits(),
-                clock.getMonotonicNanos())
+                clock.getMonotonicNanos(),
+                history.getLastRunId())
             .reduce(control.load(Field.RUN_ID), Hashes::extendChain);
+    boolean continuesBlock =
+        control.load(Field.READY) != 0 && LogHistory.isLastRunOf(disk, dataDirectory, control);
+    if (continuesBlock) {
+      control.store(Field.RUN_ID, history.getLastRunId());
+    }
+    control.store(Field.STARTING_RUN_ID, runId);
     LogHistory extended = history.addRun(new LogHistory.Run(log.getEndPosition(), runId));
     extended.write(disk, dataDirectory);
     history = extended;
+    if (!continuesBlock) {
+      // An agent with another block stores its epoch and then reads the history. So either it
+      // finds this run and returns no marker, or the epoch that is read here covers that marker.
+      control.raise(
+          Field.OPEN_EPOCH, Math.max(admission.epoch(), readLastMarkerEpoch(config, name) + 1));
+      seal.initializeField();
+    }
     control.store(Field.RUN_ID, runId);
     control.store(Field.TRIM_POSITION, extended.trimPosition());
     control.store(Field.SERVED_STREAM_COUNT, admission.streamCount());
@@ -333,13 +363,16 @@ public final class CommitLog implements Closeable {
    * Returns an epoch at or above that of every marker which the agent has journaled or still can.
    */
   private long readLastMarkerEpoch(ClusterConfig config, String name) throws IOException {
+    long placedEpoch = new PlacedEpochFile(disk, dataDirectory).readEpoch();
     Optional<AgentConfig> agent = config.findAgentOf(name);
-    if (agent.isEmpty()) {
-      return 0;
-    }
-    try (PlacedEpochFile placedEpoch = new PlacedEpochFile(disk, agent.get(), clock)) {
-      return Math.max(
-          placedEpoch.readEpoch(), MarkerJournal.readLastEpoch(disk, agent.get().dataDirectory()));
+    try {
+      // The journal adds the markers of an agent of version 1.0.0, and of an old data directory.
+      return agent.isEmpty()
+          ? placedEpoch
+          : Math.max(placedEpoch, MarkerJournal.readLastEpoch(disk, agent.get().dataDirectory()));
+    } catch (IOException | UncheckedIOException e) {
+      LOGGER.warn("{} starts without its agent's marker journal: {}", name, e.getMessage());
+      return placedEpoch;
     }
   }
 
@@ -364,18 +397,19 @@ public final class CommitLog implements Closeable {
   }
 
   /** Also leaves the matching fingerprint in the field that the next publication preserves. */
-  private boolean containsPublishedHistory(LogReader reader) throws IOException {
-    long position = control.load(Field.COMMITTED_POSITION);
+  private boolean containsPublishedHistory(ControlBlock block, LogReader reader)
+      throws IOException {
+    long position = block.load(Field.COMMITTED_POSITION);
     if (position > log.getEndPosition()) {
       return false;
     }
     try {
       long fingerprint = reader.readFingerprint(position);
       boolean isMatch =
-          fingerprint == control.load(Field.FINGERPRINT)
-              || fingerprint == control.load(Field.PREVIOUS_FINGERPRINT);
+          fingerprint == block.load(Field.FINGERPRINT)
+              || fingerprint == block.load(Field.PREVIOUS_FINGERPRINT);
       if (isMatch) {
-        control.store(Field.FINGERPRINT, fingerprint);
+        block.store(Field.FINGERPRINT, fingerprint);
       }
       return isMatch;
     } catch (CorruptDataException absent) {

@@ -44,14 +44,19 @@ public interface ControlBlock {
     /** 1 once an agent has stored {@code RETAIN_FROM}, for which 0 is a valid position. */
     RETAIN_FROM_STORED,
     /** The position of the newest announced cut plus 1; 0 until an agent has stored it. */
-    SAVED_POSITION
+    SAVED_POSITION,
+    /**
+     * The next {@code RUN_ID}, stored before the {@link LogHistory}. So one of the two is the last
+     * run there for as long as the service uses this block, even if it is killed while it starts.
+     */
+    STARTING_RUN_ID
   }
 
   long load(Field field);
 
   void store(Field field, long value);
 
-  /** Stores {@code value} unless the field is already greater. */
+  /** Stores {@code value} unless the field is already greater; atomically in a shared block. */
   default void raise(Field field, long value) {
     if (value > load(field)) {
       store(field, value);

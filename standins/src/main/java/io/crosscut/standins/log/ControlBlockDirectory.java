@@ -12,6 +12,8 @@ public interface ControlBlockDirectory {
 
   Optional<ControlBlock> findBlock(String name) throws IOException;
 
+  void deleteBlock(String name) throws IOException;
+
   /**
    * Returns the name of a stand-in's block. Its last part is the boot id, so no other boot finds
    * it.

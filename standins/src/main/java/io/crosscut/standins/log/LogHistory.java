@@ -3,6 +3,7 @@ package io.crosscut.standins.log;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.storage.AtomicFiles;
 import io.crosscut.core.storage.FileFormat;
+import io.crosscut.standins.log.ControlBlock.Field;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,6 +48,29 @@ public record LogHistory(List<Run> runs, long trimPosition) {
                 Stream.of(run))
             .toList(),
         trimPosition);
+  }
+
+  /** Returns 0 if there is no run. */
+  long getLastRunId() {
+    return runs.isEmpty() ? 0 : runs.getLast().id();
+  }
+
+  /** Returns whether the last run in {@code dataDirectory} uses {@code control} (rule 17). */
+  static boolean isLastRunOf(Disk disk, Path dataDirectory, ControlBlock control)
+      throws IOException {
+    while (true) {
+      long runId = control.load(Field.RUN_ID);
+      long startingRunId = control.load(Field.STARTING_RUN_ID);
+      long lastRunId = read(disk, dataDirectory).orElse(EMPTY).getLastRunId();
+      if (lastRunId != 0 && (lastRunId == runId || lastRunId == startingRunId)) {
+        return true;
+      }
+      // Repeats if the service has restarted with the same block during the read.
+      if (runId == control.load(Field.RUN_ID)
+          && startingRunId == control.load(Field.STARTING_RUN_ID)) {
+        return false;
+      }
+    }
   }
 
   boolean startsWithEmptyState() {

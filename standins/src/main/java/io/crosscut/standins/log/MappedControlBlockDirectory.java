@@ -79,6 +79,11 @@ public final class MappedControlBlockDirectory implements ControlBlockDirectory 
     }
   }
 
+  @Override
+  public void deleteBlock(String name) throws IOException {
+    Files.deleteIfExists(directory.resolve(name));
+  }
+
   private static @Nullable Object readFileKey(Path file) throws IOException {
     try {
       return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
@@ -97,6 +102,15 @@ public final class MappedControlBlockDirectory implements ControlBlockDirectory 
     @Override
     public void store(Field field, long value) {
       LONG_FIELD.setVolatile(memory, getOffset(field), value);
+    }
+
+    @Override
+    public void raise(Field field, long value) {
+      long current = load(field);
+      while (value > current
+          && !LONG_FIELD.compareAndSet(memory, getOffset(field), current, value)) {
+        current = load(field);
+      }
     }
 
     /** The mapping keeps the inode allocated, so a new file cannot have the same key. */

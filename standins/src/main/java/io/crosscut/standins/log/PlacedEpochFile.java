@@ -1,86 +1,73 @@
 package io.crosscut.standins.log;
 
-import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.codec.Hashes;
-import io.crosscut.core.config.NodeConfig.AgentConfig;
-import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.DiskFile;
 import io.crosscut.core.storage.FileFormat;
-import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The epoch of the last marker that an agent placed in this boot, journaled or not. A service reads
- * it when its control block was deleted. It needs no fsync: a reboot ends every marker that is not
- * journaled, and the file is named after the boot.
+ * The greatest epoch of any marker in a service's log, above which a new control block starts (rule
+ * 6). The agent stores it in the service's data directory, so that the service needs no file of the
+ * agent. It has two copies, of which a torn write or a damaged byte leaves one valid.
  */
-public final class PlacedEpochFile implements Closeable {
-  private static final FileFormat FORMAT = new FileFormat("XPLE", 1);
-  private static final int FILE_BYTES = FileFormat.HEADER_BYTES + Long.BYTES + Integer.BYTES;
+final class PlacedEpochFile {
+  private static final FileFormat FORMAT = new FileFormat("XPLE", 2);
+  private static final int COPY_BYTES = FileFormat.HEADER_BYTES + Long.BYTES + Integer.BYTES;
+  private static final int FILE_BYTES = 2 * COPY_BYTES;
 
   private final Disk disk;
-  private final Path directory;
+  private final Path dataDirectory;
   private final Path path;
-  private @Nullable DiskFile writableFile;
+  private boolean isNameDurable;
 
-  /** Touches no file. */
-  public PlacedEpochFile(Disk disk, AgentConfig agent, Clock clock) {
+  PlacedEpochFile(Disk disk, Path dataDirectory) {
     this.disk = disk;
-    directory = agent.dataDirectory().resolve("placed-epoch");
-    path = directory.resolve(clock.getBootId().toString());
+    this.dataDirectory = dataDirectory;
+    path = dataDirectory.resolve("placed-epoch");
   }
 
-  /** The first call also deletes the files of earlier boots. */
-  public void writeEpoch(long epoch) throws IOException {
-    if (writableFile == null) {
-      disk.createDirectories(directory);
-      for (String name : disk.listNames(directory)) {
-        if (!directory.resolve(name).equals(path)) {
-          disk.delete(directory.resolve(name));
-        }
-      }
-      writableFile = disk.openForWriting(path);
+  /** Durably stores the maximum of {@code epoch} and the stored epoch. */
+  void raiseEpoch(long epoch) throws IOException {
+    try (DiskFile file = disk.openForWriting(path)) {
+      isNameDurable &= file.getSize() > 0;
+      ByteBuffer copy = encodeCopy(Math.max(epoch, readEpoch(file)));
+      file.write(ByteBuffer.allocate(FILE_BYTES).put(copy.duplicate()).put(copy).flip(), 0);
+      file.sync();
     }
-    writableFile.write(encodeEpoch(epoch), 0);
+    if (!isNameDurable) {
+      disk.syncDirectory(dataDirectory);
+      isNameDurable = true;
+    }
   }
 
-  /** Returns 0 if no {@link #writeEpoch} has completed in this boot. */
+  /** Returns 0 if no {@link #raiseEpoch} has completed. */
   long readEpoch() throws IOException {
-    ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
     try (DiskFile file = disk.openForReading(path)) {
-      file.read(content, 0);
-    } catch (NoSuchFileException | EOFException _) {
+      return readEpoch(file);
+    } catch (NoSuchFileException absent) {
       return 0;
     }
-    long epoch = content.getLong(FileFormat.HEADER_BYTES);
-    // A power loss can leave zeros in place of the unsynced content.
-    if (!content.flip().equals(encodeEpoch(epoch))
-        && !content.equals(ByteBuffer.allocate(FILE_BYTES))) {
-      throw new CorruptDataException(
-          path
-              + " fails its checksum; start the stand-in again, and if the error repeats, stop the"
-              + " agent and delete the file");
-    }
-    return epoch;
   }
 
-  private static ByteBuffer encodeEpoch(long epoch) {
-    ByteBuffer content = ByteBuffer.allocate(FILE_BYTES).put(FORMAT.encodeHeader()).putLong(epoch);
-    return content.putInt(Hashes.computeCrc32c(content.array(), 0, content.position())).flip();
+  private static long readEpoch(DiskFile file) throws IOException {
+    ByteBuffer content = ByteBuffer.allocate((int) Math.min(file.getSize(), FILE_BYTES));
+    file.read(content, 0);
+    long maxEpoch = 0;
+    for (int offset = 0; offset + COPY_BYTES <= content.capacity(); offset += COPY_BYTES) {
+      long epoch = content.getLong(offset + FileFormat.HEADER_BYTES);
+      if (content.slice(offset, COPY_BYTES).equals(encodeCopy(epoch))) {
+        maxEpoch = Math.max(maxEpoch, epoch);
+      }
+    }
+    return maxEpoch;
   }
 
-  /** A later {@link #writeEpoch} opens the file again. */
-  @Override
-  public void close() throws IOException {
-    if (writableFile != null) {
-      writableFile.close();
-      writableFile = null;
-    }
+  private static ByteBuffer encodeCopy(long epoch) {
+    ByteBuffer copy = ByteBuffer.allocate(COPY_BYTES).put(FORMAT.encodeHeader()).putLong(epoch);
+    return copy.putInt(Hashes.computeCrc32c(copy.array(), 0, copy.position())).flip();
   }
 }

@@ -6,6 +6,7 @@ import io.crosscut.core.platform.Disk;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.RecordSink;
 import io.crosscut.core.source.SourceDivergedException;
+import io.crosscut.core.source.SourceReplacedException;
 import io.crosscut.core.source.SourceTrimmedException;
 import io.crosscut.core.storage.LogReader;
 import io.crosscut.standins.log.ControlBlock.Field;
@@ -13,7 +14,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The agent's side of rules 5 and 6: the published part of a {@link CommitLog}. */
@@ -23,6 +26,7 @@ public final class PublishedLog implements Closeable {
   private final Path dataDirectory;
   private final ControlBlock control;
   private final Seal seal;
+  private final PlacedEpochFile placedEpoch;
   private final LogReader reader;
   private LogHistory history = LogHistory.EMPTY;
   private long observedRunId;
@@ -35,6 +39,7 @@ public final class PublishedLog implements Closeable {
     dataDirectory = standin.dataDirectory();
     this.control = control;
     seal = new Seal(disk, dataDirectory, control);
+    placedEpoch = new PlacedEpochFile(disk, dataDirectory);
     reader = new LogReader(disk, CommitLog.getLogDirectory(dataDirectory));
   }
 
@@ -44,8 +49,22 @@ public final class PublishedLog implements Closeable {
     control.raise(Field.ADMITTED_STREAM_COUNT, streamCount);
   }
 
-  /** See {@link Source#placeMarker}. The marker is valid only if {@link #isCurrent} afterwards. */
-  public Marker placeMarker(long epoch, @Nullable Marker previous) throws IOException {
+  /** See {@link Source#placeMarkers}. */
+  public List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
+      throws IOException {
+    List<Marker> markers = new ArrayList<>();
+    for (long epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
+      markers.add(placeMarker(epoch, markers.isEmpty() ? previous : markers.getLast()));
+    }
+    // A file in a wiped directory would prevent the service from claiming that directory.
+    checkCurrent();
+    placedEpoch.raiseEpoch(lastEpoch);
+    // A service that starts with another block after this check reads the epoch above.
+    checkCurrent();
+    return markers;
+  }
+
+  private Marker placeMarker(long epoch, @Nullable Marker previous) throws IOException {
     // Rule 5: a record that is published after the load is acknowledged with the new epoch.
     control.raise(Field.OPEN_EPOCH, epoch + 1);
     long position = control.load(Field.COMMITTED_POSITION);
@@ -63,7 +82,7 @@ public final class PublishedLog implements Closeable {
   /** Returns the marker of {@code epoch} at a published block boundary. */
   public Marker createMarker(long epoch, long position) throws IOException {
     if (position > getCommittedPosition()) {
-      throw createDivergedError("its log ends before position " + position);
+      throw createMismatchError("its log ends before position " + position);
     }
     refreshView();
     long fingerprint;
@@ -152,9 +171,23 @@ public final class PublishedLog implements Closeable {
     return isFinal && isCurrent();
   }
 
-  /** Returns whether the service and the agent still share this block. */
+  /** Returns whether the service's last run, which may have ended, uses this block (rule 17). */
   public boolean isCurrent() throws IOException {
-    return control.isCurrent();
+    return control.isCurrent() && LogHistory.isLastRunOf(disk, dataDirectory, control);
+  }
+
+  /** Throws unless {@link #isCurrent}. A loss that the block records takes precedence. */
+  public void checkCurrent() throws IOException {
+    if (!isCurrent()) {
+      checkNotDiverged();
+      throw new SourceReplacedException(
+          "the control block of stand-in '"
+              + name
+              + "' was deleted or replaced, or does not belong to its last run in "
+              + dataDirectory
+              + "; start the stand-in and its agent with the same control_directory and"
+              + " data_directory");
+    }
   }
 
   /**
@@ -244,12 +277,12 @@ public final class PublishedLog implements Closeable {
       if (position > committedPosition
           || !history.matchesRun(position, fingerprint)
           || (!isTrimmed(position) && readMarkerFingerprint(position) != fingerprint)) {
-        throw createDivergedError(
+        throw createMismatchError(
             "its log differs at marker " + marker.epoch() + ", position " + position);
       }
     } catch (CorruptDataException e) {
       if (!isTrimmed(position)) {
-        throw createDivergedError(String.valueOf(e.getMessage()));
+        throw createMismatchError(String.valueOf(e.getMessage()));
       }
     }
   }
@@ -297,7 +330,7 @@ public final class PublishedLog implements Closeable {
   private SourceDivergedException classifyReadError(long position, CorruptDataException cause)
       throws IOException {
     checkRetained(position);
-    return createDivergedError(String.valueOf(cause.getMessage()));
+    return createMismatchError(String.valueOf(cause.getMessage()));
   }
 
   public void checkNotDiverged() throws SourceDivergedException {
@@ -310,6 +343,12 @@ public final class PublishedLog implements Closeable {
           "it restarted with a log that is shorter than or different from the one it had"
               + " published");
     }
+  }
+
+  /** Throws if the block is outdated, because its mismatch with the log then proves no loss. */
+  private SourceDivergedException createMismatchError(String cause) throws IOException {
+    checkCurrent();
+    return createDivergedError(cause);
   }
 
   private SourceDivergedException createDivergedError(String cause) {

@@ -36,6 +36,11 @@ final class SimulatedControlBlocks implements ControlBlockDirectory {
     return Optional.ofNullable(blocks.get(name));
   }
 
+  @Override
+  public void deleteBlock(String name) {
+    blocks.remove(name);
+  }
+
   private final class Block implements ControlBlock {
     private Map<Field, Long> values = new EnumMap<>(Field.class);
     private Map<Field, Long> writtenBackValues = new EnumMap<>(values);
@@ -56,8 +61,14 @@ final class SimulatedControlBlocks implements ControlBlockDirectory {
     }
 
     @Override
+    public void raise(Field field, long value) {
+      beginAccess().merge(field, value, Math::max);
+    }
+
+    @Override
     public boolean isCurrent() {
-      return true;
+      simulation.offerPreemption();
+      return blocks.containsValue(this);
     }
 
     private Map<Field, Long> beginAccess() {

@@ -68,6 +68,11 @@ public final class TimedControlBlocks implements ControlBlockDirectory, Closeabl
   }
 
   @Override
+  public void deleteBlock(String name) throws IOException {
+    blocks.deleteBlock(name);
+  }
+
+  @Override
   public void close() throws IOException {
     try (outputFile) {
       inspector.close();

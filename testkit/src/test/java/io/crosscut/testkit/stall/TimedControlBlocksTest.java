@@ -109,5 +109,8 @@ class TimedControlBlocksTest {
     public Optional<ControlBlock> findBlock(String name) {
       return Optional.of(this);
     }
+
+    @Override
+    public void deleteBlock(String name) {}
   }
 }
