@@ -41,7 +41,7 @@ public record CausalToken(
 
   private static final int FIXED_BYTES =
       2 + 2 * Long.BYTES + 2 * Integer.BYTES + HybridTimestamp.BYTES;
-  private static final int MAX_PROOF_BYTES = 1 + WriteProof.MAX_SOURCE_LENGTH + 4 * Long.BYTES;
+  private static final int MAX_PROOF_BYTES = 1 + WriteProof.MAX_SOURCE_LENGTH + 5 * Long.BYTES;
 
   /** No encoded token is longer. */
   public static final int MAX_ENCODED_LENGTH =
@@ -79,6 +79,7 @@ public record CausalToken(
           .putLong(proof.runId())
           .putLong(proof.position())
           .putLong(proof.fingerprint())
+          .putLong(proof.epoch())
           .putLong(proof.connectionId());
     }
     output.putInt(computeChecksum(output.array(), output.position()));
@@ -113,6 +114,20 @@ public record CausalToken(
               + ", not to cluster "
               + expectedClusterId
               + "; do not pass tokens between clusters, or between production and a restored copy");
+    }
+    return this;
+  }
+
+  /**
+   * Returns this token if a wait for it has a meaning.
+   *
+   * @throws InvalidTokenException if its context had seen no reply and imported no write
+   */
+  public CausalToken requireWrites() {
+    if (proofs.isEmpty() && coverage != Coverage.INCOMPLETE) {
+      throw new InvalidTokenException(
+          "the causal token is empty; export it after the writes are acknowledged, from the client"
+              + " or scope that made them");
     }
     return this;
   }
@@ -153,7 +168,12 @@ public record CausalToken(
       source = name.length == 0 ? source : new String(name, US_ASCII);
       proofs.add(
           new WriteProof(
-              source, input.getLong(), input.getLong(), input.getLong(), input.getLong()));
+              source,
+              input.getLong(),
+              input.getLong(),
+              input.getLong(),
+              input.getLong(),
+              input.getLong()));
     }
     return proofs;
   }

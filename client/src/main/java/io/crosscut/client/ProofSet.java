@@ -15,6 +15,9 @@ final class ProofSet {
 
   private static final int MIN_PROOFS_PER_SOURCE = 2;
 
+  /** Standbys list only the newest runs, so a proof is merged long before its run is unlisted. */
+  private static final int MAX_RUN_AGE = 8;
+
   /** Each list is in the order of positions. */
   private final Map<String, List<WriteProof>> proofsBySource = new TreeMap<>();
 
@@ -78,14 +81,19 @@ final class ProofSet {
   }
 
   /**
-   * Removes the oldest proofs beyond the source's share, but only one that a remaining proof
-   * follows in the same run or in a run that continued it. So a write that a rolled-back disk lacks
-   * is never removed.
+   * Removes the oldest proofs beyond the source's share, and those of old runs, but only one that a
+   * remaining proof follows in the same run or in a run that continued it. So a write that a
+   * rolled-back disk lacks is never removed.
    */
   private void mergeProofs(List<WriteProof> proofs, List<LogRun> runs) {
     int maxCount = Math.max(MIN_PROOFS_PER_SOURCE, SHARED_PROOF_COUNT / proofsBySource.size());
-    for (int index = 0; index < proofs.size() && proofs.size() > maxCount; index++) {
+    long oldPosition =
+        runs.size() > MAX_RUN_AGE ? runs.get(runs.size() - MAX_RUN_AGE - 1).endPosition() : -1;
+    for (int index = 0; index < proofs.size(); index++) {
       WriteProof earlier = proofs.get(index);
+      if (proofs.size() <= maxCount && earlier.position() > oldPosition) {
+        return;
+      }
       for (WriteProof later : proofs.subList(index + 1, proofs.size())) {
         if (later.position() > earlier.position() && continuesRun(later, earlier, runs)) {
           proofs.remove(index--);
@@ -103,6 +111,6 @@ final class ProofSet {
       }
       containsEarlier |= run.runId() == earlier.runId() && run.endPosition() >= earlier.position();
     }
-    return later.runId() == earlier.runId();
+    return later.runId() == earlier.runId() || earlier.position() == 0;
   }
 }

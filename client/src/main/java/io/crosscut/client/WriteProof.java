@@ -6,11 +6,12 @@ package io.crosscut.client;
  * @param runId the start of the service that wrote {@code position}. A disk that is rolled back or
  *     cloned continues under another id, but a memory snapshot keeps it
  * @param fingerprint identifies the log's content up to {@code position}
+ * @param epoch the epoch of the service's clock when it reported {@code position}
  * @param connectionId a random value for the connection that carried the reply. Two copies of a
  *     process cannot both continue a connection, so its replies are of one history
  */
 public record WriteProof(
-    String source, long runId, long position, long fingerprint, long connectionId) {
+    String source, long runId, long position, long fingerprint, long epoch, long connectionId) {
   static final int MAX_SOURCE_LENGTH = 64;
 
   public WriteProof {

@@ -32,7 +32,7 @@ final class CausalContextTest {
     exporter.observeReply(TIMESTAMP, createProof(1, 100, 1));
     context.importToken(exporter.exportToken());
 
-    assertThat(exporter.exportToken()).matches("[A-Za-z0-9_-]{108}");
+    assertThat(exporter.exportToken()).matches("[A-Za-z0-9_-]{119}");
     assertThat(context.getTimestamp()).isEqualTo(TIMESTAMP);
     assertThat(listProofs(context)).containsExactly(createProof(1, 100, 1));
   }
@@ -152,13 +152,22 @@ final class CausalContextTest {
     }
 
     assertThat(listProofs(context))
-        .hasSize(48)
+        .hasSize(17)
         .startsWith(lost)
         .endsWith(createProof(1_999, 199_900, 3_999));
   }
 
+  @Test
+  void processContextKeepsNewestProofsOfManyConnections() {
+    for (int index = 1; index <= 10_000; index++) {
+      context.observeReply(TIMESTAMP, createProof(1, index, index));
+    }
+
+    assertThat(listProofs(context)).hasSize(48).endsWith(createProof(1, 10_000, 10_000));
+  }
+
   private static WriteProof createProof(long runId, long position, long connectionId) {
-    return new WriteProof("db", runId, position, ~position, connectionId);
+    return new WriteProof("db", runId, position, ~position, 7, connectionId);
   }
 
   private static CausalToken exportToken(CausalContext exporter) {

@@ -36,7 +36,7 @@ final class BlobTransfer {
   WriteResult uploadObject(String key, ContentSource content) throws IOException {
     for (int attempt = 1; ; attempt++) {
       // The server deletes an uncommitted blob when its connection closes.
-      ServerSession session = transport.openDedicatedSession(stream);
+      ServerSession session = transport.sessions().openDedicatedSession(stream);
       try {
         UUID blobId;
         // Closing can fail, so it precedes the commit.
@@ -58,7 +58,7 @@ final class BlobTransfer {
           throw e;
         }
       } finally {
-        transport.closeDedicatedSession(session);
+        transport.sessions().closeDedicatedSession(session);
       }
     }
   }
@@ -66,7 +66,12 @@ final class BlobTransfer {
   private UUID uploadBlob(ServerSession session, InputStream input) throws IOException {
     UUID blobId =
         session
-            .sendRequest(Operation.BEGIN_UPLOAD, stream, arguments -> {}, FrameReader::readUuid)
+            .sendRequest(
+                transport.context(),
+                Operation.BEGIN_UPLOAD,
+                stream,
+                arguments -> {},
+                FrameReader::readUuid)
             .join();
     Deque<CompletableFuture<?>> window = new ArrayDeque<>();
     byte[] buffer = new byte[CHUNK_BYTES];
@@ -75,6 +80,7 @@ final class BlobTransfer {
       ByteBuffer chunk = ByteBuffer.wrap(buffer, 0, byteCount);
       window.add(
           session.sendRequest(
+              transport.context(),
               Operation.WRITE_CHUNK,
               stream,
               arguments -> arguments.writeUuid(blobId).writeValue(chunk),
@@ -85,6 +91,7 @@ final class BlobTransfer {
     }
     window.add(
         session.sendRequest(
+            transport.context(),
             Operation.FINISH_UPLOAD,
             stream,
             arguments -> arguments.writeUuid(blobId),
@@ -100,7 +107,7 @@ final class BlobTransfer {
       return;
     }
     MessageDigest digest = createSha256();
-    ServerSession session = transport.openDedicatedSession(stream);
+    ServerSession session = transport.sessions().openDedicatedSession(stream);
     try {
       Deque<CompletableFuture<byte[]>> window = new ArrayDeque<>();
       long requestedBytes = 0;
@@ -111,6 +118,7 @@ final class BlobTransfer {
           int length = (int) Math.min(CHUNK_BYTES, object.size() - offset);
           window.add(
               session.sendRequest(
+                  transport.context(),
                   Operation.READ_BLOB,
                   stream,
                   arguments -> arguments.writeUuid(blobId).writeLong(offset).writeInt(length),
@@ -123,7 +131,7 @@ final class BlobTransfer {
         }
       }
     } finally {
-      transport.closeDedicatedSession(session);
+      transport.sessions().closeDedicatedSession(session);
     }
     if (!MessageDigest.isEqual(digest.digest(), object.contentOrSha256())) {
       throw new StandinException(

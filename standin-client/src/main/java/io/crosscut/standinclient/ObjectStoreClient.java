@@ -34,7 +34,6 @@ public final class ObjectStoreClient {
   }
 
   private final Transport transport;
-
   private final ThreadPoolExecutor transferThreads;
 
   ObjectStoreClient(Transport transport) {
@@ -53,6 +52,12 @@ public final class ObjectStoreClient {
               return thread;
             });
     transferThreads.allowCoreThreadTimeOut(true);
+  }
+
+  /** Creates the client of a scope, which shares the threads of {@code parent}. */
+  ObjectStoreClient(Transport transport, ObjectStoreClient parent) {
+    this.transport = transport;
+    transferThreads = parent.transferThreads;
   }
 
   public int getPartitionCount() {

@@ -12,6 +12,7 @@ import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Handshake;
 import io.crosscut.standinclient.wire.Limits;
 import io.crosscut.standinclient.wire.Operation;
+import io.crosscut.standinclient.wire.ProofFrame;
 import io.crosscut.standinclient.wire.Reply;
 import io.crosscut.standinclient.wire.Request;
 import java.io.Closeable;
@@ -58,6 +59,7 @@ final class ServerSession implements Closeable {
       long callIndex,
       Operation operation,
       String stream,
+      CausalContext scope,
       ByteBuffer frame,
       Function<FrameReader, T> decoder,
       CompletableFuture<T> result) {
@@ -131,7 +133,9 @@ final class ServerSession implements Closeable {
     this.outageTimeout = outageTimeout;
   }
 
+  /** Sends a request whose reply {@code scope} observes. */
   <T> CompletableFuture<T> sendRequest(
+      CausalContext scope,
       Operation operation,
       String stream,
       Consumer<FrameWriter> argumentWriter,
@@ -143,6 +147,7 @@ final class ServerSession implements Closeable {
             callCount.getAndIncrement(),
             operation,
             stream,
+            scope,
             writer.toFrame(),
             decoder,
             new CompletableFuture<>());
@@ -198,7 +203,8 @@ final class ServerSession implements Closeable {
     CompletableFuture<?> unused =
         result.whenComplete((reply, failure) -> finishOpening(stream, startedAtNanos, failure));
     enqueueRequest(
-        new PendingRequest<>(0, Operation.OPEN_STREAM, stream, frame, Function.identity(), result));
+        new PendingRequest<>(
+            0, Operation.OPEN_STREAM, stream, context, frame, Function.identity(), result));
   }
 
   private void finishOpening(String stream, long startedAtNanos, @Nullable Throwable failure) {
@@ -284,14 +290,19 @@ final class ServerSession implements Closeable {
       lastResentSequence = lastSentSequence;
       listPendingRequests().forEach(sent -> channel.sendFrame(sent.request().frame()));
     }
+    ReplyObserver observer = new ReplyObserver();
     try {
       awaitEnd(
           channel.receiveFrames(
               frame -> {
                 Reply reply = Reply.decode(frame);
-                context.observeTimestamp(reply.clock());
+                if (reply.sequence() == ProofFrame.SEQUENCE) {
+                  observer.observeProof(reply, context);
+                  return true;
+                }
                 SentRequest sent = removeRequest(channel, reply.sequence());
                 if (sent != null) {
+                  observer.observeReply(reply, sent.request().scope());
                   handleReply(sent.request(), sent.isWriteAtOrBefore(lastResentSequence), reply);
                 }
                 return true;
@@ -396,7 +407,8 @@ final class ServerSession implements Closeable {
                 directory.getTimeline(),
                 sessionId,
                 lastSentSequence,
-                sentAfterPosition)
+                sentAfterPosition,
+                /* requestsProofs= */ true)
             .performOn(new FrameSocket(socket));
     if (!hasWriteToResend()) {
       sentAfterPosition = position;

@@ -16,7 +16,7 @@ import java.time.Duration;
 public final class StandinClient implements Closeable {
   public static final Duration DEFAULT_OUTAGE_TIMEOUT = Duration.ofMinutes(1);
 
-  private final CausalContext context;
+  private final boolean isScope;
   private final Transport transport;
   private final DatabaseClient database;
   private final QueueClient queue;
@@ -32,11 +32,29 @@ public final class StandinClient implements Closeable {
    * @param outageTimeout how long a server may be unreachable before its requests fail
    */
   public StandinClient(ServiceDirectory directory, Duration outageTimeout) {
-    context = new CausalContext(directory.getClusterId(), directory.getTimeline());
-    transport = new Transport(directory, context, outageTimeout);
+    CausalContext context = new CausalContext(directory.getClusterId(), directory.getTimeline());
+    isScope = false;
+    transport = new Transport(new SessionPool(directory, context, outageTimeout), context);
     database = new DatabaseClient(transport);
     queue = new QueueClient(transport);
     objectStore = new ObjectStoreClient(transport);
+  }
+
+  private StandinClient(StandinClient parent) {
+    isScope = true;
+    transport = new Transport(parent.transport.sessions(), parent.getCausalContext().createScope());
+    database = new DatabaseClient(transport);
+    queue = new QueueClient(transport);
+    objectStore = new ObjectStoreClient(transport, parent.objectStore);
+  }
+
+  /**
+   * Returns a client for one unit of work that ends in a wait, such as a payment. It shares this
+   * client's connections and order, needs no closing, and has a {@linkplain
+   * CausalContext#createScope scope} as its context.
+   */
+  public StandinClient createScope() {
+    return new StandinClient(this);
   }
 
   /**
@@ -46,12 +64,12 @@ public final class StandinClient implements Closeable {
    * @throws IllegalArgumentException if {@code extended} removes or moves a stream, or moves a key
    */
   public void updateDirectory(ServiceDirectory extended) {
-    transport.updateDirectory(extended);
+    transport.sessions().updateDirectory(extended);
   }
 
   /** Returns the context that exports and imports this client's causal token. */
   public CausalContext getCausalContext() {
-    return context;
+    return transport.context();
   }
 
   public DatabaseClient getDatabase() {
@@ -71,10 +89,12 @@ public final class StandinClient implements Closeable {
     return new TransactionDriver(transport);
   }
 
-  /** Closes the connections and fails all unanswered operations. */
+  /** Closes the connections and fails all unanswered operations. Does nothing on a scope. */
   @Override
   public void close() {
-    objectStore.stopTransfers();
-    transport.close();
+    if (!isScope) {
+      objectStore.stopTransfers();
+      transport.sessions().close();
+    }
   }
 }

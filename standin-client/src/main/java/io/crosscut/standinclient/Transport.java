@@ -1,54 +1,17 @@
 package io.crosscut.standinclient;
 
-import static java.util.Objects.requireNonNull;
-
 import io.crosscut.client.CausalContext;
 import io.crosscut.standinclient.wire.FrameReader;
 import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Operation;
-import java.io.Closeable;
-import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Routes the requests of one client to its sessions. */
-final class Transport implements Closeable {
-  private final StreamTable streams;
-  private final CausalContext context;
-  private final Duration outageTimeout;
-  private final Map<String, ServerSession> sessionsByStream = new ConcurrentHashMap<>();
-  private final Map<InetSocketAddress, ServerSession> sessionsByAddress = new HashMap<>();
-  private final Set<ServerSession> dedicatedSessions = ConcurrentHashMap.newKeySet();
-  private volatile boolean isClosed;
-
-  Transport(ServiceDirectory directory, CausalContext context, Duration outageTimeout) {
-    streams = new StreamTable(directory);
-    this.context = context;
-    this.outageTimeout = outageTimeout;
-    updateDirectory(directory);
-  }
-
-  synchronized void updateDirectory(ServiceDirectory extended) {
-    if (isClosed) {
-      throw ServerSession.createClosedError();
-    }
-    getDirectory().checkExtension(extended);
-    for (String stream : extended.getStreams()) {
-      sessionsByStream.put(
-          stream,
-          sessionsByAddress.computeIfAbsent(extended.getAddress(stream), this::createSession));
-    }
-    streams.setDirectory(extended);
-  }
-
+/** Sends the requests of one client or scope, whose replies {@code context} observes. */
+record Transport(SessionPool sessions, CausalContext context) {
   ServiceDirectory getDirectory() {
-    return streams.getDirectory();
+    return sessions.getDirectory();
   }
 
   <T> CompletableFuture<T> sendRequest(
@@ -56,41 +19,14 @@ final class Transport implements Closeable {
       String stream,
       Consumer<FrameWriter> argumentWriter,
       Function<FrameReader, T> decoder) {
-    return requireNonNull(sessionsByStream.get(stream))
-        .sendRequest(operation, stream, argumentWriter, decoder);
+    return sessions
+        .getSession(stream)
+        .sendRequest(context, operation, stream, argumentWriter, decoder);
   }
 
   CompletableFuture<WriteResult> sendWrite(
       Operation operation, String stream, Consumer<FrameWriter> argumentWriter) {
     return sendRequest(
         operation, stream, argumentWriter, reply -> new WriteResult(stream, reply.readLong()));
-  }
-
-  /** Opens a session with its own connection, so that bulk data does not delay other requests. */
-  ServerSession openDedicatedSession(String stream) {
-    ServerSession session = createSession(getDirectory().getAddress(stream));
-    dedicatedSessions.add(session);
-    if (isClosed) {
-      closeDedicatedSession(session);
-    }
-    return session;
-  }
-
-  void closeDedicatedSession(ServerSession session) {
-    dedicatedSessions.remove(session);
-    session.close();
-  }
-
-  private ServerSession createSession(InetSocketAddress address) {
-    return new ServerSession(streams, address, context, outageTimeout);
-  }
-
-  @Override
-  public void close() {
-    synchronized (this) {
-      isClosed = true;
-    }
-    sessionsByStream.values().forEach(ServerSession::close);
-    dedicatedSessions.forEach(this::closeDedicatedSession);
   }
 }

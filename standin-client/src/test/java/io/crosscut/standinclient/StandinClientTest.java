@@ -96,7 +96,8 @@ final class StandinClientTest {
                     handshake.timeline(),
                     handshake.sessionId(),
                     4,
-                    LOG_POSITION));
+                    LOG_POSITION,
+                    /* requestsProofs= */ true));
         assertThat(Request.decode(connection.readFrame()).sequence()).isEqualTo(3);
         Request request = Request.decode(connection.readFrame());
         assertThat(request.firstPendingSequence()).isEqualTo(3);

@@ -45,6 +45,10 @@ public final class FrameReader {
     return bytes.length;
   }
 
+  boolean hasRemaining() {
+    return buffer.hasRemaining();
+  }
+
   public int readByte() {
     return requireBytes(1).get();
   }

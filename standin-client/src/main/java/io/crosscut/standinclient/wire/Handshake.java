@@ -14,10 +14,23 @@ import java.util.UUID;
  * @param lastSentSequence the requests up to it may have been sent on an earlier connection
  * @param sentAfterPosition a position that the server's log had reached before any unanswered one
  *     of those writes was sent
+ * @param requestsProofs the client reads {@link ProofFrame}s. Release 1.0.0 neither sends nor reads
+ *     this field
  */
 public record Handshake(
-    UUID clusterId, int timeline, long sessionId, long lastSentSequence, long sentAfterPosition) {
+    UUID clusterId,
+    int timeline,
+    long sessionId,
+    long lastSentSequence,
+    long sentAfterPosition,
+    boolean requestsProofs) {
   private static final int MAGIC_AND_VERSION = 0x58534901;
+
+  /** Creates a handshake after which the server sends only replies. */
+  public Handshake(
+      UUID clusterId, int timeline, long sessionId, long lastSentSequence, long sentAfterPosition) {
+    this(clusterId, timeline, sessionId, lastSentSequence, sentAfterPosition, false);
+  }
 
   /** Creates the handshake of a session's first connection. */
   public Handshake(UUID clusterId, int timeline, long sessionId) {
@@ -32,6 +45,7 @@ public record Handshake(
         .writeLong(sessionId)
         .writeLong(lastSentSequence)
         .writeLong(sentAfterPosition)
+        .writeBoolean(requestsProofs)
         .toFrame();
   }
 
@@ -55,6 +69,11 @@ public record Handshake(
           "the client does not use version 1 of the stand-in protocol");
     }
     return new Handshake(
-        frame.readUuid(), frame.readInt(), frame.readLong(), frame.readLong(), frame.readLong());
+        frame.readUuid(),
+        frame.readInt(),
+        frame.readLong(),
+        frame.readLong(),
+        frame.readLong(),
+        frame.hasRemaining() && frame.readBoolean());
   }
 }

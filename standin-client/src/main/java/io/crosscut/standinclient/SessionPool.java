@@ -1,0 +1,79 @@
+package io.crosscut.standinclient;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.client.CausalContext;
+import java.io.Closeable;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The sessions of one client, which its scopes share. */
+final class SessionPool implements Closeable {
+  private final StreamTable streams;
+  private final CausalContext context;
+  private final Duration outageTimeout;
+  private final Map<String, ServerSession> sessionsByStream = new ConcurrentHashMap<>();
+  private final Map<InetSocketAddress, ServerSession> sessionsByAddress = new HashMap<>();
+  private final Set<ServerSession> dedicatedSessions = ConcurrentHashMap.newKeySet();
+  private volatile boolean isClosed;
+
+  SessionPool(ServiceDirectory directory, CausalContext context, Duration outageTimeout) {
+    streams = new StreamTable(directory);
+    this.context = context;
+    this.outageTimeout = outageTimeout;
+    updateDirectory(directory);
+  }
+
+  synchronized void updateDirectory(ServiceDirectory extended) {
+    if (isClosed) {
+      throw ServerSession.createClosedError();
+    }
+    getDirectory().checkExtension(extended);
+    for (String stream : extended.getStreams()) {
+      sessionsByStream.put(
+          stream,
+          sessionsByAddress.computeIfAbsent(extended.getAddress(stream), this::createSession));
+    }
+    streams.setDirectory(extended);
+  }
+
+  ServiceDirectory getDirectory() {
+    return streams.getDirectory();
+  }
+
+  ServerSession getSession(String stream) {
+    return requireNonNull(sessionsByStream.get(stream));
+  }
+
+  /** Opens a session with its own connection, so that bulk data does not delay other requests. */
+  ServerSession openDedicatedSession(String stream) {
+    ServerSession session = createSession(getDirectory().getAddress(stream));
+    dedicatedSessions.add(session);
+    if (isClosed) {
+      closeDedicatedSession(session);
+    }
+    return session;
+  }
+
+  void closeDedicatedSession(ServerSession session) {
+    dedicatedSessions.remove(session);
+    session.close();
+  }
+
+  private ServerSession createSession(InetSocketAddress address) {
+    return new ServerSession(streams, address, context, outageTimeout);
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      isClosed = true;
+    }
+    sessionsByStream.values().forEach(ServerSession::close);
+    dedicatedSessions.forEach(this::closeDedicatedSession);
+  }
+}
