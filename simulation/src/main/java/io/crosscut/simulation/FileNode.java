@@ -51,6 +51,9 @@ final class FileNode implements DiskNode {
   private Content visible = new Content();
   private Content durable = new Content();
 
+  /** Whether {@code visible} has bytes that no sync will write, because one has failed. */
+  private boolean hasUnwrittenCleanBytes;
+
   void read(ByteBuffer destination, long offset) throws EOFException {
     readContent(visible, destination, offset);
   }
@@ -98,6 +101,26 @@ final class FileNode implements DiskNode {
     unsyncedChanges.clear();
   }
 
+  /**
+   * Acts like Linux after a failed writeback: a part of the changes is on the device, and all of
+   * their pages are marked clean. Reads return the changes until the pages are evicted.
+   */
+  void failSync(RandomGenerator random) {
+    for (Change change : unsyncedChanges) {
+      if (change.bytes == null) {
+        durable.apply(change);
+      } else {
+        applyPartly(change, random);
+      }
+    }
+    unsyncedChanges.clear();
+    durable.write(visible.size, new byte[0], 0, 0);
+    hasUnwrittenCleanBytes = random.nextInt(4) != 0;
+    if (!hasUnwrittenCleanBytes) {
+      visible = durable.copy();
+    }
+  }
+
   @Override
   public long getSize() {
     return visible.size;
@@ -113,9 +136,10 @@ final class FileNode implements DiskNode {
 
   @Override
   public void losePower(RandomGenerator random) {
-    if (unsyncedChanges.isEmpty()) {
+    if (unsyncedChanges.isEmpty() && !hasUnwrittenCleanBytes) {
       return;
     }
+    hasUnwrittenCleanBytes = false;
     if (random.nextBoolean()) {
       unsyncedChanges.forEach(change -> applyPartly(change, random));
     }

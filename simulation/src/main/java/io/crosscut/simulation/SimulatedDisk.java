@@ -57,6 +57,9 @@ public final class SimulatedDisk {
     }
   }
 
+  /** The message of the exception that {@link #failSyncAfter} causes. */
+  public static final String SYNC_FAILURE_MESSAGE = "Input/output error";
+
   private final RandomGenerator random;
   private final List<NameChange> unsyncedNameChanges = new ArrayList<>();
   private final Map<DiskNode, ProcessDisk> lockOwners = new HashMap<>();
@@ -66,6 +69,7 @@ public final class SimulatedDisk {
   private long syncCount;
   private Runnable syncListener = () -> {};
   private int operationsBeforeFault;
+  private int syncsBeforeFailure = -1;
   private @Nullable Runnable scheduledFault;
 
   SimulatedDisk(RandomGenerator random) {
@@ -120,8 +124,14 @@ public final class SimulatedDisk {
     return new Snapshot(root.copyDurableState());
   }
 
-  /** Cancels a kill or power loss that still waits for its disk operation. */
+  /** Lets {@code syncCount} more syncs of files succeed; see {@link FileNode#failSync}. */
+  public void failSyncAfter(int syncCount) {
+    syncsBeforeFailure = syncCount;
+  }
+
+  /** Cancels a kill, power loss or failed sync that still waits for its disk operation. */
   public void cancelScheduledFault() {
+    syncsBeforeFailure = -1;
     scheduledFault = null;
   }
 
@@ -186,9 +196,13 @@ public final class SimulatedDisk {
     unsyncedNameChanges.add(change);
   }
 
-  void syncFile(FileNode file) {
+  void syncFile(FileNode file) throws IOException {
     syncCount++;
     syncListener.run();
+    if (syncsBeforeFailure >= 0 && syncsBeforeFailure-- == 0) {
+      file.failSync(random);
+      throw new IOException(SYNC_FAILURE_MESSAGE);
+    }
     file.sync();
   }
 

@@ -65,26 +65,57 @@ class LogPowerLossTest {
     assertThat(reportCount).isGreaterThan(SEED_COUNT / 2);
   }
 
-  /** A log whose writer has lost power inside a disk operation. */
+  @ParameterizedTest
+  @EnumSource
+  void entriesThatAreRecoveredAfterFailedSyncsSurviveAPowerLoss(Mode mode) throws IOException {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      InterruptedLog log = new InterruptedLog(seed);
+      log.failSync(mode, 10 + seed % 30);
+      // The first recovery fails too, at any of its syncs.
+      log.failSync(mode, seed % 5);
+      log.failSync(mode, 5 + seed % 3);
+      log.host.losePower();
+      log.assertRecoversSyncedEntries();
+    }
+  }
+
+  /** A log whose writer has lost power inside a disk operation, or has failed to sync. */
   private static final class InterruptedLog {
     final Disk disk;
     private final long seed;
+    private final Simulation simulation;
     private final SimulatedHost host;
     private final Map<Long, byte[]> bodiesByPosition = new HashMap<>();
     private long syncedPosition;
 
-    InterruptedLog(long seed, Mode mode, int operationCount, int maxBatchSize) {
+    InterruptedLog(long seed) {
       this.seed = seed;
-      Simulation simulation = new Simulation(seed);
+      simulation = new Simulation(seed);
       host = simulation.getHost("host");
+      disk = host.getDisk().openDirectly();
+    }
+
+    InterruptedLog(long seed, Mode mode, int operationCount, int maxBatchSize) {
+      this(seed);
       host.losePowerAfterDiskOperations(operationCount);
+      runWriter(mode, maxBatchSize);
+    }
+
+    void failSync(Mode mode, int syncCount) {
+      simulation.setFailureHandler(
+          (_, cause) -> assertThat(cause).hasMessage(SimulatedDisk.SYNC_FAILURE_MESSAGE));
+      host.getDisk().failSyncAfter(syncCount);
+      runWriter(mode, 4);
+    }
+
+    private void runWriter(Mode mode, int maxBatchSize) {
       host.startProcess("writer", platform -> appendEntries(platform, mode, maxBatchSize));
       simulation.runFor(Duration.ofMinutes(1));
-      disk = host.getDisk().openDirectly();
     }
 
     private void appendEntries(Platform platform, Mode mode, int maxBatchSize) throws IOException {
       RecordLog log = new RecordLog(platform.disk(), DIRECTORY, SEGMENT_BYTES, 0, _ -> {});
+      syncedPosition = log.getEndPosition();
       switch (mode) {
         case REUSED -> log.reuseSegments();
         case PREALLOCATED -> log.preallocate();

@@ -19,7 +19,10 @@ public interface DiskFile extends Closeable {
 
   void truncate(long size) throws IOException;
 
-  /** Makes the file's content and size durable. */
+  /**
+   * Makes the file's content and size durable. After an exception, reads can return bytes that no
+   * later sync makes durable, in any process, unless they are written again.
+   */
   void sync() throws IOException;
 
   /** Advises that the synced bytes before {@code endOffset} need not stay in the page cache. */

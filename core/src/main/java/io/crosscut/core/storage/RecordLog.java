@@ -88,6 +88,7 @@ public final class RecordLog implements Closeable {
     try {
       // A killed process leaves unsynced entries, which the visitor must not see before they are
       // durable.
+      rewriteUnsyncedEntries();
       segment.sync();
       disk.syncDirectory(directory);
       LogRecovery.End end = LogRecovery.findEnd(disk, directory, replayPosition, visitor);
@@ -294,6 +295,18 @@ public final class RecordLog implements Closeable {
     reusedEndPosition = endPosition + segment.getSize() - getFileOffset(endPosition);
     if (directBufferBytes > 0) {
       segment.bypassCache(directBufferBytes);
+    }
+  }
+
+  /**
+   * After a failed fsync Linux marks the pages clean, so they can be read but no later fsync writes
+   * them. Writing the entries after the last successful sync again makes their pages dirty.
+   */
+  private void rewriteUnsyncedEntries() throws IOException {
+    try (LogReader reader = new LogReader(disk, directory)) {
+      reader.scanEntries(
+          Math.max(basePositions.last(), SyncedPositionFile.readPosition(disk, directory)),
+          entry -> segment.write(LogFormat.encodeEntry(entry), getFileOffset(entry.position())));
     }
   }
 

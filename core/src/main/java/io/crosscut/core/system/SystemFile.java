@@ -18,6 +18,7 @@ final class SystemFile implements DiskFile {
   private final FileChannel channel;
   private @Nullable DirectAppender appender;
   private @Nullable DirectReader reader;
+  private volatile @Nullable IOException syncFailure;
 
   SystemFile(Path path, FileChannel channel) {
     this.path = path;
@@ -39,6 +40,7 @@ final class SystemFile implements DiskFile {
 
   @Override
   public void write(ByteBuffer source, long offset) throws IOException {
+    checkNoSyncFailure();
     if (appender != null && offset == appender.getEndOffset()) {
       appender.appendBytes(source);
       return;
@@ -62,10 +64,23 @@ final class SystemFile implements DiskFile {
 
   @Override
   public void sync() throws IOException {
-    if (appender != null) {
-      appender.flushBuffer();
+    checkNoSyncFailure();
+    try {
+      if (appender != null) {
+        appender.flushBuffer();
+      }
+      channel.force(false);
+    } catch (IOException e) {
+      syncFailure = e;
+      throw e;
     }
-    channel.force(false);
+  }
+
+  /** Linux reports a failed writeback once; the next fsync succeeds without writing those pages. */
+  private void checkNoSyncFailure() throws IOException {
+    if (syncFailure != null) {
+      throw new IOException("an earlier sync of " + path + " has failed", syncFailure);
+    }
   }
 
   @Override
