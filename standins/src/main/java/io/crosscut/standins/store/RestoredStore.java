@@ -67,6 +67,8 @@ public final class RestoredStore implements SourceWriter, Closeable {
   private static Options configureBulkLoad(Options options) {
     return options
         .setMaxWriteBufferNumber(6)
+        // No client waits for a bulk load, so it runs at full speed until it must stop.
+        .setDelayedWriteRate(WritePacer.MAX_BYTES_PER_S)
         .setLevel0FileNumCompactionTrigger(TableLoader.COMPACTION_FILE_COUNT)
         .setMaxBackgroundJobs(24)
         .setMaxSubcompactions(8);
@@ -93,8 +95,7 @@ public final class RestoredStore implements SourceWriter, Closeable {
   public Batch createBatch() {
     return tableLoader != null
         ? tableLoader.createBatch()
-        : new StoreBatch(
-            requireNonNullElseGet(idleWriters.poll(), () -> new StateWriter(store.getHandle())));
+        : new StoreBatch(requireNonNullElseGet(idleWriters.poll(), store::createWriter));
   }
 
   @Override

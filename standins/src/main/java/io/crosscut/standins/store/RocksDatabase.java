@@ -34,6 +34,9 @@ final class RocksDatabase implements Closeable {
   static final int COMPACTION_FILE_COUNT = 24;
   private static final long RATE_PERIOD_MICROS = 10_000;
 
+  /** The first step of a slowdown. RocksDB lowers it further while its backlog grows. */
+  private static final long DELAYED_WRITE_BYTES_PER_S = 96 << 20;
+
   private static boolean isLibraryLoaded;
 
   private final Cache cache = new LRUCache(64 << 20);
@@ -57,6 +60,8 @@ final class RocksDatabase implements Closeable {
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
         .setLevel0FileNumCompactionTrigger(COMPACTION_FILE_COUNT)
         .setRateLimiter(rateLimiter)
+        // The default is the limiter's initial rate, which slows nothing before writes stop.
+        .setDelayedWriteRate(DELAYED_WRITE_BYTES_PER_S)
         // A restore can leave about 150 sorted runs.
         .setLevel0SlowdownWritesTrigger(180)
         .setLevel0StopWritesTrigger(200)

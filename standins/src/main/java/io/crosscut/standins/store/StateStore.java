@@ -40,11 +40,20 @@ public final class StateStore implements Closeable {
   }
 
   private final RocksDatabase database;
+  private final TrimmedRanges trimmedRanges = new TrimmedRanges();
   private final StateWriter writer;
 
   StateStore(RocksDatabase database) {
     this.database = database;
-    writer = new StateWriter(database.getHandle());
+    writer = createWriter();
+  }
+
+  StateWriter createWriter() {
+    return new StateWriter(database.getHandle(), trimmedRanges);
+  }
+
+  TrimmedRanges getTrimmedRanges() {
+    return trimmedRanges;
   }
 
   /** Opens the store of a data directory that the caller has locked. */

@@ -5,6 +5,8 @@ import io.crosscut.standins.log.Checkpoint;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -20,16 +22,21 @@ public final class StateWriter implements Closeable {
     void run() throws RocksDBException;
   }
 
+  private record Trim(int streamIndex, long startOffset) {}
+
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final RocksDB database;
+  private final TrimmedRanges trimmedRanges;
+  private final List<Trim> trims = new ArrayList<>();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final WriteBatch batch = new WriteBatch();
   private final PairEncoder encoder = new PairEncoder(new BatchSink());
   private long batchBytes;
 
-  StateWriter(RocksDB database) {
+  StateWriter(RocksDB database, TrimmedRanges trimmedRanges) {
     this.database = database;
+    this.trimmedRanges = trimmedRanges;
   }
 
   /**
@@ -72,6 +79,11 @@ public final class StateWriter implements Closeable {
   /** Makes everything applied so far visible. Batches become durable in this order. */
   public void writeBatch() throws IOException {
     if (batch.count() > 0) {
+      // A restore fills several batches at once, so only now is the previous trim known.
+      for (Trim trim : trims) {
+        runAction(() -> trimmedRanges.addDeletion(batch, trim.streamIndex(), trim.startOffset()));
+      }
+      trims.clear();
       runAction(() -> database.write(writeOptions, batch));
       batch.clear();
       batchBytes = 0;
@@ -112,10 +124,8 @@ public final class StateWriter implements Closeable {
     }
 
     @Override
-    public void deleteEntries(int streamIndex, long startOffset) throws IOException {
-      deleteRawRange(
-          StoreKeys.createSequenceKey(streamIndex, 0),
-          StoreKeys.createSequenceKey(streamIndex, startOffset));
+    public void deleteEntries(int streamIndex, long startOffset) {
+      trims.add(new Trim(streamIndex, startOffset));
     }
   }
 }

@@ -28,6 +28,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
+import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -163,17 +164,12 @@ final class TableLoader implements Closeable {
   }
 
   private void deleteEntries(Map<Integer, Long> startOffsets) throws RocksDBException {
-    try (WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
+    try (WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+        WriteBatch batch = new WriteBatch()) {
       for (Map.Entry<Integer, Long> trim : startOffsets.entrySet()) {
-        if (trim.getValue() > 0) {
-          store
-              .getHandle()
-              .deleteRange(
-                  writeOptions,
-                  StoreKeys.createSequenceKey(trim.getKey(), 0),
-                  StoreKeys.createSequenceKey(trim.getKey(), trim.getValue()));
-        }
+        store.getTrimmedRanges().addDeletion(batch, trim.getKey(), trim.getValue());
       }
+      store.getHandle().write(writeOptions, batch);
     }
   }
 
