@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 final class ObjectStoreTest {
-  private static final int FIRST_PART_BYTES = 3_000_000;
+  private static final int FIRST_PART_BYTES = 3 << 20;
   private static final byte[] CONTENT = createRandomBytes(20_000_001);
 
   @TempDir Path directory;

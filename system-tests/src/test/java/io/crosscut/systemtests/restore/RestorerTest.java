@@ -10,6 +10,7 @@ import io.crosscut.catalog.RestorePlan.SourcePlan;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.SourceTopology;
 import io.crosscut.core.frame.FrameSetId;
+import io.crosscut.core.frame.Frames;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.DiskFile;
@@ -18,6 +19,7 @@ import io.crosscut.core.storage.FileFormat;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.restore.Restorer;
 import io.crosscut.standins.StandinRestoreTarget;
+import io.crosscut.standins.store.BlobFiles;
 import io.crosscut.systemtests.restore.FakeBackup.Write;
 import io.crosscut.testkit.emulation.DiskRollback;
 import io.crosscut.testkit.emulation.EffectTable;
@@ -289,10 +291,15 @@ class RestorerTest {
     Path blobDirectory = directory.resolve(targetName, source, "blobs");
     Map<String, ByteBuffer> blobs = new HashMap<>();
     for (String name : new SystemDisk().listNames(blobDirectory)) {
-      blobs.put(
-          name,
-          ByteBuffer.wrap(Files.readAllBytes(blobDirectory.resolve(name)))
-              .position(FileFormat.HEADER_BYTES));
+      long storedBytes = Files.size(blobDirectory.resolve(name)) - FileFormat.HEADER_BYTES;
+      long checksumBytes =
+          Integer.BYTES * Math.ceilDiv(storedBytes, Frames.TARGET_BYTES + Integer.BYTES);
+      ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(storedBytes - checksumBytes));
+      assertThat(
+              new BlobFiles(new SystemDisk(), blobDirectory.getParent())
+                  .readBlob(UUID.fromString(name), 0, content))
+          .isTrue();
+      blobs.put(name, content.flip());
     }
     return blobs;
   }
