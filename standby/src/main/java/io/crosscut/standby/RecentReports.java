@@ -8,15 +8,21 @@ import java.util.TreeMap;
 
 /** The latest report of each node, for as long as it describes the present. */
 final class RecentReports<T> {
-  private static final long EXPIRY_NANOS = MILLISECONDS.toNanos(500);
+  private static final long DEFAULT_EXPIRY_NANOS = MILLISECONDS.toNanos(500);
 
   private record Received<T>(T report, long receivedAtNanos) {}
 
   private final Clock clock;
+  private final long expiryNanos;
   private final Map<String, Received<T>> reports = new TreeMap<>();
 
   RecentReports(Clock clock) {
+    this(clock, DEFAULT_EXPIRY_NANOS);
+  }
+
+  RecentReports(Clock clock, long expiryNanos) {
     this.clock = clock;
+    this.expiryNanos = expiryNanos;
   }
 
   void addReport(String name, T report) {
@@ -25,7 +31,7 @@ final class RecentReports<T> {
 
   Map<String, T> listRecent() {
     long nowNanos = clock.getMonotonicNanos();
-    reports.values().removeIf(received -> nowNanos - received.receivedAtNanos() >= EXPIRY_NANOS);
+    reports.values().removeIf(received -> nowNanos - received.receivedAtNanos() >= expiryNanos);
     Map<String, T> recent = new TreeMap<>();
     reports.forEach((name, received) -> recent.put(name, received.report()));
     return recent;

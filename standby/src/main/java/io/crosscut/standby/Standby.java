@@ -31,6 +31,7 @@ import io.crosscut.core.protocol.GroupProtocol.ListSequences;
 import io.crosscut.core.protocol.GroupProtocol.SequenceList;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.ReplicationProtocol.HeldRange;
+import io.crosscut.core.protocol.ReplicationProtocol.MissingCuts;
 import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
@@ -75,6 +76,7 @@ public final class Standby {
   private final ReadService readService;
   private final Repairer repairer;
   private final RecoveryGate gate;
+  private final LossDetector losses;
   private final AgentService agents;
   private final CoordinatorService coordinators;
   private final ReportService reportService;
@@ -109,6 +111,7 @@ public final class Standby {
         new Compactor(platform, disk, layout, writer, readService, scrubber, budget);
     repairer = new Repairer(platform, writer, budget);
     gate = new RecoveryGate(platform.loop(), writer, config.listPeers(self).size());
+    losses = new LossDetector(platform, self.name(), writer, gate, this::sendMissingCuts);
     LinkScheduler scheduler = new LinkScheduler(platform.clock(), config.getEpochInterval());
     groups = new GroupService(platform, writer, scheduler, this::listSealedTimelines);
     agents =
@@ -194,6 +197,12 @@ public final class Standby {
             peer ->
                 peer.sendState(
                     writer.getHoldings(), sharedClaims, repairer.isCatchingUp(), peers.values()));
+  }
+
+  private void sendMissingCuts(MissingCuts report) {
+    if (catalogLinks.isEmpty()) {
+      peers.values().forEach(peer -> peer.sendMissingCuts(report));
+    }
   }
 
   private List<Integer> listSealedTimelines() {
@@ -326,6 +335,7 @@ public final class Standby {
         case PeerState state when peers.containsKey(name) ->
             acceptState(requireNonNull(peers.get(name)), state);
         case RepairRequest request -> readService.scheduleRepairRead(connection, request);
+        case MissingCuts report when catalogLinks.isEmpty() -> losses.acceptReport(name, report);
         case GroupProgress progress when catalogLinks.isEmpty() ->
             groups.acceptProgress(name, connection, progress);
         case ListSequences(List<String> sources) ->

@@ -31,6 +31,9 @@ public sealed interface ReplicationProtocol extends Message {
       boolean catchingUp)
       implements ReplicationProtocol {}
 
+  /** The restorable cuts that the sender lacks. To each catalog node, from a node of any group. */
+  record MissingCuts(int group, LostCuts cuts) implements ReplicationProtocol {}
+
   /** Consecutive held cuts of the same generations, with a hash of all chains at the last one. */
   record HeldRange(long first, long last, long hash) {}
 

@@ -10,6 +10,7 @@ import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.ReplicationProtocol.HeldRange;
+import io.crosscut.core.protocol.ReplicationProtocol.MissingCuts;
 import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairReply;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
@@ -99,6 +100,12 @@ public final class Peer implements RepairSource {
                   .mapToLong(other -> other.forwarder.getDelayNanos())
                   .reduce(0, Math::max),
               selfCatchingUp));
+    }
+  }
+
+  public void sendMissingCuts(MissingCuts report) {
+    if (stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES) {
+      stateDialer.send(report);
     }
   }
 

@@ -2,6 +2,7 @@ package io.crosscut.standby.store;
 
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.protocol.LostCuts;
 import io.crosscut.core.protocol.ReplicationProtocol.SequenceEnd;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
@@ -9,6 +10,7 @@ import io.crosscut.core.protocol.Watermark;
 import io.crosscut.core.topology.Generation;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.topology.Topology;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -120,12 +122,18 @@ public record Holdings(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> base
   public IntervalSet getIncompleteCuts() {
     IntervalSet incomplete = IntervalSet.EMPTY;
     for (SourceHistory source : view.listSources()) {
-      for (Generation generation : source.generations()) {
-        SequenceId sequence = source.getSequence(generation);
-        incomplete =
-            incomplete.unite(
-                view.getShare(sequence).assignedEpochs().subtract(getHeldEpochs(sequence)));
-      }
+      incomplete = incomplete.unite(getIncompleteCuts(source));
+    }
+    return incomplete;
+  }
+
+  private IntervalSet getIncompleteCuts(SourceHistory source) {
+    IntervalSet incomplete = IntervalSet.EMPTY;
+    for (Generation generation : source.generations()) {
+      SequenceId sequence = source.getSequence(generation);
+      incomplete =
+          incomplete.unite(
+              view.getShare(sequence).assignedEpochs().subtract(getHeldEpochs(sequence)));
     }
     return incomplete;
   }
@@ -173,6 +181,17 @@ public record Holdings(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> base
     return getRetention()
         .selectRestorable(getWatermark().savedEpochs())
         .intersect(getLackingCuts());
+  }
+
+  /** Returns the restorable cuts that this node should hold and does not, of each source. */
+  public LostCuts getMissingCutsBySource() {
+    Map<String, IntervalSet> incomplete = new HashMap<>();
+    view.listSources()
+        .forEach(
+            source ->
+                incomplete.merge(source.getName(), getIncompleteCuts(source), IntervalSet::unite));
+    return new LostCuts(incomplete)
+        .retainEpochs(getRetention().selectRestorable(getWatermark().savedEpochs()));
   }
 
   public List<SequenceEnd> listSequenceEnds() {

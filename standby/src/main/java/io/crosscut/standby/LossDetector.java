@@ -1,0 +1,181 @@
+package io.crosscut.standby;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.LostCuts;
+import io.crosscut.core.protocol.ReplicationProtocol.MissingCuts;
+import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.SequenceSnapshot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the saved cuts that no standby has any more. Every node tells the catalog nodes which cuts
+ * it lacks of each source, and they intersect the reports of each group. The result is not stored,
+ * so it ends when a copy returns. See journal/lost-cuts.md.
+ */
+final class LossDetector {
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final int INTERVALS_PER_UNCHANGED_REPORT = 4;
+  private static final long REPORT_EXPIRY_NANOS = SECONDS.toNanos(3);
+
+  /** Long enough for nodes to complete a base from each other's frames. */
+  private static final int INTERVALS_BEFORE_RESEED = 12;
+
+  private final String nodeName;
+  private final StoreWriter writer;
+  private final RecoveryGate gate;
+  private final Consumer<MissingCuts> sender;
+  private final RecentReports<MissingCuts> reports;
+  private Map<SequenceId, Integer> baselessIntervalCounts = Map.of();
+  private Map<Integer, List<LostCuts>> reportsByGroup = Map.of();
+  private LostCuts lostCuts = LostCuts.NONE;
+  private @Nullable LostCuts previousCuts;
+  private @Nullable MissingCuts sentReport;
+  private long intervalCount;
+
+  /** {@code sender} passes a report to the other catalog nodes. */
+  LossDetector(
+      Platform platform,
+      String nodeName,
+      StoreWriter writer,
+      RecoveryGate gate,
+      Consumer<MissingCuts> sender) {
+    this.nodeName = nodeName;
+    this.writer = writer;
+    this.gate = gate;
+    this.sender = sender;
+    reports = new RecentReports<>(platform.clock(), REPORT_EXPIRY_NANOS);
+    platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::runInterval);
+  }
+
+  void acceptReport(String node, MissingCuts report) {
+    reports.addReport(node, report);
+  }
+
+  /**
+   * Returns the cuts that every reporting node of a group lacks, if at least two report. A saved
+   * cut was on two nodes, so two that lack it prove a loss, whereas one may only be behind.
+   */
+  LostCuts getLostCuts() {
+    return lostCuts;
+  }
+
+  /** Returns the cuts that this node has lacked for an interval. */
+  LostCuts getOwnMissingCuts() {
+    return sentReport == null ? LostCuts.NONE : sentReport.cuts();
+  }
+
+  /**
+   * Returns the highest floor that keeps a cut which some node of every group has (rules 14 and
+   * 19).
+   */
+  long getFloorLimit() {
+    Holdings holdings = writer.getHoldings();
+    IntervalSet retained =
+        holdings
+            .getWatermark()
+            .savedEpochs()
+            .subtract(IntervalSet.ofRange(0, holdings.getRetention().floorEpoch() - 1));
+    IntervalSet intact = retained;
+    for (Map.Entry<Integer, IntervalSet> share : holdings.view().getEpochsByGroup().entrySet()) {
+      List<LostCuts> nodes = reportsByGroup.get(share.getKey());
+      if (nodes != null) {
+        intact = intact.subtract(intersectReports(nodes).getEpochs());
+      } else if (share.getValue().contains(retained.getLast())) {
+        return 0;
+      }
+    }
+    return intact.isEmpty() ? Long.MAX_VALUE : intact.getLast();
+  }
+
+  /**
+   * Returns whether this node has the deltas of {@code generation}, but no intact state that they
+   * continue. The agent itself notices a missing delta, and sends it again if it can.
+   */
+  boolean needsNewBase(SequenceId generation) {
+    return baselessIntervalCounts.getOrDefault(generation, 0) >= INTERVALS_BEFORE_RESEED;
+  }
+
+  private void runInterval() {
+    Holdings holdings = writer.getHoldings();
+    // A node that lacks the watermark or its topology does not know what it lacks.
+    if (gate.isOpen()
+        && !holdings
+            .getWatermark()
+            .topologyVersion()
+            .isNewerThan(holdings.getTopology().getVersion())) {
+      sendReport(holdings);
+      countBaselessIntervals(holdings);
+    }
+    if (holdings.view().getGroup() == ClusterConfig.CATALOG_GROUP) {
+      combineReports();
+    }
+  }
+
+  /** Omits the newest cuts, which a node lacks only for a moment. */
+  private void sendReport(Holdings holdings) {
+    LostCuts current = holdings.getMissingCutsBySource();
+    MissingCuts report =
+        new MissingCuts(
+            holdings.view().getGroup(),
+            previousCuts == null ? current : current.intersect(previousCuts));
+    previousCuts = current;
+    reports.addReport(nodeName, report);
+    if (intervalCount++ % INTERVALS_PER_UNCHANGED_REPORT == 0 || !report.equals(sentReport)) {
+      sentReport = report;
+      sender.accept(report);
+    }
+  }
+
+  private void combineReports() {
+    reportsByGroup = new TreeMap<>();
+    reports
+        .listRecent()
+        .values()
+        .forEach(
+            report ->
+                reportsByGroup
+                    .computeIfAbsent(report.group(), _ -> new ArrayList<>())
+                    .add(report.cuts()));
+    lostCuts =
+        reportsByGroup.values().stream()
+            .filter(nodes -> nodes.size() >= ClusterConfig.QUORUM)
+            .map(LossDetector::intersectReports)
+            .reduce(LostCuts.NONE, LostCuts::unite);
+  }
+
+  private static LostCuts intersectReports(List<LostCuts> nodes) {
+    return nodes.stream().reduce(LostCuts::intersect).orElseThrow();
+  }
+
+  private void countBaselessIntervals(Holdings holdings) {
+    Map<SequenceId, Integer> counts = new HashMap<>();
+    for (SourceHistory source : holdings.view().listAssignedSources()) {
+      SequenceId generation = source.getCurrentSequence();
+      SequenceSnapshot content = holdings.getSequence(generation);
+      boolean hadBase =
+          holdings.getWatermark().epoch() >= generation.generation()
+              || !content.corruptEpochs().isEmpty();
+      // A broken chain is a divergence, which only an operator may accept.
+      if (hadBase
+          && content.brokenEpochs().isEmpty()
+          && Math.max(holdings.getHeldEpochs(source).getLast(), generation.generation() - 1)
+              < holdings.getCompleteThrough(generation)) {
+        counts.put(generation, baselessIntervalCounts.getOrDefault(generation, 0) + 1);
+      }
+    }
+    baselessIntervalCounts = counts;
+  }
+}
