@@ -8,6 +8,7 @@ import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.source.BlobReference;
 import io.crosscut.core.source.MarkerEntry;
 import io.crosscut.core.source.RecordSink;
+import io.crosscut.core.source.SourceRun;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,8 @@ public final class DeltaEncoder implements RecordSink {
   private final List<Transfer> transfers = new ArrayList<>();
   private final List<BlobExtent> blobs = new ArrayList<>();
   private final Consumer<BlobReference> blobConsumer = this::addBlob;
+  private final CommitIndex.Builder commits = new CommitIndex.Builder();
+  private List<SourceRun> runs = List.of();
   private long epoch;
   private long previousChain;
   private int recordFrameCount;
@@ -79,6 +82,16 @@ public final class DeltaEncoder implements RecordSink {
     }
   }
 
+  @Override
+  public void acceptCommit(long position, long fingerprint) {
+    commits.addCommit(position, fingerprint);
+  }
+
+  /** Sets the runs that the next manifest lists. */
+  public void setRuns(List<SourceRun> newRuns) {
+    runs = newRuns;
+  }
+
   /** Ends the current frame early, unless it is empty. */
   public void finishFrame() {
     if (frameContent.getSize() > 0) {
@@ -110,7 +123,12 @@ public final class DeltaEncoder implements RecordSink {
             chains.addMarker(entry.marker()),
             context,
             baseEnd);
-    transfers.add(new FrameTransfer(epoch, manifest.toFrame(sequence)));
+    transfers.add(
+        new FrameTransfer(
+            epoch,
+            sequence.isBase()
+                ? manifest.toFrame(sequence)
+                : manifest.toIndexedFrame(sequence, commits.finishIndex(runs))));
     previousChain = manifest.getChain();
     epoch++;
     recordFrameCount = 0;

@@ -5,6 +5,8 @@ import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.source.MarkerEntry;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,12 +53,41 @@ public record DeltaManifest(
    */
   public record BaseEnd(@Nullable Delta delta) {}
 
+  /** The content of a manifest frame, after {@link #INDEXED_PREFIX}. */
+  record Indexed(DeltaManifest manifest, CommitIndex index) {}
+
+  /** A frame without it has only a manifest, which starts with a length that is not negative. */
+  private static final int INDEXED_PREFIX = -1;
+
   public static DeltaManifest decode(Frame frame) throws CorruptDataException {
-    return BinaryCodec.decode(Frames.decode(frame), DeltaManifest.class);
+    return decodeContent(frame).manifest();
   }
 
+  public static CommitIndex decodeIndex(Frame frame) throws CorruptDataException {
+    return decodeContent(frame).index();
+  }
+
+  private static Indexed decodeContent(Frame frame) throws CorruptDataException {
+    byte[] content = Frames.decode(frame);
+    return content.length >= Integer.BYTES && ByteBuffer.wrap(content).getInt() == INDEXED_PREFIX
+        ? BinaryCodec.decode(
+            Arrays.copyOfRange(content, Integer.BYTES, content.length), Indexed.class)
+        : new Indexed(BinaryCodec.decode(content, DeltaManifest.class), CommitIndex.NONE);
+  }
+
+  /** Returns a frame without an index, as a part of a base has. */
   public Frame toFrame(SequenceId sequence) {
     byte[] content = BinaryCodec.encode(this, DeltaManifest.class);
+    return Frames.encode(sequence, getManifestSet(), 0, content, content.length);
+  }
+
+  Frame toIndexedFrame(SequenceId sequence, CommitIndex index) {
+    byte[] fields = BinaryCodec.encode(new Indexed(this, index), Indexed.class);
+    byte[] content =
+        ByteBuffer.allocate(Integer.BYTES + fields.length)
+            .putInt(INDEXED_PREFIX)
+            .put(fields)
+            .array();
     return Frames.encode(sequence, getManifestSet(), 0, content, content.length);
   }
 

@@ -12,4 +12,11 @@ public interface RecordSink {
    * Receives one record of stream {@code streamIndex}. The bytes are valid during the call only.
    */
   void acceptRecord(int streamIndex, byte[] bytes, int offset, int length) throws IOException;
+
+  /**
+   * Receives a position that a reply can have revealed, after the records before it.
+   *
+   * @param fingerprint what a marker at {@code position} would have
+   */
+  default void acceptCommit(long position, long fingerprint) {}
 }

@@ -48,4 +48,16 @@ public record SequenceSnapshot(
                     corruptEpochs.findFirstPresent(epoch + 1)))
             - 1;
   }
+
+  /**
+   * Returns the first of the stored deltas with unbroken chains that lead to {@code epoch}, or
+   * {@code epoch + 1} if that delta is not stored.
+   */
+  public long findUnbrokenStart(long epoch) {
+    return getStoredEpochs().subtract(brokenEpochs).listRanges().stream()
+        .filter(range -> range.first() <= epoch && epoch <= range.last())
+        .mapToLong(IntervalSet.Range::first)
+        .findFirst()
+        .orElse(epoch + 1);
+  }
 }

@@ -3,6 +3,7 @@ package io.crosscut.standby.store;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.core.codec.CorruptDataException;
+import io.crosscut.core.frame.CommitIndex;
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.frame.Frames;
@@ -69,6 +70,16 @@ public final class StoreReader implements Closeable {
 
   public Delta readDelta(SequenceId sequence, long epoch) throws IOException {
     return readDeltaEntry(sequence, epoch).delta();
+  }
+
+  public CommitIndex readCommitIndex(SequenceId sequence, long epoch) throws IOException {
+    DeltaEntry entry = readDeltaEntry(sequence, epoch);
+    for (SetPositions set : entry.sets()) {
+      if (set.set().equals(entry.delta().manifest().getManifestSet())) {
+        return DeltaManifest.decodeIndex(readFrame(sequence, set, 0));
+      }
+    }
+    throw new CorruptDataException(sequence.describeDelta(epoch) + " has no manifest frame");
   }
 
   /** Passes the frames that {@code query} names to {@code visitor}. */

@@ -1,11 +1,13 @@
 package io.crosscut.standins.log;
 
 import io.crosscut.core.platform.Disk;
+import io.crosscut.core.source.SourceRun;
 import io.crosscut.core.storage.AtomicFiles;
 import io.crosscut.core.storage.FileFormat;
 import io.crosscut.standins.log.ControlBlock.Field;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -99,7 +101,20 @@ public record LogHistory(List<Run> runs, long trimPosition) {
         .findFirst();
   }
 
-  private long findRunId(long position) {
+  /** Returns the newest runs that wrote the log up to {@code endPosition}, oldest first. */
+  List<SourceRun> listRuns(long endPosition) {
+    List<SourceRun> listed = new ArrayList<>();
+    long runEndPosition = endPosition;
+    for (Run run : runs.reversed()) {
+      if (run.startPosition() < runEndPosition && listed.size() < SourceRun.MAX_LISTED_COUNT) {
+        listed.add(new SourceRun(run.id(), runEndPosition));
+        runEndPosition = run.startPosition();
+      }
+    }
+    return listed.reversed();
+  }
+
+  long findRunId(long position) {
     for (Run run : runs.reversed()) {
       if (run.startPosition() < position) {
         return run.id();
