@@ -1,7 +1,6 @@
 package io.crosscut.consensus;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a {@code ConsensusEnvelope}. An incarnation is a random number that identifies one
@@ -50,14 +49,12 @@ record Envelope(
   record AppendFailure(int term, long expectedNextIndex, long commitIndex, long flowSequence)
       implements Body {}
 
-  /** Announces a snapshot if {@code content} is null, and otherwise delivers it. */
-  record OfferSnapshot(
-      int term,
-      boolean fromLeader,
-      LogPosition position,
-      byte @Nullable [] content,
-      long flowSequence)
-      implements Body {}
+  /** Starts and continues a {@link SnapshotTransfer}. */
+  record OfferSnapshot(int term, LogPosition position, long flowSequence) implements Body {}
 
-  record RequestSnapshot(int term, long index, long flowSequence) implements Body {}
+  /** Repeats the {@code flowSequence} of the latest offer that the sender has received. */
+  record RequestSnapshot(int term, long index, int offset, long flowSequence) implements Body {}
+
+  record SnapshotPart(int term, long index, int offset, byte[] content, boolean last)
+      implements Body {}
 }

@@ -5,7 +5,9 @@ import io.crosscut.consensus.Envelope.AppendFailure;
 import io.crosscut.consensus.Envelope.AppendSuccess;
 import io.crosscut.consensus.Envelope.Body;
 import io.crosscut.consensus.Envelope.OfferSnapshot;
+import io.crosscut.consensus.Envelope.RequestSnapshot;
 import io.crosscut.consensus.Envelope.RequestVote;
+import io.crosscut.consensus.Envelope.SnapshotPart;
 import io.crosscut.consensus.Envelope.Vote;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
@@ -14,7 +16,9 @@ import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.io.IOException;
@@ -22,6 +26,7 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A started MicroRaft node, confined to the consensus thread. This is the only class that uses
@@ -34,8 +39,14 @@ final class RaftDriver {
   private final GroupConfig config;
   private final RaftStorage storage;
   private final RaftModels models;
-  private final RaftNodeImpl node;
-  private boolean stopped;
+  private final StateHolder<?> stateHolder;
+  private final RaftTiming timing;
+  private final ConsensusThread thread;
+  private final BiConsumer<String, Body> sender;
+  private final SnapshotTransfer.Sender snapshotSender = new SnapshotTransfer.Sender();
+  private SnapshotTransfer.@Nullable Receiver snapshotReceiver;
+  private ThreadExecutor executor;
+  private RaftNodeImpl node;
 
   RaftDriver(
       GroupConfig config,
@@ -46,7 +57,16 @@ final class RaftDriver {
       BiConsumer<String, Body> sender) {
     this.config = config;
     this.storage = storage;
+    this.stateHolder = stateHolder;
+    this.timing = timing;
+    this.thread = thread;
+    this.sender = sender;
     models = new RaftModels(config);
+    startNode();
+  }
+
+  private void startNode() {
+    executor = new ThreadExecutor();
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -60,8 +80,8 @@ final class RaftDriver {
                         .build())
                 .setStore(storage)
                 .setStateMachine(stateHolder)
-                .setExecutor(new ThreadExecutor(thread, timing))
-                .setTransport(new BodyTransport(sender))
+                .setExecutor(executor)
+                .setTransport(new BodyTransport())
                 .setClock(timing)
                 // RaftTiming adds the jitter that matters.
                 .setRandom(new Random(0))
@@ -71,10 +91,10 @@ final class RaftDriver {
 
   /** Cancels the node's timers and deferred tasks, so that it never uses the storage again. */
   void stop() {
-    stopped = true;
+    executor.stopped = true;
   }
 
-  void handleMessage(String peer, Body body) {
+  void handleMessage(String peer, Body body) throws IOException {
     switch (body) {
       case AppendFailure failure -> rewindFollower(peer, failure);
       // MicroRaft ignores this term, so the member with the longest log could be rejected forever.
@@ -84,8 +104,16 @@ final class RaftDriver {
       case AppendSuccess success when success.lastIndex() > storage.getLastPosition().index() -> {
         return;
       }
-      // MicroRaft would acknowledge a former leader's snapshot to a leader that it may not have.
-      case OfferSnapshot offer when !offer.fromLeader() -> {
+      case OfferSnapshot offer -> {
+        handleOffer(peer, offer);
+        return;
+      }
+      case RequestSnapshot request -> {
+        sendSnapshotPart(peer, request);
+        return;
+      }
+      case SnapshotPart part -> {
+        handleSnapshotPart(peer, part);
         return;
       }
       case RequestVote request when hasPrecedenceOver(peer, request) -> {
@@ -120,6 +148,64 @@ final class RaftDriver {
       throw new IOException(
           "Raft has stopped after the failure logged above; check the disk of "
               + config.directory());
+    }
+    // MicroRaft only logs what a task throws, and continues with the task's changes half made.
+    RaftState state = node.state();
+    if (state.lastApplied() != state.commitIndex()
+        || state.log().lastLogOrSnapshotIndex() != storage.getLastPosition().index()) {
+      throw new IOException(
+          "Raft's state differs from that in "
+              + config.directory()
+              + " after the failure logged above");
+    }
+  }
+
+  /** MicroRaft checks the term, takes the offer as a heartbeat, and answers if it is not needed. */
+  private void handleOffer(String peer, OfferSnapshot offer) {
+    node.handle(models.toMessage(peer, offer));
+    if (needsSnapshot(offer)) {
+      snapshotReceiver = SnapshotTransfer.Receiver.acceptOffer(snapshotReceiver, offer);
+      sender.accept(peer, snapshotReceiver.createRequest());
+    }
+  }
+
+  private boolean needsSnapshot(OfferSnapshot offer) {
+    LogPosition position = offer.position();
+    return offer.term() == storage.getTerm()
+        && position.index() > node.state().commitIndex()
+        && !node.isSnapshotMatchingLog(position.index(), position.term());
+  }
+
+  /**
+   * MicroRaft would ignore a request whose offer it has repeated since, which it does every 50 ms.
+   */
+  private void sendSnapshotPart(String peer, RequestSnapshot request) {
+    LeaderState leaderState = node.state().leaderState();
+    if (leaderState != null && request.term() == storage.getTerm()) {
+      leaderState
+          .getFollowerState(new RaftModels.Endpoint(peer))
+          .responseReceived(request.flowSequence(), timing.millis());
+      snapshotSender
+          .createPart(peer, request, storage.getSnapshot())
+          .ifPresent(part -> sender.accept(peer, part));
+    }
+  }
+
+  private void handleSnapshotPart(String peer, SnapshotPart part) throws IOException {
+    SnapshotTransfer.Receiver receiver = snapshotReceiver;
+    if (receiver == null || !needsSnapshot(receiver.getOffer())) {
+      snapshotReceiver = null;
+    } else if (receiver.tryAppendPart(part)) {
+      if (part.last()) {
+        snapshotReceiver = null;
+        // MicroRaft's own installation loops over every skipped index. Its restoration does not.
+        stop();
+        storage.writeSnapshot(receiver.createSnapshot());
+        startNode();
+        handleOffer(peer, receiver.getOffer());
+      } else {
+        sender.accept(peer, receiver.createRequest());
+      }
     }
   }
 
@@ -168,13 +254,7 @@ final class RaftDriver {
   }
 
   private final class ThreadExecutor implements RaftNodeExecutor {
-    private final ConsensusThread thread;
-    private final RaftTiming timing;
-
-    ThreadExecutor(ConsensusThread thread, RaftTiming timing) {
-      this.thread = thread;
-      this.timing = timing;
-    }
+    boolean stopped;
 
     /** MicroRaft calls this only from its public methods, which already run on the right thread. */
     @Override
@@ -201,16 +281,17 @@ final class RaftDriver {
   }
 
   private final class BodyTransport implements Transport {
-    private final BiConsumer<String, Body> sender;
-
-    BodyTransport(BiConsumer<String, Body> sender) {
-      this.sender = sender;
-    }
-
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
-      sender.accept(
-          RaftModels.getName(target), RaftModels.toBody(message, node.state().commitIndex()));
+      // handleOffer sends its own request instead.
+      if (message instanceof InstallSnapshotResponse) {
+        return;
+      }
+      Body body = RaftModels.toBody(message, node.state().commitIndex());
+      if (body instanceof OfferSnapshot offer) {
+        snapshotSender.recordOffer(RaftModels.getName(target), offer);
+      }
+      sender.accept(RaftModels.getName(target), body);
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.crosscut.consensus.Envelope.OfferSnapshot;
 import io.crosscut.consensus.Envelope.Report;
 import io.crosscut.consensus.Envelope.RequestSnapshot;
 import io.crosscut.consensus.Envelope.RequestVote;
+import io.crosscut.consensus.Envelope.SnapshotPart;
 import io.crosscut.consensus.Envelope.Vote;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
@@ -20,7 +21,6 @@ import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
-import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
@@ -134,15 +134,8 @@ final class RaftModels {
       case InstallSnapshotRequest request ->
           new OfferSnapshot(
               term,
-              request.isSenderLeader(),
               new LogPosition(request.getSnapshotTerm(), request.getSnapshotIndex()),
-              request.getSnapshotChunk() == null
-                  ? null
-                  : toEntry(request.getSnapshotChunk()).content(),
               request.getFlowControlSequenceNumber());
-      case InstallSnapshotResponse response ->
-          new RequestSnapshot(
-              term, response.getSnapshotIndex(), response.getFlowControlSequenceNumber());
       default -> throw new IllegalArgumentException("unsupported Raft message " + message);
     };
   }
@@ -221,26 +214,16 @@ final class RaftModels {
               .setGroupId(groupId)
               .setSender(sender)
               .setTerm(offer.term())
-              .setSenderLeader(offer.fromLeader())
+              .setSenderLeader(true)
               .setSnapshotTerm(offer.position().term())
               .setSnapshotIndex(offer.position().index())
               .setTotalSnapshotChunkCount(1)
-              .setSnapshotChunk(
-                  offer.content() == null ? null : toChunk(offer.position(), offer.content()))
               .setSnapshottedMembers(List.of(sender))
               .setGroupMembersView(membersView)
               .setFlowControlSequenceNumber(offer.flowSequence())
               .build();
-      case RequestSnapshot request ->
-          factory
-              .createInstallSnapshotResponseBuilder()
-              .setGroupId(groupId)
-              .setSender(sender)
-              .setTerm(request.term())
-              .setSnapshotIndex(request.index())
-              .setFlowControlSequenceNumber(request.flowSequence())
-              .build();
-      case Report _ -> throw new IllegalArgumentException("a report is not a Raft message");
+      case Report _, RequestSnapshot _, SnapshotPart _ ->
+          throw new IllegalArgumentException(body + " is not one of MicroRaft's messages");
     };
   }
 

@@ -58,6 +58,10 @@ final class RaftStorage implements RaftStore, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftStorage.class);
   private static final FileFormat CHECKPOINT_FORMAT = new FileFormat("XRFT", 3);
   private static final long SEGMENT_BYTES = 1 << 20;
+
+  /** Keeps an update far below {@link RecordLog#MAX_ENTRY_BYTES}. */
+  private static final long MAX_UNFLUSHED_BYTES = 4 << 20;
+
   private static final Entry NO_SNAPSHOT = new Entry(0, 0, new byte[0]);
 
   private final Disk disk;
@@ -72,7 +76,8 @@ final class RaftStorage implements RaftStore, Closeable {
   private @Nullable String votedFor;
   private long writeCount;
   private boolean stale = true;
-  private @Nullable IOException failure;
+  private long unflushedBytes;
+  private @Nullable Throwable failure;
   private boolean damaged;
   private boolean termChanged;
   private boolean peerWriteCountsChanged;
@@ -208,12 +213,19 @@ final class RaftStorage implements RaftStore, Closeable {
   }
 
   @Override
-  public void persistLogEntries(List<LogEntry> logEntries) {
-    for (LogEntry logEntry : logEntries) {
-      Entry entry = RaftModels.toEntry(logEntry);
-      entries.put(entry.index(), entry);
-      unflushedEntries.add(entry);
-    }
+  public void persistLogEntries(List<LogEntry> logEntries) throws IOException {
+    runWrite(
+        () -> {
+          for (LogEntry logEntry : logEntries) {
+            Entry entry = RaftModels.toEntry(logEntry);
+            entries.put(entry.index(), entry);
+            unflushedEntries.add(entry);
+            unflushedBytes += entry.content().length;
+            if (unflushedBytes >= MAX_UNFLUSHED_BYTES) {
+              flush();
+            }
+          }
+        });
   }
 
   /** The truncation becomes durable with the entry or snapshot that always follows it. */
@@ -224,12 +236,20 @@ final class RaftStorage implements RaftStore, Closeable {
 
   @Override
   public void persistSnapshotChunk(SnapshotChunk chunk) throws IOException {
-    flush();
-    snapshot = RaftModels.toEntry(chunk);
-    Entry lastCovered = entries.get(snapshot.index());
-    boolean matchesLog = lastCovered != null && lastCovered.term() == snapshot.term();
-    (matchesLog ? entries.headMap(snapshot.index(), true) : entries).clear();
-    writeCheckpoint();
+    writeSnapshot(RaftModels.toEntry(chunk));
+  }
+
+  /** Durably replaces the entries that {@code newSnapshot} covers or contradicts. */
+  void writeSnapshot(Entry newSnapshot) throws IOException {
+    runWrite(
+        () -> {
+          flush();
+          snapshot = newSnapshot;
+          Entry lastCovered = entries.get(snapshot.index());
+          boolean matchesLog = lastCovered != null && lastCovered.term() == snapshot.term();
+          (matchesLog ? entries.headMap(snapshot.index(), true) : entries).clear();
+          writeCheckpoint();
+        });
   }
 
   @Override
@@ -263,16 +283,20 @@ final class RaftStorage implements RaftStore, Closeable {
 
   /** Rethrows the first failed write, which MicroRaft wraps or only logs. */
   void checkWrites() throws IOException {
-    if (failure != null) {
-      throw failure;
+    if (failure instanceof IOException diskFailure) {
+      throw diskFailure;
+    } else if (failure != null) {
+      throw new IOException(
+          "writing " + checkpointPath + " or its log failed: " + failure, failure);
     }
   }
 
+  /** After any failure, memory can be ahead of the disk, so a retry could persist a wrong state. */
   private void runWrite(ConsensusThread.Task write) throws IOException {
     checkWrites();
     try {
       write.run();
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException | Error e) {
       failure = e;
       throw e;
     }
@@ -305,6 +329,7 @@ final class RaftStorage implements RaftStore, Closeable {
           log.sync();
         });
     unflushedEntries.clear();
+    unflushedBytes = 0;
     termChanged = false;
     peerWriteCountsChanged = false;
   }

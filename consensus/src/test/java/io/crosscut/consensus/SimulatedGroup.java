@@ -12,6 +12,7 @@ import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedProcess;
 import io.crosscut.simulation.Simulation;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -28,7 +29,10 @@ import java.util.stream.Collectors;
 final class SimulatedGroup {
   static final List<String> NAMES = SimulatedClusters.COORDINATORS;
 
-  private static final class ListStateMachine implements StateMachine<long[]> {
+  /** The number that a command of {@link GroupMember#MAX_COMMAND_BYTES} adds. */
+  static final long LARGE_COMMAND = -1;
+
+  private final class ListStateMachine implements StateMachine<long[]> {
     @Override
     public long[] createInitialState() {
       return new long[0];
@@ -37,18 +41,28 @@ final class SimulatedGroup {
     @Override
     public long[] applyCommand(long[] state, byte[] command) throws IOException {
       long[] next = Arrays.copyOf(state, state.length + 1);
-      next[state.length] = Cbor.decode(command, Long.class);
+      next[state.length] =
+          command.length == GroupMember.MAX_COMMAND_BYTES
+              ? LARGE_COMMAND
+              : Cbor.decode(command, Long.class);
       return next;
     }
 
     @Override
     public byte[] encodeState(long[] state) {
-      return Cbor.encode(state);
+      ByteBuffer snapshot =
+          ByteBuffer.allocate(snapshotPaddingBytes + state.length * Long.BYTES + Integer.BYTES);
+      snapshot.position(snapshotPaddingBytes);
+      Arrays.stream(state).forEach(snapshot::putLong);
+      return snapshot.putInt(state.length).array();
     }
 
     @Override
-    public long[] decodeState(byte[] snapshot) throws IOException {
-      return Cbor.decode(snapshot, long[].class);
+    public long[] decodeState(byte[] snapshot) {
+      ByteBuffer content = ByteBuffer.wrap(snapshot);
+      long[] state = new long[content.getInt(snapshot.length - Integer.BYTES)];
+      content.position(snapshotPaddingBytes).asLongBuffer().get(state);
+      return state;
     }
   }
 
@@ -62,6 +76,7 @@ final class SimulatedGroup {
 
   final Simulation simulation;
   boolean conflictsAllowed;
+  int snapshotPaddingBytes;
 
   private final ClusterConfig config = SimulatedClusters.createConfig(1, 1, 100);
   private final int snapshotInterval;
@@ -86,6 +101,10 @@ final class SimulatedGroup {
 
   int getCommittedCount() {
     return committed.length;
+  }
+
+  long countCommitted(long command) {
+    return Arrays.stream(committed).filter(value -> value == command).count();
   }
 
   /** Makes the checks ignore all earlier commands and leaders. */
