@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.AgentConfig;
+import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.config.Role;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
@@ -49,19 +50,31 @@ public final class Agent {
 
   private List<Long> sealRequestIds = List.of();
 
-  private Agent(Platform platform, ClusterConfig config, AgentConfig self, Source source) {
+  private Agent(
+      Platform platform, ClusterConfig config, AgentConfig self, String hostName, Source source) {
     this.platform = platform;
     this.config = config;
     this.self = self;
     this.source = source;
     hello = Hello.create(config, Role.AGENT, self.name());
     access = new SourceAccess(platform);
-    groups = new ReplicaGroups(platform, config, hello, progress);
+    StandinConfig standin = config.getStandin(self.source());
+    AgentProcess process =
+        new AgentProcess(
+            platform.random().nextLong(1, Long.MAX_VALUE),
+            "%s (service %s, agent directory %s)"
+                .formatted(hostName, standin.address(), self.dataDirectory()));
+    groups = new ReplicaGroups(platform, config, hello, process, progress);
   }
 
-  /** Starts an agent, as a spare if another process is running it. Call it on the event loop. */
-  public static Agent start(Platform platform, ClusterConfig config, String name, Source source) {
-    Agent agent = new Agent(platform, config, config.getAgent(name), source);
+  /**
+   * Starts an agent, as a spare if another process is running it. Call it on the event loop.
+   *
+   * @param hostName tells this host from its clones
+   */
+  public static Agent start(
+      Platform platform, ClusterConfig config, String name, String hostName, Source source) {
+    Agent agent = new Agent(platform, config, config.getAgent(name), hostName, source);
     agent.scheduleSpareReport();
     agent.awaitOwnership(true);
     return agent;
@@ -139,7 +152,7 @@ public final class Agent {
         source::isReady,
         ready -> {
           if (ready) {
-            access.submit(source::isKnownIntact, intact -> startWorking(journal, intact), () -> {});
+            startWorking(journal);
           } else {
             platform.loop().schedule(POLL_INTERVAL_NANOS, () -> awaitSource(journal));
           }
@@ -147,9 +160,9 @@ public final class Agent {
         () -> {});
   }
 
-  private void startWorking(MarkerJournal journal, boolean knownIntact) {
+  private void startWorking(MarkerJournal journal) {
     SourceContext context =
-        new SourceContext(platform, config, hello, source, journal, access, progress, knownIntact);
+        new SourceContext(platform, config, hello, source, journal, access, progress);
     generations = new GenerationController(context, self, groups);
 
     sendReport();
@@ -168,17 +181,19 @@ public final class Agent {
             roundTripNanos,
             progress.sentBytes,
             null,
+            List.of(),
             List.of())
         : new AgentReport(
             generations.getState(),
-            generations.findDivergence().orElse(""),
+            generations.findRefusal().or(generations::findDivergence).orElse(""),
             generations.getMarkerEpoch(),
             generations.getSendingEpoch(),
             generations.getUnopenedEpoch(),
             roundTripNanos,
             progress.sentBytes,
             generations.getSeedProgress(),
-            sealRequestIds);
+            sealRequestIds,
+            generations.listRefusedCopies());
   }
 
   private void sendReport() {

@@ -12,14 +12,17 @@ import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
 import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
+import io.crosscut.core.protocol.ShippingProtocol.RefusedCopy;
 import io.crosscut.core.protocol.ShippingProtocol.SeedProgress;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.MarkerEntry;
 import io.crosscut.core.source.MarkerJournal;
 import io.crosscut.core.topology.Generation;
+import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.core.topology.Placement;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.topology.Topology;
+import io.crosscut.core.topology.TopologyChange;
 import io.crosscut.core.topology.TopologyChange.FinishMove;
 import io.crosscut.core.topology.TopologyChange.ReportBreak;
 import io.crosscut.core.topology.TopologyChange.StartGeneration;
@@ -39,8 +42,11 @@ import org.slf4j.LoggerFactory;
  *   <li>needing a generation ({@code seedCause}), which waits until two standbys have confirmed
  *       that the source has lost nothing;
  *   <li>requesting a generation for an open snapshot ({@code openSnapshot});
- *   <li>diverged: reporting the break, then waiting for an operator's request to reseed.
+ *   <li>diverged: reporting the break, then waiting for an operator's request to reseed;
+ *   <li>refused, because another process is the writer or the source is not the topology's.
  * </ul>
+ *
+ * <p>Until the {@link WriterElection} has chosen this process, it only places markers.
  */
 final class GenerationController implements EpochFeed.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(GenerationController.class);
@@ -55,6 +61,9 @@ final class GenerationController implements EpochFeed.Listener {
   private final SealController seal;
   private final MarkerPlacer placer;
   private final EpochFeed feed;
+  private final WriterElection election;
+  private final String sourceName;
+  private @Nullable String sourceMismatch;
   private @Nullable SourceHistory history;
   private @Nullable Topology deferredTopology;
   private long adoptedGeneration;
@@ -77,7 +86,8 @@ final class GenerationController implements EpochFeed.Listener {
     sealUnknown = context.journal().getLastEpoch() == 0;
     this.groups = groups;
     access = context.access();
-
+    sourceName = self.source();
+    election = new WriterElection(context, groups, this::advanceState);
     feed =
         new EpochFeed(
             context.platform(), context.config(), self, context.journal().getLastEpoch(), this);
@@ -85,7 +95,6 @@ final class GenerationController implements EpochFeed.Listener {
         new MarkerPlacer(context, feed::checkSourceEpoch, this::pollSource, this::handleFailure);
     context.platform().loop().scheduleRepeatedly(FrameSender.INTERVAL_NANOS, this::runTimers);
     context.platform().loop().scheduleRepeatedly(RETRY_INTERVAL_NANOS, this::advanceState);
-    MarkerReporter.start(context, groups, feed, placer::getMarkerEpoch);
   }
 
   /**
@@ -94,11 +103,21 @@ final class GenerationController implements EpochFeed.Listener {
    * writes.
    */
   List<Long> updateSeal() {
+    if (election.isRefused()) {
+      return List.of();
+    }
     List<Long> requestIds = seal.updateSeal();
-    return getSendingEpoch() > 0 && findDivergence().isEmpty() ? requestIds : List.of();
+    return election.isElected() && getSendingEpoch() > 0 && findDivergence().isEmpty()
+        ? requestIds
+        : List.of();
   }
 
   AgentState getState() {
+    if (findRefusal().isPresent()) {
+      return sourceMismatch != null || election.isRefused()
+          ? AgentState.REFUSED
+          : AgentState.OUTVOTED;
+    }
     if (findDivergence().isPresent()) {
       return AgentState.DIVERGED;
     }
@@ -107,6 +126,9 @@ final class GenerationController implements EpochFeed.Listener {
     }
     if (access.isStalled()) {
       return AgentState.DISK_STALLED;
+    }
+    if (!election.isElected()) {
+      return AgentState.RESUMING;
     }
     if (seedCause != null || openSnapshot != null) {
       return AgentState.STARTING_GENERATION;
@@ -117,10 +139,19 @@ final class GenerationController implements EpochFeed.Listener {
     return getSendingEpoch() > 0 ? AgentState.SHIPPING : AgentState.RESUMING;
   }
 
+  Optional<String> findRefusal() {
+    return Optional.ofNullable(sourceMismatch).or(election::findRefusal);
+  }
+
+  List<RefusedCopy> listRefusedCopies() {
+    return election.listRefusedCopies();
+  }
+
+  /** A process that is not elected may be an old image of a healthy source. */
   Optional<String> findDivergence() {
     return history != null && history.state() == SourceHistory.State.DIVERGED
-        ? Optional.of(history.breaks().getLast().detail())
-        : access.getDivergence();
+        ? history.findCurrentBreak().map(HistoryBreak::detail)
+        : access.getDivergence().filter(_ -> election.isElected());
   }
 
   long getUnopenedEpoch() {
@@ -150,6 +181,11 @@ final class GenerationController implements EpochFeed.Listener {
         .findSourceOfAgent(context.hello().timeline(), context.hello().name())
         .ifPresent(
             source -> {
+              if (!source.getName().equals(sourceName)) {
+                refuseSource(source);
+                return;
+              }
+              sourceMismatch = null;
               if (history == null && !groups.isConfigured(source.placement().getGroup())) {
                 deferTopology(topology, source);
                 return;
@@ -159,6 +195,7 @@ final class GenerationController implements EpochFeed.Listener {
               context.progress().topologyEpoch = topology.epoch();
               context.progress().streamCount = source.streamFirstEpochs().size();
               groups.followSource(source);
+              election.followSource(source);
               if (!sealUnknown) {
                 admitStreams(source);
               }
@@ -171,19 +208,20 @@ final class GenerationController implements EpochFeed.Listener {
     placer.acceptRecords(records);
   }
 
-  @Override
-  public void onReportedMarker(NewestMarker marker) {
-    if (history != null
-        && !history.isCurrentGenerationBroken()
-        && marker.epoch() >= history.generations().getLast().firstEpoch()) {
-      access.submit(
-          () -> {
-            context.createGuard().verifyNoBreak(List.of(marker));
-            return true;
-          },
-          _ -> {},
-          this::advanceState);
-    }
+  /**
+   * Neither this agent's records nor a snapshot may be stored under the name of {@code assigned}.
+   */
+  private void refuseSource(SourceHistory assigned) {
+    sourceMismatch =
+        ("[[agent]] '%s' has source '%s', but the topology assigns it '%s'; set source = \"%3$s\""
+                + " and restart it, or run 'crosscut topology apply' to keep the change")
+            .formatted(assigned.agent(), sourceName, assigned.getName());
+    LOGGER.error("{}", sourceMismatch);
+    history = null;
+    adoptedGeneration = 0;
+    election.followSource(null);
+    stopGeneration();
+    discardSnapshot();
   }
 
   /** The edited configuration can reach this host after the topology that adds its source. */
@@ -216,8 +254,14 @@ final class GenerationController implements EpochFeed.Listener {
     if (source == null || busy) {
       return;
     }
+    if (election.isRefused()) {
+      stopGeneration();
+      discardSnapshot();
+      return;
+    }
+    election.listCopyReports().forEach(feed::sendChange);
     if (sealUnknown) {
-      if (!seal.sealIfRequested() && !seal.isKnownUnrequested()) {
+      if (!election.isElected() || (!seal.sealIfRequested() && !seal.isKnownUnrequested())) {
         return;
       }
       sealUnknown = false;
@@ -234,13 +278,13 @@ final class GenerationController implements EpochFeed.Listener {
     if (unreportedBreak || source.state() == SourceHistory.State.DIVERGED) {
       stopGeneration();
       discardSnapshot();
-      if (unreportedBreak) {
+      if (unreportedBreak && election.isElected()) {
         reportBreak(source, divergence.orElseThrow());
       }
     } else if (openSnapshot != null && openSnapshot.id() == generation.snapshotId()) {
       adoptGeneration(source, openSnapshot);
     } else if (openSnapshot != null) {
-      feed.sendChange(
+      sendChange(
           new StartGeneration(
               source.getName(),
               generation.firstEpoch(),
@@ -260,13 +304,19 @@ final class GenerationController implements EpochFeed.Listener {
       router.followPlacement(placement);
       // The operator of a switchover may not know the target group.
       if (router.isTargetReady(!generation.startsEmpty()) && seal.isKnownUnrequested()) {
-        feed.sendChange(
+        sendChange(
             new FinishMove(
                 source.getName(),
                 generation.firstEpoch(),
                 placement.assignments().getLast().firstEpoch(),
                 placement.targetGroup()));
       }
+    }
+  }
+
+  private void sendChange(TopologyChange change) {
+    if (election.isElected()) {
+      feed.sendChange(change);
     }
   }
 
@@ -286,14 +336,10 @@ final class GenerationController implements EpochFeed.Listener {
                 generation.startsEmpty()
                     ? Generation.Cause.EXISTING_DATA
                     : Generation.Cause.SEEDING_INTERRUPTED;
-          } else if (requireNonNull(history).generations().getLast().equals(generation)) {
+          } else if (history != null && history.generations().getLast().equals(generation)) {
             router =
                 new DeltaRouter(
-                    context,
-                    requireNonNull(history),
-                    prepared.get().first(),
-                    groups,
-                    this::handleFailure);
+                    context, history, prepared.get().first(), groups, this::handleFailure);
             placer.start(prepared.get().last());
             seeder =
                 seed == null
@@ -325,6 +371,8 @@ final class GenerationController implements EpochFeed.Listener {
       journal.append(List.of(new MarkerEntry(firstEpoch, marker, null, 0)));
       // Until the commit, a restarted agent would have continued the previous generation.
       context.source().retainFrom(marker);
+    } else if (context.createGuard().isJournalLost()) {
+      return Optional.empty();
     } else if (journal.getGeneration() != firstEpoch) {
       if (!generation.startsEmpty()
           || journal.getLastEntry() != null
@@ -345,7 +393,8 @@ final class GenerationController implements EpochFeed.Listener {
     boolean requested = groups.isReseedRequested();
     Generation.Cause cause = requested ? Generation.Cause.STANDBYS_FULL : ownCause;
     List<ReplicaGroup> responsible = groups.listResponsibleGroups();
-    if ((!requested && !responsible.getLast().hasUncongestedQuorum())
+    if (!election.isElected()
+        || (!requested && !responsible.getLast().hasUncongestedQuorum())
         || !responsible.getFirst().canExposeOldDisk(source.getFirstEpoch())
         || !responsible.stream().skip(1).allMatch(ReplicaGroup::hasRecoveredQuorum)) {
       return;
@@ -381,14 +430,15 @@ final class GenerationController implements EpochFeed.Listener {
     List<NewestMarker> markers = listNewestMarkers();
     if (markers.size() >= QUORUM) {
       long lastClosedEpoch =
-          markers.stream()
-              .mapToLong(NewestMarker::savedEpoch)
-              .reduce(source.getFirstEpoch() - 1, Math::max);
+          markers.stream().mapToLong(NewestMarker::savedEpoch).reduce(0, Math::max);
+      // The manifests may be from after the loss, if a witness that exposes it was heard late.
+      lastClosedEpoch =
+          Math.min(lastClosedEpoch, election.findLastIntactEpoch().orElse(lastClosedEpoch));
       feed.sendChange(
           new ReportBreak(
               source.getName(),
               source.generations().getLast().firstEpoch(),
-              lastClosedEpoch,
+              Math.max(lastClosedEpoch, source.getFirstEpoch() - 1),
               detail));
     }
   }

@@ -15,10 +15,8 @@ import java.util.List;
 final class HistoryGuard {
   private final Source source;
   private final MarkerJournal journal;
-  private final boolean knownIntact;
 
-  HistoryGuard(Source source, MarkerJournal journal, boolean knownIntact) {
-    this.knownIntact = knownIntact;
+  HistoryGuard(Source source, MarkerJournal journal) {
     this.source = source;
     this.journal = journal;
   }
@@ -29,6 +27,7 @@ final class HistoryGuard {
   void verifyMarker(long epoch, long markerHash) throws IOException {
     if (epoch > journal.getLastEpoch()) {
       throw createJournalError(
+          epoch,
           "the backup knows marker "
               + epoch
               + ", but the marker journal ends at "
@@ -37,16 +36,29 @@ final class HistoryGuard {
     if (epoch >= journal.getFirstEpoch()) {
       MarkerEntry entry = journal.readEntry(epoch);
       if (entry.computeHash() != markerHash) {
-        throw createJournalError("marker " + epoch + " in the journal differs from the backup's");
+        throw createJournalError(
+            epoch, "marker " + epoch + " in the journal differs from the backup's");
       }
       verifyUnlessTrimmed(entry);
     }
   }
 
+  /** Returns whether {@link #verifyMarker} accepts {@code marker}. */
+  boolean hasMarker(NewestMarker marker) throws IOException {
+    try {
+      verifyMarker(marker.epoch(), marker.hash());
+      return true;
+    } catch (SourceTrimmedException | SourceDivergedException lacking) {
+      return false;
+    }
+  }
+
   /** Verifies that the source has lost nothing that {@code markers} or the journal refer to. */
   void verifyNoBreak(List<NewestMarker> markers) throws IOException {
-    for (NewestMarker marker : isSourceIntact() ? List.<NewestMarker>of() : markers) {
-      verifyMarker(marker.epoch(), marker.hash());
+    for (NewestMarker marker : markers) {
+      if (!hasLostOnlyJournal(marker.epoch())) {
+        verifyMarker(marker.epoch(), marker.hash());
+      }
     }
     MarkerEntry entry = journal.getLastEntry();
     if (entry != null) {
@@ -74,12 +86,24 @@ final class HistoryGuard {
     return Math.max(journal.getFirstEpoch(), journal.getGeneration()) - 1;
   }
 
-  private boolean isSourceIntact() throws IOException {
-    return knownIntact && source.isKnownIntact();
+  /**
+   * Returns whether the journal lacks markers that it once had, by the service's own record. Place
+   * no marker then: that would erase the evidence of {@link #hasLostOnlyJournal}.
+   */
+  boolean isJournalLost() throws IOException {
+    return journal.getLastEpoch() < source.readMarkerProgress().journaledEpoch();
   }
 
-  private IOException createJournalError(String mismatch) throws IOException {
-    return isSourceIntact()
+  /**
+   * Returns whether the service has been through marker {@code epoch}, although the journal is
+   * lost. A rollback of the host, with or without its memory, takes both back together.
+   */
+  private boolean hasLostOnlyJournal(long epoch) throws IOException {
+    return isJournalLost() && epoch <= source.readMarkerProgress().placedEpoch();
+  }
+
+  private IOException createJournalError(long epoch, String mismatch) throws IOException {
+    return hasLostOnlyJournal(epoch)
         ? new SourceTrimmedException(mismatch + "; the agent's data_directory was old or empty")
         : new SourceDivergedException(mismatch + "; the host had an old or empty disk");
   }

@@ -60,7 +60,8 @@ final class ReplicaGroup {
     routeSelector = new StripeSelector<>(routes, Route::dialer);
   }
 
-  static ReplicaGroup connect(Platform platform, List<StandbyConfig> standbys, Hello hello) {
+  static ReplicaGroup connect(
+      Platform platform, List<StandbyConfig> standbys, Hello hello, AgentProcess process) {
     return new ReplicaGroup(
         standbys.stream()
             .map(
@@ -68,7 +69,8 @@ final class ReplicaGroup {
                     new StandbyLink(
                         platform,
                         Endpoint.ofStandby(standby.name(), standby.getAddressFromPrimary()),
-                        hello))
+                        hello,
+                        process))
             .toList());
   }
 
@@ -228,7 +230,10 @@ final class ReplicaGroup {
   Optional<Route> selectRoute(int frameBytes, Predicate<StandbyLink> lacksFrame) {
     List<StandbyLink> candidates = new ArrayList<>(links);
     candidates.removeIf(
-        link -> isSilent(link) || link.getDataDialers().stream().noneMatch(Dialer::isConnected));
+        link ->
+            isSilent(link)
+                || !link.isWritable()
+                || link.getDataDialers().stream().noneMatch(Dialer::isConnected));
     Optional<StandbyLink> slowLink = candidates.size() > QUORUM ? findSlowLink() : Optional.empty();
     boolean stored = candidates.removeIf(lacksFrame.negate());
     if (candidates.size() > 1) {
@@ -253,7 +258,7 @@ final class ReplicaGroup {
     for (StandbyLink link : links) {
       if (!link.equals(first) && !isSilent(link)) {
         Optional<Dialer> selected = link.selectDataConnection(frameBytes);
-        if (selected.isEmpty()) {
+        if (selected.isEmpty() || !link.isWritable()) {
           return List.of();
         }
         dialers.add(selected.get());

@@ -29,13 +29,20 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaGroups {
   private final Platform platform;
   private final Hello hello;
+  private final AgentProcess process;
   private final ClusterProgress progress;
   private final Map<Integer, ReplicaGroup> groups = new TreeMap<>();
   private Map<Integer, List<StandbyConfig>> standbysByGroup = Map.of();
   private int configuredGroup;
   private @Nullable SourceHistory source;
 
-  ReplicaGroups(Platform platform, ClusterConfig config, Hello hello, ClusterProgress progress) {
+  ReplicaGroups(
+      Platform platform,
+      ClusterConfig config,
+      Hello hello,
+      AgentProcess process,
+      ClusterProgress progress) {
+    this.process = process;
     this.platform = platform;
     this.hello = hello;
     this.progress = progress;
@@ -50,6 +57,10 @@ final class ReplicaGroups {
     standbysByGroup = StandbyConfig.indexByGroup(config.standbys());
     configuredGroup = config.getAgent(hello.name()).getGroup();
     var _ = getGroup(configuredGroup);
+  }
+
+  AgentProcess getProcess() {
+    return process;
   }
 
   /** Takes the source's entry in a newer topology. */
@@ -136,7 +147,7 @@ final class ReplicaGroups {
           "the topology assigns the source of '%s' to group %d, which the configuration lacks; add its [[standby]] tables"
               .formatted(hello.name(), group));
     }
-    return ReplicaGroup.connect(platform, standbys, hello);
+    return ReplicaGroup.connect(platform, standbys, hello, process);
   }
 
   Collection<ReplicaGroup> listConnectedGroups() {

@@ -52,8 +52,11 @@ final class SealController {
       setSealed(true);
       return listRequestIds();
     }
+    // A second agent of the same service must not undo the seal of its writer.
     unrequestedCount =
-        isKnownUnrequested() ? Math.min(unrequestedCount + 1, UPDATES_BEFORE_UNSEALING) : 0;
+        groups.getProcess().elected && isKnownUnrequested()
+            ? Math.min(unrequestedCount + 1, UPDATES_BEFORE_UNSEALING)
+            : 0;
     if (!sealIfRequested() && unrequestedCount == UPDATES_BEFORE_UNSEALING) {
       setSealed(false);
     }

@@ -78,6 +78,14 @@ final class SourceAccess {
     }
   }
 
+  /** Call this on the source thread. */
+  void recordDivergence(String cause) {
+    if (divergence == null) {
+      LOGGER.warn("the source differs from its backup: {}", cause);
+      divergence = cause;
+    }
+  }
+
   /** Accepts the source's present history, of which a snapshot has been opened. */
   void clearDivergence() {
     divergence = null;
@@ -94,13 +102,7 @@ final class SourceAccess {
     } catch (SourceTrimmedException e) {
       LOGGER.warn("{}", e.getMessage());
     } catch (SourceDivergedException e) {
-      if (divergence == null) {
-        LOGGER.error(
-            "the source has diverged from its backup, so no cut is saved until 'crosscut reseed':"
-                + " {}",
-            e.getMessage());
-        divergence = String.valueOf(e.getMessage());
-      }
+      recordDivergence(String.valueOf(e.getMessage()));
     }
     return Optional.empty();
   }

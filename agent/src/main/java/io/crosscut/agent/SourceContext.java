@@ -8,8 +8,6 @@ import io.crosscut.core.source.Source;
 
 /**
  * What the parts of an active agent share. Only tasks of {@code access} use the source and journal.
- *
- * @param knownIntact {@link Source#isKnownIntact} when this process became active
  */
 record SourceContext(
     Platform platform,
@@ -18,9 +16,8 @@ record SourceContext(
     Source source,
     MarkerJournal journal,
     SourceAccess access,
-    ClusterProgress progress,
-    boolean knownIntact) {
+    ClusterProgress progress) {
   HistoryGuard createGuard() {
-    return new HistoryGuard(source, journal, knownIntact);
+    return new HistoryGuard(source, journal);
   }
 }

@@ -20,6 +20,7 @@ import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.protocol.ShippingProtocol.Inventory;
 import io.crosscut.core.protocol.ShippingProtocol.TimelineSealed;
+import io.crosscut.core.protocol.WriterProtocol.IdentifyProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,7 @@ final class StandbyLink {
   }
 
   private static final int DATA_CONNECTION_COUNT = 4;
-  private static final long MAX_QUEUED_CONTROL_BYTES = 1024;
+  private static final long MAX_QUEUED_CONTROL_BYTES = 4 << 10;
   private static final long ROUND_TRIP_MAX_AGE_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
@@ -61,6 +62,8 @@ final class StandbyLink {
   private static final int DELAY_DECAY_DIVISOR = 4;
 
   private final Clock clock;
+  private final AgentProcess process;
+  private final Ballot ballot = new Ballot();
   private final Dialer controlDialer;
   private final List<Dialer> dataDialers = new ArrayList<>();
   private final StripeSelector<Dialer> dataSelector;
@@ -76,7 +79,11 @@ final class StandbyLink {
   private long recentDelayNanos;
   private boolean timelineSealed;
 
-  StandbyLink(Platform platform, Endpoint standby, Hello hello) {
+  /** A data connection has opened since the last acknowledgement. */
+  private boolean hasUnconfirmedConnection;
+
+  StandbyLink(Platform platform, Endpoint standby, Hello hello, AgentProcess process) {
+    this.process = process;
     this.clock = platform.clock();
     deliveredAtNanos = clock.getMonotonicNanos();
     controlDialer = new Dialer(platform, standby, hello, new ControlListener());
@@ -101,6 +108,22 @@ final class StandbyLink {
   void close() {
     controlDialer.close();
     dataDialers.forEach(Dialer::close);
+  }
+
+  Ballot getBallot() {
+    return ballot;
+  }
+
+  /**
+   * Returns whether this process may send frames to the node (rule 18). The node acknowledges a
+   * base only to the process with its vote. A clone of the writer's memory has the writer's id and
+   * ballots, but not its control connection, so a new data connection waits for an acknowledgement.
+   */
+  boolean isWritable() {
+    return process.elected
+        && acknowledgement != null
+        && !hasUnconfirmedConnection
+        && (ballot.isGranted() || acknowledgement.sequence().isBase());
   }
 
   List<Dialer> getDataDialers() {
@@ -227,6 +250,7 @@ final class StandbyLink {
     /** The node acknowledges nothing on a connection until it has a report. */
     @Override
     public void onConnected() {
+      controlDialer.send(new IdentifyProcess(process.id));
       if (lastReport != null) {
         controlDialer.send(lastReport);
       }
@@ -238,6 +262,7 @@ final class StandbyLink {
           && (sequence == null || sequence.equals(received.sequence()))) {
         boolean first = acknowledgement == null;
         acknowledgement = received;
+        hasUnconfirmedConnection = false;
         partialSets = received.inventory().indexPartialSets();
         acknowledgedAtNanos = clock.getMonotonicNanos();
         if (silenceNanos > OUTAGE_NANOS) {
@@ -250,12 +275,15 @@ final class StandbyLink {
         listener.onDeltas(deltas);
       } else if (message instanceof TimelineSealed) {
         timelineSealed = true;
+      } else {
+        ballot.onMessage(message);
       }
     }
 
     @Override
     public void onDisconnected() {
       forgetAcknowledgement();
+      ballot.onDisconnected();
     }
   }
 
@@ -264,6 +292,12 @@ final class StandbyLink {
 
     DataListener(int index) {
       this.index = index;
+    }
+
+    @Override
+    public void onConnected() {
+      hasUnconfirmedConnection = true;
+      dataDialers.get(index).send(new IdentifyProcess(process.id));
     }
 
     @Override

@@ -7,9 +7,11 @@ import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.StorageReport;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
+import io.crosscut.core.protocol.ShippingProtocol.RefusedCopy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +48,10 @@ public record ClusterStatus(
     /** The newest cut is under one second old, and every node works. */
     @JsonProperty("healthy")
     HEALTHY,
-    /** The newest cut is under one second old, but a node is down or catching up. */
+    /**
+     * The newest cut is under one second old, but a node is down or catching up, or a copy of a
+     * source is running.
+     */
     @JsonProperty("degraded")
     DEGRADED,
     /** The newest cut is not proven to be under one second old. */
@@ -117,6 +122,7 @@ public record ClusterStatus(
    * @param backlogMs the duration of the ended epochs that the agent has yet to send; null if it
    *     does not report
    * @param blocking whether its streams are among the blocking ones
+   * @param refusedCopies the clones and second agents that are running
    */
   public record SourceStatus(
       String name,
@@ -128,7 +134,13 @@ public record ClusterStatus(
       long sentBytesPerS,
       boolean blocking,
       boolean diverged,
-      List<String> streams) {}
+      List<RefusedCopy> refusedCopies,
+      List<String> streams) {
+    /** The JSON of version 1.0.0 has no {@code refused_copies}. */
+    public SourceStatus {
+      refusedCopies = Objects.requireNonNullElse(refusedCopies, List.of());
+    }
+  }
 
   /** A replica group, and how many of its nodes answer and store new data. A cut needs two. */
   public record GroupStatus(int group, int storingNodeCount) {}

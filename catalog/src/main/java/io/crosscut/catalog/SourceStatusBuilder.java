@@ -7,9 +7,11 @@ import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.protocol.CatalogProtocol.SourceReport;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
+import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.core.topology.Placement;
 import io.crosscut.core.topology.SourceHistory;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Combines what the working standbys report about one source. */
 final class SourceStatusBuilder {
+  /** A standby that does not hear the writer passes on the report of a copy. */
+  private static final Comparator<AgentReport> REPORT_ORDER =
+      Comparator.comparing(
+              (AgentReport report) ->
+                  report.state() != AgentState.REFUSED && report.state() != AgentState.OUTVOTED)
+          .thenComparingLong(AgentReport::markerEpoch);
+
   private final SourceHistory history;
   private final Map<Integer, List<IntervalSet>> heldEpochsByGroup = new HashMap<>();
   private @Nullable AgentReport agent;
@@ -33,7 +42,7 @@ final class SourceStatusBuilder {
     heldEpochsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(report.heldEpochs());
     chainBroken |= report.chainBroken();
     AgentReport reported = report.agent();
-    if (reported != null && (agent == null || reported.markerEpoch() > agent.markerEpoch())) {
+    if (reported != null && (agent == null || REPORT_ORDER.compare(reported, agent) > 0)) {
       agent = reported;
       sentBytesPerS = report.sentBytesPerS();
     }
@@ -86,6 +95,7 @@ final class SourceStatusBuilder {
         sentBytesPerS,
         blocking,
         findDivergence().isPresent(),
+        agent == null ? List.of() : agent.refusedCopies(),
         history.definition().streams());
   }
 
@@ -106,7 +116,7 @@ final class SourceStatusBuilder {
 
   Optional<String> findDivergence() {
     if (history.state() == SourceHistory.State.DIVERGED) {
-      return Optional.of(history.breaks().getLast().detail());
+      return history.findCurrentBreak().map(HistoryBreak::detail);
     }
     if (chainBroken) {
       return Optional.of("its hash chain does not continue the stored one");
@@ -130,7 +140,9 @@ final class SourceStatusBuilder {
       case EPOCH_NOT_ANNOUNCED ->
           source + " shows an epoch that no coordinator has announced to its agent";
       case RESUMING ->
-          "the agent of " + source + " waits for two standbys to tell it where to resume";
+          "the agent of "
+              + source
+              + " waits for two standbys to elect it and tell it where to resume";
       case NOT_IN_TOPOLOGY ->
           "the agent of "
               + source
@@ -139,7 +151,7 @@ final class SourceStatusBuilder {
           "the agent of "
               + source
               + " must seed it, and waits for two standbys and the coordinators";
-      case DIVERGED, SPARE -> agent.detail();
+      case DIVERGED, SPARE, OUTVOTED, REFUSED -> agent.detail();
       case SHIPPING ->
           agent.markerEpoch() < nextEpoch
               ? "no coordinator has announced epoch "

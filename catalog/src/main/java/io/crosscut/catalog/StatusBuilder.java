@@ -140,7 +140,9 @@ final class StatusBuilder {
     if (ageMs == null || ageMs >= AgeHistory.STALE_AGE_MS) {
       return State.STALE;
     }
-    return reading.confirmed() && nodes.stream().allMatch(NodeStatus::isWorking)
+    return reading.confirmed()
+            && nodes.stream().allMatch(NodeStatus::isWorking)
+            && sources.stream().allMatch(source -> source.refusedCopies().isEmpty())
         ? State.HEALTHY
         : State.DEGRADED;
   }

@@ -246,7 +246,7 @@ class StatusBuilderTest {
   }
 
   private static AgentReport createAgentReport(AgentState state, String detail, long sendingEpoch) {
-    return new AgentReport(state, detail, 30, sendingEpoch, 0, 0, 0, null, List.of());
+    return new AgentReport(state, detail, 30, sendingEpoch, 0, 0, 0, null, List.of(), List.of());
   }
 
   private void addReports(int nodeCount, Consumer<ReportBuilder> customizer) {

@@ -10,6 +10,8 @@ import io.crosscut.core.platform.Disk;
 import io.crosscut.monitor.NodeMonitor;
 import io.crosscut.standins.StandinSource;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import picocli.CommandLine.Command;
 
 /** {@code crosscut agent}. */
@@ -21,13 +23,15 @@ final class AgentCommand extends NodeCommand {
   Throwable runNode(ClusterConfig config, Clock clock, Disk disk) throws IOException {
     NodeMonitor monitor = new NodeMonitor(config, name);
     StandinSource source = StandinSource.open(config, config.getAgent(name).source(), clock, disk);
+    // InetAddress would wait for DNS.
+    String hostName = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
     AgentWatchdog watchdog = new AgentWatchdog(config, name);
     return runEventLoop(
         clock,
         disk,
         monitor,
         platform -> {
-          Agent agent = Agent.start(platform, config, name, source);
+          Agent agent = Agent.start(platform, config, name, hostName, source);
           watchdog.start(platform.loop(), agent);
           SpareWarmUp.scheduleWarmUp(platform.loop(), agent);
           monitor.observeAgent(platform.loop(), agent::createReport);

@@ -13,10 +13,8 @@ import io.crosscut.core.protocol.EpochProtocol.EpochsOpened;
 import io.crosscut.core.protocol.EpochProtocol.QueryEpoch;
 import io.crosscut.core.protocol.EpochProtocol.RequestPromise;
 import io.crosscut.core.protocol.EpochProtocol.SubscribeEpochs;
-import io.crosscut.core.protocol.EpochProtocol.UnshippedMarker;
 import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.protocol.Message;
-import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 import io.crosscut.core.protocol.TopologyProtocol;
 import io.crosscut.core.protocol.TopologyProtocol.ChangeTopology;
 import io.crosscut.core.protocol.TopologyProtocol.TopologyUpdate;
@@ -69,7 +67,7 @@ final class AgentSubscriptions {
   private final SequencedSet<Subscription> newerSubscriptions = new LinkedHashSet<>();
 
   private final Map<String, SourceHistory> admittedSourcesByAgent = new HashMap<>();
-  private final Map<String, NewestMarker> unshippedMarkersByAgent = new HashMap<>();
+
   private CoordinatorState state = CoordinatorState.INITIAL;
   private Optional<TopologyPatch> lastPatch = Optional.empty();
   private Topology shownTopology = Topology.NONE;
@@ -189,9 +187,6 @@ final class AgentSubscriptions {
     private @Nullable EpochKeyStored storedKey;
     private @Nullable EpochKey sentKey;
 
-    /** What the agent had reported before this connection; null once it is sent. */
-    private @Nullable NewestMarker earlierMarker;
-
     private TopologyVersion storedVersion = Topology.NONE.getVersion();
     private Topology sentTopology = Topology.NONE;
     private long sentIncarnation;
@@ -202,7 +197,6 @@ final class AgentSubscriptions {
     Subscription(String agent, Connection connection) {
       this.agent = agent;
       this.connection = connection;
-      earlierMarker = unshippedMarkersByAgent.get(agent);
     }
 
     @Override
@@ -218,8 +212,7 @@ final class AgentSubscriptions {
         case TopologyUpdate(Topology topology) -> showTopology(topology);
         case ChangeTopology(TopologyChange change) when permitsChange(change) ->
             listener.onChangeRequest(change, connection);
-        case UnshippedMarker(NewestMarker marker) ->
-            unshippedMarkersByAgent.merge(agent, marker, NewestMarker::getMaximum);
+
         case EpochKeyStored stored -> storedKey = stored;
         case QueryEpoch(long epoch) -> listener.onEpochQuery(epoch, connection);
         default -> {}
@@ -302,10 +295,6 @@ final class AgentSubscriptions {
       if (!queueFull) {
         pushKey();
         pushTopology();
-        if (earlierMarker != null) {
-          connection.send(new UnshippedMarker(earlierMarker));
-          earlierMarker = null;
-        }
       }
       if (!queueFull && sentEpoch < state.getLastEpoch()) {
         List<EpochRecord> records = state.history().listRecords(sentEpoch + 1);

@@ -15,9 +15,11 @@ import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
+import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 import io.crosscut.core.storage.DataDirectory;
 import io.crosscut.core.topology.Topology;
 import io.crosscut.core.topology.TopologyChange;
+import io.crosscut.core.writer.WriterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Locale;
@@ -38,6 +40,7 @@ public final class Coordinator implements Closeable {
   private final ClusterConfig config;
   private final Closeable directoryLock;
   private final AgentSubscriptions agents;
+  private final WriterRegistry writers;
   private final StandbyLinks standbys;
   private final GroupMember<CoordinatorState> member;
   private final OperatorSessions operators;
@@ -52,6 +55,7 @@ public final class Coordinator implements Closeable {
     directoryLock =
         DataDirectory.lock(platform.disk(), node.dataDirectory(), config.getIdentity(node));
     agents = new AgentSubscriptions(platform.loop(), config.getTimeline(), new AgentListener());
+    writers = new WriterRegistry(platform.clock(), _ -> NewestMarker.NONE);
     operators = new OperatorSessions(this::submitChange);
     standbys = new StandbyLinks(platform, config, self);
     Map<String, Address> peers =
@@ -105,7 +109,11 @@ public final class Coordinator implements Closeable {
   private Optional<Acceptor.Session> openSession(Hello peer, Connection connection) {
     return switch (peer.role()) {
       case COORDINATOR -> member.openSession(peer.name(), connection);
-      case AGENT -> Optional.of(agents.openSession(peer.name(), connection));
+      case AGENT ->
+          Optional.of(
+              writers
+                  .openMember(peer, connection)
+                  .wrapSession(agents.openSession(peer.name(), connection)));
       case OPERATOR -> Optional.of(operators.openSession(connection));
       default -> Optional.empty();
     };

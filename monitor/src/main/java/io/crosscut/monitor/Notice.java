@@ -7,6 +7,7 @@ import io.crosscut.catalog.ClusterStatus;
 import io.crosscut.catalog.ClusterStatus.NodeStatus;
 import io.crosscut.catalog.ClusterStatus.PromotionStatus;
 import io.crosscut.catalog.ClusterStatus.SourceStatus;
+import io.crosscut.core.protocol.ShippingProtocol.RefusedCopy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ record Notice(Severity severity, String label, String text) {
   }
 
   private static final int MAX_BLOCKING_REASONS = 3;
+  private static final int MAX_COPIES = 3;
 
   /** Returns a bounded number of notices, the most urgent first. */
   static List<Notice> listNotices(ClusterStatus status) {
@@ -45,6 +47,13 @@ record Notice(Severity severity, String label, String text) {
     if (!status.state().isFresh()) {
       notices.addAll(listBlockingNotices(status));
     }
+    status.sources().stream()
+        .flatMap(
+            source ->
+                source.refusedCopies().stream().map(copy -> describeCopy(source.name(), copy)))
+        .sorted(Comparator.comparing(Notice::severity))
+        .limit(MAX_COPIES)
+        .forEach(notices::add);
     if (status.newerCutsMayExist()) {
       notices.add(
           new Notice(
@@ -115,6 +124,18 @@ record Notice(Severity severity, String label, String text) {
                           + source.targetGroup())));
     }
     return notices;
+  }
+
+  private static Notice describeCopy(String source, RefusedCopy copy) {
+    String text = "a second agent of " + source + " on " + copy.location() + " is refused";
+    return copy.hasOwnWrites()
+        ? new Notice(
+            Severity.CRITICAL,
+            "Copy",
+            text
+                + ", and its service has accepted writes that are in no cut; stop it, or if it is"
+                + " production, stop the other host and restart this agent")
+        : new Notice(Severity.WARNING, "Copy", text + "; stop it");
   }
 
   private static String describePromotion(PromotionStatus promotion, long savedEpoch) {

@@ -52,7 +52,8 @@ class NodeMonitorTest {
     try (ServerSocket _ = occupyAddress(first);
         ServerSocket secondSocket = occupyAddress(second);
         NodeMonitor monitor = new NodeMonitor(createConfig(1, first), "agent-0")) {
-      AgentReport report = new AgentReport(AgentState.SPARE, "", 0, 0, 0, 0, 42, null, List.of());
+      AgentReport report =
+          new AgentReport(AgentState.SPARE, "", 0, 0, 0, 0, 42, null, List.of(), List.of());
       monitor.observeAgent(Runnable::run, () -> report);
       // The first attempt to listen finds both ports busy.
       Thread.sleep(3000);

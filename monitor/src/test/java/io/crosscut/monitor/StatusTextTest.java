@@ -47,6 +47,7 @@ class StatusTextTest {
               0,
               true,
               false,
+              List.of(),
               streams));
       streams.forEach(stream -> blockingStreams.add(new BlockingStream(stream, reason)));
     }

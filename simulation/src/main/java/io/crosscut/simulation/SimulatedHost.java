@@ -60,10 +60,20 @@ public final class SimulatedHost {
    * synced, and changes the boot id. The host is unreachable until {@link #startProcess}.
    */
   public void losePower() {
+    haltProcesses();
+    clock.startBoot();
+  }
+
+  /** Acts like {@link #rollBackDisk}, but keeps the boot id, as a snapshot with memory does. */
+  public void rollBackWithinBoot(SimulatedDisk.Snapshot snapshot) {
+    haltProcesses();
+    disk.restoreSnapshot(snapshot);
+  }
+
+  private void haltProcesses() {
     poweredOn = false;
     List.copyOf(processes).forEach(SimulatedProcess::kill);
     disk.losePower();
-    clock.startBoot();
   }
 
   /** Stops all processes and both clocks, as a hypervisor does when it pauses a VM. */

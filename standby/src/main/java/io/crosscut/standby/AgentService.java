@@ -17,9 +17,11 @@ import io.crosscut.core.protocol.ShippingProtocol.AgentState;
 import io.crosscut.core.protocol.ShippingProtocol.DirectFrame;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.protocol.ShippingProtocol.Inventory;
+import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 import io.crosscut.core.protocol.ShippingProtocol.SubscribeBase;
 import io.crosscut.core.protocol.Watermark;
 import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.core.writer.WriterRegistry;
 import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.store.Holdings;
 import java.util.LinkedHashSet;
@@ -51,6 +53,7 @@ final class AgentService {
   private final ReadService readService;
   private final FrameReceiver frameReceiver;
   private final Set<AgentSession> sessions = new LinkedHashSet<>();
+  private final WriterRegistry writers;
   private final LinkScheduler scheduler;
   private long acknowledgementRound;
   private long sealRequestId;
@@ -70,14 +73,25 @@ final class AgentService {
     this.readService = readService;
     this.frameReceiver = frameReceiver;
     this.scheduler = scheduler;
+    writers =
+        new WriterRegistry(
+            platform.clock(),
+            agent ->
+                findSourceOf(agent)
+                    .map(writer.getHoldings()::getNewestMarker)
+                    .orElse(NewestMarker.NONE));
     platform.loop().scheduleRepeatedly(ACKNOWLEDGEMENT_INTERVAL_NANOS, this::sendAcknowledgements);
   }
 
-  /** Admits any agent of the timeline. It can ship once the topology gives it a source. */
+  /** Admits any agent of the timeline. It can ship once it has a source and this node's vote. */
   Acceptor.Session openSession(Hello agent, Connection connection) {
     AgentSession session = new AgentSession(agent, connection);
     sessions.add(session);
-    return session;
+    return session.member.wrapSession(session);
+  }
+
+  private Optional<SourceHistory> findSourceOf(Hello agent) {
+    return writer.getView().findSourceOfAgent(agent.timeline(), agent.name());
   }
 
   /** Returns the recent reports, by agent name. */
@@ -116,8 +130,10 @@ final class AgentService {
         session.connection.close();
       } else if (session.subscribed
           && (includeSpares || !session.spare)
+          && (session.subscribedBase == null || session.member.mayWrite())
           && session.connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
-        session.findSource().ifPresent(source -> session.sendAcknowledgement(source, schedule));
+        findSourceOf(session.agent)
+            .ifPresent(source -> session.sendAcknowledgement(source, schedule));
       }
     }
   }
@@ -125,6 +141,7 @@ final class AgentService {
   private final class AgentSession implements Acceptor.Session {
     final Hello agent;
     final Connection connection;
+    final WriterRegistry.Member member;
     boolean subscribed;
     boolean spare;
     private boolean seeding;
@@ -133,14 +150,11 @@ final class AgentService {
     AgentSession(Hello agent, Connection connection) {
       this.agent = agent;
       this.connection = connection;
+      member = writers.openMember(agent, connection);
     }
 
     boolean isFenced() {
       return agent.timeline() < writer.getTimeline();
-    }
-
-    Optional<SourceHistory> findSource() {
-      return writer.getView().findSourceOfAgent(agent.timeline(), agent.name());
     }
 
     void sendAcknowledgement(SourceHistory source, LinkScheduler.Schedule schedule) {
@@ -176,15 +190,15 @@ final class AgentService {
     @Override
     public void onMessage(Message message) {
       switch (message) {
-        case Frame frame when ownsSequence(frame.sequence()) ->
+        case Frame frame when member.mayWrite() && ownsSequence(frame.sequence()) ->
             frameReceiver.acceptFrame(frame, true);
-        case DirectFrame(Frame frame) when ownsSequence(frame.sequence()) ->
+        case DirectFrame(Frame frame) when member.mayWrite() && ownsSequence(frame.sequence()) ->
             frameReceiver.acceptFrame(frame, false);
         case AgentReport report -> {
           subscribed = true;
           spare = report.state() == AgentState.SPARE;
           seeding = report.seeding() != null;
-          if (!spare) {
+          if (!spare && !member.isOutvoted()) {
             scheduler.addReport(agent.name(), report);
           }
         }
@@ -206,7 +220,7 @@ final class AgentService {
 
     private boolean ownsSequence(SequenceId sequence) {
       return !isFenced()
-          && findSource()
+          && findSourceOf(agent)
               .filter(source -> source.hasIdentity(sequence.timeline(), sequence.source()))
               .isPresent();
     }

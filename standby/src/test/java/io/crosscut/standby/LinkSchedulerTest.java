@@ -112,6 +112,7 @@ final class LinkSchedulerTest {
               MILLISECONDS.toNanos(sender.roundTripMs),
               sender.sentBytes,
               null,
+              List.of(),
               List.of()));
     }
     return scheduler.updateSchedule(List.of(objects.name, database.name));

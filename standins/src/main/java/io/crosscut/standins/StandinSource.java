@@ -141,10 +141,9 @@ public final class StandinSource implements Source {
     getLog().admitStreams(streamCount, firstEpoch);
   }
 
-  /** The control block lasts for one boot, and a service that loses records says so there. */
   @Override
-  public boolean isKnownIntact() {
-    return getLog().hasRetainPosition() && !getLog().isDiverged();
+  public MarkerProgress readMarkerProgress() throws IOException {
+    return getLog().readMarkerProgress();
   }
 
   @Override
@@ -190,6 +189,16 @@ public final class StandinSource implements Source {
               + "; restart that stand-in and its agent");
     }
     return getLog().placeMarkers(firstEpoch, lastEpoch, previous);
+  }
+
+  /** All streams share one log, so one entry suffices. */
+  @Override
+  public Marker readTail() throws IOException {
+    long position = getLog().getCommittedPosition();
+    return new Marker(
+        0,
+        new long[] {position},
+        new long[] {getLog().createMarker(0, position).fingerprints()[0]});
   }
 
   @Override

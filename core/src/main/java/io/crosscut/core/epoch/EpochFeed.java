@@ -16,11 +16,9 @@ import io.crosscut.core.protocol.EpochProtocol.EpochsOpened;
 import io.crosscut.core.protocol.EpochProtocol.QueryEpoch;
 import io.crosscut.core.protocol.EpochProtocol.RequestPromise;
 import io.crosscut.core.protocol.EpochProtocol.SubscribeEpochs;
-import io.crosscut.core.protocol.EpochProtocol.UnshippedMarker;
 import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
-import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 import io.crosscut.core.protocol.TopologyProtocol.ChangeRefused;
 import io.crosscut.core.protocol.TopologyProtocol.ChangeTopology;
 import io.crosscut.core.protocol.TopologyProtocol.PatchTopology;
@@ -67,11 +65,6 @@ public final class EpochFeed {
 
     /** Receives each record once, in order. Those that no coordinator has are omitted. */
     void onRecords(List<EpochRecord> records);
-
-    /**
-     * Receives the argument of an earlier {@link #reportMarker}, before that coordinator's records.
-     */
-    default void onReportedMarker(NewestMarker marker) {}
   }
 
   /** The content of the file {@value #FILE_NAME} in the agent's data directory. */
@@ -129,11 +122,6 @@ public final class EpochFeed {
   /** Sends {@code change} once. Repeat it until a topology shows the result. */
   public void sendChange(TopologyChange change) {
     broadcastMessage(new ChangeTopology(change));
-  }
-
-  /** See {@link UnshippedMarker}. */
-  public void reportMarker(NewestMarker marker) {
-    broadcastMessage(new UnshippedMarker(marker));
   }
 
   /** Asks the leader whether it has opened {@code sourceEpoch}, unless that is already known. */
@@ -331,8 +319,7 @@ public final class EpochFeed {
         case PatchTopology(TopologyPatch patch) -> acceptPatch(patch);
         case RequestTopology() -> sendWhenDurable(new TopologyUpdate(state.topology));
         case EpochsOpened(List<EpochRecord> records) -> acceptRecords(records);
-        case UnshippedMarker(NewestMarker marker) ->
-            storeState(state, () -> listener.onReportedMarker(marker));
+
         case EpochKeyCommitted(EpochKey key) -> acceptKey(key);
         case EpochNotOpened(long epoch) -> reportUnopenedEpoch(epoch);
         case ChangeRefused(String reason) ->

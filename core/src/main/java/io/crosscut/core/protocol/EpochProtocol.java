@@ -24,13 +24,6 @@ public sealed interface EpochProtocol extends Message {
    */
   record RequestPromise(long incarnation) implements EpochProtocol {}
 
-  /**
-   * From an agent: its newest durable marker, while no standby has a recent one. A coordinator
-   * keeps it in memory, and returns it before the first record on the agent's later connections, so
-   * that it exposes an old disk (rule 12).
-   */
-  record UnshippedMarker(ShippingProtocol.NewestMarker marker) implements EpochProtocol {}
-
   /** From a coordinator, before any topology or record that is committed with or after it. */
   record EpochKeyCommitted(EpochKey key) implements EpochProtocol {}
 

@@ -10,6 +10,7 @@ public sealed interface Message
         EpochProtocol,
         TopologyProtocol,
         ShippingProtocol,
+        WriterProtocol,
         ReplicationProtocol,
         GroupProtocol,
         CatalogProtocol,

@@ -122,6 +122,13 @@ public sealed interface ShippingProtocol extends Message {
   /** How much of a snapshot an agent has sent, before compression. The total is an estimate. */
   record SeedProgress(long sentBytes, long totalBytes) {}
 
+  /**
+   * A clone, an image or a second agent that runs beside a source's writer (rule 18).
+   *
+   * @param hasOwnWrites its service has accepted writes that the writer's lacks
+   */
+  record RefusedCopy(String location, boolean hasOwnWrites) {}
+
   /** What an agent is doing. */
   enum AgentState {
     SHIPPING,
@@ -139,6 +146,12 @@ public sealed interface ShippingProtocol extends Message {
     EPOCH_NOT_ANNOUNCED,
     /** The agent has not yet learned from two standbys where to resume. */
     RESUMING,
+    /** Another running process has a better claim to be the source's writer. */
+    OUTVOTED,
+    /**
+     * The process is a copy of the source's writer, or its configuration contradicts the topology.
+     */
+    REFUSED,
     /** The source's history differs from the backup's. */
     DIVERGED
   }
@@ -146,7 +159,7 @@ public sealed interface ShippingProtocol extends Message {
   /**
    * From an agent to every standby, periodically.
    *
-   * @param detail the cause of a divergence, otherwise empty
+   * @param detail the cause of a divergence or a refusal, otherwise empty
    * @param markerEpoch the newest durable marker
    * @param sendingEpoch the oldest delta that is not completely sent
    * @param unopenedEpoch the last epoch that the source showed before it was opened, or 0
@@ -161,6 +174,7 @@ public sealed interface ShippingProtocol extends Message {
       long roundTripNanos,
       long sentBytes,
       @Nullable SeedProgress seeding,
-      List<Long> sealRequestIds)
+      List<Long> sealRequestIds,
+      List<RefusedCopy> refusedCopies)
       implements ShippingProtocol {}
 }

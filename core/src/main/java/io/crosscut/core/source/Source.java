@@ -20,17 +20,31 @@ public interface Source extends Closeable {
   record Upload(UUID blobId, long writtenBytes) {}
 
   /**
+   * The greatest arguments of {@link #placeMarkers} in the service's present history; 0 if unknown.
+   *
+   * @param journaledEpoch the epoch of {@code previous}, which the agent had made durable
+   * @param placedEpoch {@code lastEpoch}
+   */
+  record MarkerProgress(long journaledEpoch, long placedEpoch) {
+    public static final MarkerProgress NONE = new MarkerProgress(0, 0);
+
+    public MarkerProgress getMaximum(MarkerProgress other) {
+      return new MarkerProgress(
+          Math.max(journaledEpoch, other.journaledEpoch), Math.max(placedEpoch, other.placedEpoch));
+    }
+  }
+
+  /**
    * Returns whether committed positions are known. They are unknown from a reboot until the service
    * has recovered its log. The other methods may be called only after this returned true.
    */
   boolean isReady() throws IOException;
 
   /**
-   * Returns whether the source itself can tell that it has lost no record and lowered no epoch
-   * since some agent last called {@link #retainFrom}. The loss of the agent's journal is then no
-   * break.
+   * Returns what the service's own storage says about the calls of {@link #placeMarkers}. It tells
+   * the loss of the agent's journal, which is no break, from a rollback of the whole host.
    */
-  boolean isKnownIntact() throws IOException;
+  MarkerProgress readMarkerProgress() throws IOException;
 
   /**
    * Raises {@code open_epoch} to at least {@code firstEpoch}, and then lets the service accept
@@ -64,6 +78,12 @@ public interface Source extends Closeable {
   default Marker placeMarker(long epoch, @Nullable Marker previous) throws IOException {
     return placeMarkers(epoch, epoch, previous).getFirst();
   }
+
+  /**
+   * Returns the end of the committed log, in a form that only {@link #verifyMarker} takes. Its
+   * first position grows with the log. Ends no epoch.
+   */
+  Marker readTail() throws IOException;
 
   /** Returns the greatest epoch that is open at the source or that a committed record carries. */
   long getHighestEpoch() throws IOException;

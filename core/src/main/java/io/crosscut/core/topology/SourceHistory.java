@@ -6,12 +6,15 @@ import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.topology.TopologyChange.FinishMove;
 import io.crosscut.core.topology.TopologyChange.ReportBreak;
+import io.crosscut.core.topology.TopologyChange.ReportCopy;
 import io.crosscut.core.topology.TopologyChange.RequestReseed;
 import io.crosscut.core.topology.TopologyChange.SourceChange;
 import io.crosscut.core.topology.TopologyChange.SourceDefinition;
 import io.crosscut.core.topology.TopologyChange.StartGeneration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -100,7 +103,20 @@ public record SourceHistory(
   }
 
   public boolean isCurrentGenerationBroken() {
-    return !breaks.isEmpty() && breaks.getLast().generation() == generations.getLast().firstEpoch();
+    return findCurrentBreak().isPresent();
+  }
+
+  /** Returns the break that has ended the newest generation. */
+  public Optional<HistoryBreak> findCurrentBreak() {
+    return breaks.stream()
+        .filter(loss -> loss.generation() == generations.getLast().firstEpoch())
+        .findFirst();
+  }
+
+  public Optional<HistoryBreak> findCopyBreak(String detail) {
+    return breaks.stream()
+        .filter(loss -> loss.isFromCopy() && loss.detail().equals(detail))
+        .findFirst();
   }
 
   public boolean hasIdentity(int sourceTimeline, String name) {
@@ -166,11 +182,37 @@ public record SourceHistory(
                           report.lastClosedEpoch(),
                           report.detail())),
                   State.DIVERGED);
+      case ReportCopy report -> addCopyBreak(report, epoch);
       case RequestReseed request ->
           isCurrentGenerationBroken() && !request.acceptsBreak()
               ? this
               : addEvents(List.of(), List.of(), State.RESEED_REQUESTED);
     };
+  }
+
+  /** A renewed break keeps its {@code lastClosedEpoch}, which precedes the copy's first write. */
+  private SourceHistory addCopyBreak(ReportCopy report, long epoch) {
+    Optional<HistoryBreak> earlier = findCopyBreak(report.detail());
+    if (earlier.map(HistoryBreak::getReportEpoch).orElse(0L) != report.replacedEpoch()) {
+      return this;
+    }
+    List<HistoryBreak> changed = new ArrayList<>(breaks);
+    earlier.ifPresent(changed::remove);
+    changed.add(
+        new HistoryBreak(
+            getName(),
+            -epoch,
+            earlier.map(HistoryBreak::lastClosedEpoch).orElse(report.lastClosedEpoch()),
+            report.detail()));
+    return new SourceHistory(
+        timeline,
+        definition,
+        agent,
+        streamFirstEpochs,
+        generations,
+        List.copyOf(changed),
+        state,
+        placement);
   }
 
   private SourceHistory addEvents(

@@ -61,6 +61,16 @@ public sealed interface TopologyChange {
       implements SourceChange {}
 
   /**
+   * From the source's agent: a refused copy has accepted writes. Adds a {@link HistoryBreak} with
+   * {@code detail}, or renews it.
+   *
+   * @param replacedEpoch the {@link HistoryBreak#getReportEpoch} of the break to renew, or 0
+   */
+  record ReportCopy(
+      String source, long generation, long lastClosedEpoch, String detail, long replacedEpoch)
+      implements SourceChange {}
+
+  /**
    * From an operator only: makes the agent start a generation.
    *
    * @param acceptsBreak false if the operator saw no break in {@code generation}, so that a delayed

@@ -363,7 +363,7 @@ public final class CommitLog implements Closeable {
    * Returns an epoch at or above that of every marker which the agent has journaled or still can.
    */
   private long readLastMarkerEpoch(ClusterConfig config, String name) throws IOException {
-    long placedEpoch = new PlacedEpochFile(disk, dataDirectory).readEpoch();
+    long placedEpoch = new PlacedEpochFile(disk, dataDirectory).readProgress().placedEpoch();
     Optional<AgentConfig> agent = config.findAgentOf(name);
     try {
       // The journal adds the markers of an agent of version 1.0.0, and of an old data directory.

@@ -41,8 +41,8 @@ public interface ControlBlock {
     SEALED,
     /** 1 from before the service's check of {@code SEALED} until it has published its records. */
     WRITING,
-    /** 1 once an agent has stored {@code RETAIN_FROM}, for which 0 is a valid position. */
-    RETAIN_FROM_STORED,
+    /** Keeps the offsets of the later fields. */
+    UNUSED,
     /** The position of the newest announced cut plus 1; 0 until an agent has stored it. */
     SAVED_POSITION,
     /**

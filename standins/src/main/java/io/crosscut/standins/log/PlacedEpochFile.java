@@ -3,6 +3,7 @@ package io.crosscut.standins.log;
 import io.crosscut.core.codec.Hashes;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.DiskFile;
+import io.crosscut.core.source.Source.MarkerProgress;
 import io.crosscut.core.storage.FileFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,12 +12,13 @@ import java.nio.file.Path;
 
 /**
  * The greatest epoch of any marker in a service's log, above which a new control block starts (rule
- * 6). The agent stores it in the service's data directory, so that the service needs no file of the
- * agent. It has two copies, of which a torn write or a damaged byte leaves one valid.
+ * 6), and the greatest that the agent had journaled by then. The agent stores them in the service's
+ * data directory, so that the service needs no file of the agent. It has two copies, of which a
+ * torn write or a damaged byte leaves one valid.
  */
 final class PlacedEpochFile {
   private static final FileFormat FORMAT = new FileFormat("XPLE", 2);
-  private static final int COPY_BYTES = FileFormat.HEADER_BYTES + Long.BYTES + Integer.BYTES;
+  private static final int COPY_BYTES = FileFormat.HEADER_BYTES + 2 * Long.BYTES + Integer.BYTES;
   private static final int FILE_BYTES = 2 * COPY_BYTES;
 
   private final Disk disk;
@@ -30,11 +32,11 @@ final class PlacedEpochFile {
     path = dataDirectory.resolve("placed-epoch");
   }
 
-  /** Durably stores the maximum of {@code epoch} and the stored epoch. */
-  void raiseEpoch(long epoch) throws IOException {
+  /** Durably stores the maximum of {@code progress} and the stored value. */
+  void raiseProgress(MarkerProgress progress) throws IOException {
     try (DiskFile file = disk.openForWriting(path)) {
       isNameDurable &= file.getSize() > 0;
-      ByteBuffer copy = encodeCopy(Math.max(epoch, readEpoch(file)));
+      ByteBuffer copy = encodeCopy(progress.getMaximum(readProgress(file)));
       file.write(ByteBuffer.allocate(FILE_BYTES).put(copy.duplicate()).put(copy).flip(), 0);
       file.sync();
     }
@@ -44,30 +46,36 @@ final class PlacedEpochFile {
     }
   }
 
-  /** Returns 0 if no {@link #raiseEpoch} has completed. */
-  long readEpoch() throws IOException {
+  /** Returns zeros if no {@link #raiseProgress} has completed. */
+  MarkerProgress readProgress() throws IOException {
     try (DiskFile file = disk.openForReading(path)) {
-      return readEpoch(file);
+      return readProgress(file);
     } catch (NoSuchFileException absent) {
-      return 0;
+      return MarkerProgress.NONE;
     }
   }
 
-  private static long readEpoch(DiskFile file) throws IOException {
+  private static MarkerProgress readProgress(DiskFile file) throws IOException {
     ByteBuffer content = ByteBuffer.allocate((int) Math.min(file.getSize(), FILE_BYTES));
     file.read(content, 0);
-    long maxEpoch = 0;
+    MarkerProgress maximum = MarkerProgress.NONE;
     for (int offset = 0; offset + COPY_BYTES <= content.capacity(); offset += COPY_BYTES) {
-      long epoch = content.getLong(offset + FileFormat.HEADER_BYTES);
-      if (content.slice(offset, COPY_BYTES).equals(encodeCopy(epoch))) {
-        maxEpoch = Math.max(maxEpoch, epoch);
+      int start = offset + FileFormat.HEADER_BYTES;
+      MarkerProgress progress =
+          new MarkerProgress(content.getLong(start), content.getLong(start + Long.BYTES));
+      if (content.slice(offset, COPY_BYTES).equals(encodeCopy(progress))) {
+        maximum = maximum.getMaximum(progress);
       }
     }
-    return maxEpoch;
+    return maximum;
   }
 
-  private static ByteBuffer encodeCopy(long epoch) {
-    ByteBuffer copy = ByteBuffer.allocate(COPY_BYTES).put(FORMAT.encodeHeader()).putLong(epoch);
+  private static ByteBuffer encodeCopy(MarkerProgress progress) {
+    ByteBuffer copy =
+        ByteBuffer.allocate(COPY_BYTES)
+            .put(FORMAT.encodeHeader())
+            .putLong(progress.journaledEpoch())
+            .putLong(progress.placedEpoch());
     return copy.putInt(Hashes.computeCrc32c(copy.array(), 0, copy.position())).flip();
   }
 }

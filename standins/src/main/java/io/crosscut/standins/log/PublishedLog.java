@@ -5,6 +5,7 @@ import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.RecordSink;
+import io.crosscut.core.source.Source.MarkerProgress;
 import io.crosscut.core.source.SourceDivergedException;
 import io.crosscut.core.source.SourceReplacedException;
 import io.crosscut.core.source.SourceTrimmedException;
@@ -58,7 +59,8 @@ public final class PublishedLog implements Closeable {
     }
     // A file in a wiped directory would prevent the service from claiming that directory.
     checkCurrent();
-    placedEpoch.raiseEpoch(lastEpoch);
+    placedEpoch.raiseProgress(
+        new MarkerProgress(previous == null ? 0 : previous.epoch(), lastEpoch));
     // A service that starts with another block after this check reads the epoch above.
     checkCurrent();
     return markers;
@@ -125,25 +127,22 @@ public final class PublishedLog implements Closeable {
     return history.startsWithEmptyState() && observedTrimPosition == 0;
   }
 
-  public boolean isDiverged() {
-    return getHistoryVersion() != control.load(Field.ACCEPTED_HISTORY_VERSION);
-  }
-
   public long getRetainPosition() {
     return control.load(Field.RETAIN_FROM);
   }
 
   public void setRetainPosition(long position) {
     control.store(Field.RETAIN_FROM, position);
-    control.store(Field.RETAIN_FROM_STORED, 1);
   }
 
   public void setSavedPosition(long position) {
     control.store(Field.SAVED_POSITION, position + 1);
   }
 
-  public boolean hasRetainPosition() {
-    return control.load(Field.RETAIN_FROM_STORED) != 0;
+  /** See {@link Source#readMarkerProgress}. */
+  public MarkerProgress readMarkerProgress() throws IOException {
+    checkNotDiverged();
+    return placedEpoch.readProgress();
   }
 
   /** Returns a value that changes whenever the service comes back with another history. */

@@ -22,6 +22,8 @@ import java.util.stream.Stream;
 final class DiskLossFaults {
   private final SimulatedSystem system;
   private final Map<String, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
+  private final Map<ExpectedSource, MemorySnapshot> memorySnapshots = new HashMap<>();
+  private final SourceCopyFaults copies;
   private final Map<String, BooleanSupplier> catalogRepairChecks = new HashMap<>();
   private BooleanSupplier coordinatorRepaired = () -> true;
 
@@ -37,6 +39,10 @@ final class DiskLossFaults {
             node ->
                 snapshots.computeIfAbsent(
                     node.host.getName(), _ -> node.host.getDisk().takeSnapshot()));
+    PrimaryRegion region = system.getPrimary();
+    region.sources.forEach(
+        source -> memorySnapshots.put(source, new MemorySnapshot(region, source)));
+    copies = new SourceCopyFaults(system);
   }
 
   /** Returns false without a change if a standby is still being repaired. */
@@ -128,6 +134,37 @@ final class DiskLossFaults {
     return true;
   }
 
+  /** Returns false without a change unless {@link #isLossDetectable} in the snapshot's boot. */
+  boolean tryRestoreSourceMemory(ExpectedSource source) {
+    MemorySnapshot snapshot = memorySnapshots.get(source);
+    if (snapshot == null || !snapshot.isOfCurrentBoot() || !isLossDetectable(source)) {
+      return false;
+    }
+    try {
+      system.getPrimary().recordBreak(source);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    snapshot.restoreHost();
+    source.rolledBack = true;
+    return true;
+  }
+
+  /** Boots the old disk on a second host. Returns null if that does not apply. */
+  Fault bootSourceImage(ExpectedSource source) {
+    SimulatedDisk.Snapshot disk = snapshots.get(system.getPrimary().getHost(source).getName());
+    return disk != null && isLossDetectable(source) && !source.mayHaveBreak()
+        ? copies.bootImage(source, disk)
+        : null;
+  }
+
+  /** Returns null if that does not apply. */
+  Fault startSecondAgent(ExpectedSource source) {
+    return isLossDetectable(source) && !source.mayHaveBreak()
+        ? copies.startSecondAgent(source)
+        : null;
+  }
+
   /** Flips a bit of a checkpointed frame, unless a standby is still being repaired. */
   boolean tryDamageFrame(SimulatedHost host) {
     if (!system.checker.getGroupOf(host.getName()).isRepaired()) {
@@ -143,10 +180,11 @@ final class DiskLossFaults {
     }
   }
 
-  /** Returns whether the announced cut has the present lineage. Only its markers expose a loss. */
+  /** Returns whether the announced cut has the present lineage, and no copy could replace it. */
   private boolean isLossDetectable(ExpectedSource source) {
     long epoch = system.checker.getAnnouncedEpoch();
-    return system.checker.expected.isInCut(source, epoch)
+    return !copies.hasCopyOf(source)
+        && system.checker.expected.isInCut(source, epoch)
         && system.checker.savedCuts.getContent(epoch).get(source).lineage().lastEpoch
             == Long.MAX_VALUE;
   }

@@ -32,6 +32,7 @@ final class ExpectedSource {
   /** The generations during which a group that stored this source was full. */
   private final Set<Long> fullGenerations = new HashSet<>();
 
+  private final List<ExpectedSource> clones = new ArrayList<>();
   private Lineage lineage;
   private int breakCount;
   private boolean journalLost;
@@ -54,6 +55,23 @@ final class ExpectedSource {
 
   Lineage getLineage() {
     return lineage;
+  }
+
+  /** Returns the history of a second host, whose disk dates from the first lineage. */
+  ExpectedSource createClone() {
+    int restoredCount = firstLineage.restoredCount;
+    ExpectedSource clone =
+        new ExpectedSource(name, timeline, firstLineage.writes.subList(0, restoredCount));
+    clone.firstLineage.writes.addAll(
+        firstLineage.writes.subList(restoredCount, firstLineage.writes.size()));
+    clone.recordBreak(0);
+
+    clones.add(clone);
+    return clone;
+  }
+
+  boolean isWrittenByClone(Write write) {
+    return clones.stream().anyMatch(clone -> clone.lineage.equals(write.lineage));
   }
 
   boolean isBroken() {
@@ -96,7 +114,7 @@ final class ExpectedSource {
   /** An operator accepts only the breaks in the {@code history} that it has seen. */
   void recordReseedRequest(SourceHistory history) {
     acceptedBreakCount =
-        Math.max(acceptedBreakCount, Math.min(breakCount, history.breaks().size()));
+        Math.max(acceptedBreakCount, Math.min(breakCount, listOwnBreaks(history.breaks()).size()));
     justifyCause(Generation.Cause.OPERATOR_REQUEST);
     long generation = history.generations().getLast().firstEpoch();
     if (history.isCurrentGenerationBroken() && generation >= newestGeneration) {
@@ -106,8 +124,12 @@ final class ExpectedSource {
 
   /** Checks that no break or generation hides a failure of the backup itself. */
   void checkHistory(SourceHistory history) {
+    boolean hasWritingClone =
+        clones.stream()
+            .anyMatch(clone -> clone.lineage.breakCount > 0 && clone.lineage.hasOwnWrites());
     requireTrue(
-        mayHaveBreak() || history.breaks().isEmpty(),
+        mayHaveBreak()
+            || history.breaks().stream().allMatch(loss -> loss.isFromCopy() && hasWritingClone),
         "rule 12: %s has lost nothing, but has the breaks %s",
         name,
         history.breaks());
@@ -132,7 +154,8 @@ final class ExpectedSource {
    */
   void checkBreaksBefore(Lineage saved, long epoch, Topology topology) {
     requireTrue(
-        saved.breakCount <= Math.min(acceptedBreakCount, listBreaks(topology).size()),
+        saved.breakCount
+            <= Math.min(acceptedBreakCount, listOwnBreaks(listBreaks(topology)).size()),
         "rule 12: cut %d follows %d breaks of %s, but an operator has accepted %d and the topology"
             + " has %s",
         epoch,
@@ -144,6 +167,14 @@ final class ExpectedSource {
 
   List<HistoryBreak> listBreaks(Topology topology) {
     return topology.findSource(timeline, name).map(SourceHistory::breaks).orElse(List.of());
+  }
+
+  List<HistoryBreak> listCopyBreaks(Topology topology) {
+    return listBreaks(topology).stream().filter(HistoryBreak::isFromCopy).toList();
+  }
+
+  private static List<HistoryBreak> listOwnBreaks(List<HistoryBreak> breaks) {
+    return breaks.stream().filter(loss -> !loss.isFromCopy()).toList();
   }
 
   void appendWrite(Write write) {

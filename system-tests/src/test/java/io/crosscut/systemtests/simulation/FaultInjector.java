@@ -206,6 +206,12 @@ final class FaultInjector {
                   ? createRestartFault(primary.getHost(source))
                   : null;
           case SOURCE_DISK_LOSS_WITH_LATE_MARKER -> delayMarkersAcrossDiskLoss(source);
+          case SOURCE_MEMORY_ROLLBACK ->
+              diskLosses.tryRestoreSourceMemory(source)
+                  ? createRestartFault(primary.getHost(source))
+                  : null;
+          case SOURCE_IMAGE -> diskLosses.bootSourceImage(source);
+          case SECOND_AGENT -> diskLosses.startSecondAgent(source);
           case AGENT_DIRECTORY_LOSS ->
               diskLosses.tryLoseAgentDirectory(source)
                   ? createRestartFault(primary.getHost(source))

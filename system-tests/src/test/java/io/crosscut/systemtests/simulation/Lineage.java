@@ -31,6 +31,10 @@ final class Lineage {
     this.restoredCount = restoredCount;
   }
 
+  boolean hasOwnWrites() {
+    return writes.size() > inheritedCount;
+  }
+
   Prefix getContent() {
     return new Prefix(this, writes.size());
   }

@@ -7,6 +7,7 @@ import io.crosscut.core.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.platform.Address;
+import io.crosscut.core.platform.Platform;
 import io.crosscut.core.source.BlobReference;
 import io.crosscut.core.source.MarkerJournal;
 import io.crosscut.core.topology.Generation;
@@ -44,6 +45,9 @@ final class PrimaryRegion {
   private final Simulation simulation;
   private final SystemParameters parameters;
   private final Map<String, ModelService> services = new HashMap<>();
+  private final Map<String, ModelService> clonedServices = new HashMap<>();
+  private final Map<String, ControlBlockDirectory> controlBlocksBySource = new HashMap<>();
+  private final Map<String, Agent> agents = new HashMap<>();
   private final List<Runnable> agentStarters = new ArrayList<>();
   private final SharedLink link;
   private final ConfigDistribution distribution;
@@ -80,7 +84,7 @@ final class PrimaryRegion {
             .toList();
     for (int index = 0; index < parameters.clientCount(); index++) {
       ModelClient client =
-          new ModelClient(simulation, config, parameters, activeSources, services::get);
+          new ModelClient(simulation, config, parameters, activeSources, this::selectService);
       client.start();
       if (index == 0 && parameters.hasBlobs() && simulation.getRandom().nextInt(6) == 0) {
         client.uploadLargeBlob();
@@ -128,6 +132,55 @@ final class PrimaryRegion {
     return services.get(source);
   }
 
+  /** Returns the last process of the source's agent that has started. */
+  Agent getAgent(ExpectedSource source) {
+    return agents.get(source.name);
+  }
+
+  ControlBlockDirectory getControlBlocks(ExpectedSource source) {
+    return controlBlocksBySource.get(source.name);
+  }
+
+  /** Sends half of the requests for {@code source} to {@code clone}, unless that is null. */
+  void shareRequests(ExpectedSource source, ModelService clone) {
+    clonedServices.put(source.name, clone);
+  }
+
+  long findOpenEpoch() {
+    return coordinators.values().stream()
+        .mapToLong(node -> node.createReport().openEpoch())
+        .max()
+        .orElse(0);
+  }
+
+  /** Starts agent {@code name} for the service of {@code source} on the platform's host. */
+  static Agent startAgent(
+      Platform platform,
+      ClusterConfig config,
+      String name,
+      String hostName,
+      ExpectedSource source,
+      ControlBlockDirectory controlBlocks) {
+    return Agent.start(
+        platform,
+        config,
+        name,
+        hostName,
+        new StandinSource(
+            config,
+            source.name,
+            platform.clock(),
+            platform.disk(),
+            controlBlocks,
+            (directory, _) ->
+                FlushedState.read(platform.disk(), directory, source).openReader(source)));
+  }
+
+  private ModelService selectService(String source) {
+    ModelService clone = clonedServices.get(source);
+    return clone != null && simulation.getRandom().nextBoolean() ? clone : services.get(source);
+  }
+
   /** Call this just before the disk of {@code source} is replaced. */
   void recordBreak(ExpectedSource source) throws IOException {
     source.recordBreak(readLastMarkerEpoch(source));
@@ -169,6 +222,7 @@ final class PrimaryRegion {
             JITTER);
     ControlBlockDirectory controlBlocks =
         new SimulatedControlBlocks(simulation, getHost(source).getClock());
+    controlBlocksBySource.put(source.name, controlBlocks);
     addNode(
         source.name,
         standin.address(),
@@ -186,19 +240,8 @@ final class PrimaryRegion {
     SimulatedHost.EntryPoint entryPoint =
         platform -> {
           Agent started =
-              Agent.start(
-                  platform,
-                  config,
-                  agent,
-                  new StandinSource(
-                      config,
-                      source.name,
-                      platform.clock(),
-                      platform.disk(),
-                      controlBlocks,
-                      (directory, _) ->
-                          FlushedState.read(platform.disk(), directory, source)
-                              .openReader(source)));
+              startAgent(platform, config, agent, standin.address().host(), source, controlBlocks);
+          agents.put(source.name, started);
           distribution.addReader(platform, () -> started.updateConfig(config));
         };
     for (String process :

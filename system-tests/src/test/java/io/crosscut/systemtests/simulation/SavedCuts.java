@@ -26,6 +26,9 @@ final class SavedCuts {
   /** For each source, the first cut that a break of it must flag. */
   private final Map<ExpectedSource, Long> firstUnclosedEpochs = new LinkedHashMap<>();
 
+  /** For each source, the first cut that depends on a write which only a clone of it has. */
+  private final Map<ExpectedSource, Long> firstForkedEpochs = new LinkedHashMap<>();
+
   SavedCuts(Simulation simulation, ExpectedBackup expected) {
     this.simulation = simulation;
     this.expected = expected;
@@ -104,18 +107,21 @@ final class SavedCuts {
    * the report of a break, which is then lost.
    */
   void checkBreaksAreFlagged() {
+    firstUnclosedEpochs.forEach((source, epoch) -> checkCutIsFlagged(source, epoch, false));
+    firstForkedEpochs.forEach((source, epoch) -> checkCutIsFlagged(source, epoch, true));
+  }
+
+  private void checkCutIsFlagged(ExpectedSource source, long epoch, boolean byCopy) {
     Topology topology = expected.getTopology();
-    firstUnclosedEpochs.forEach(
-        (source, epoch) -> {
-          List<HistoryBreak> breaks = source.listBreaks(topology);
-          requireTrue(
-              topology.listBreaksBefore(epoch).stream().anyMatch(breaks::contains)
-                  || (breaks.isEmpty() && source.timeline < topology.timeline()),
-              "rule 12: a break of %s must flag cut %d, but its breaks are %s",
-              source.name,
-              epoch,
-              breaks);
-        });
+    List<HistoryBreak> breaks =
+        source.listBreaks(topology).stream().filter(loss -> loss.isFromCopy() == byCopy).toList();
+    requireTrue(
+        topology.listBreaksBefore(epoch).stream().anyMatch(breaks::contains)
+            || (breaks.isEmpty() && source.timeline < topology.timeline()),
+        "rule 12: a break of %s must flag cut %d, but its breaks are %s",
+        source.name,
+        epoch,
+        breaks);
   }
 
   /**
@@ -150,7 +156,9 @@ final class SavedCuts {
     for (Write dependency : write.dependencies) {
       ExpectedSource source = expected.getSource(timeline, dependency.source);
       Lineage.Prefix prefix = content.get(source);
-      if (!prefix.contains(dependency)) {
+      if (source.isWrittenByClone(dependency)) {
+        firstForkedEpochs.merge(source, epoch, Math::min);
+      } else if (!prefix.contains(dependency)) {
         // Only a write on the other side of a break may be absent. A reboot without the journal
         // lowers open_epoch, which is a break too.
         requireTrue(

@@ -1,0 +1,106 @@
+package io.crosscut.agent;
+
+import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
+import io.crosscut.core.protocol.WriterProtocol.Candidate;
+import io.crosscut.core.protocol.WriterProtocol.Rival;
+import io.crosscut.core.protocol.WriterProtocol.WriterVote;
+import io.crosscut.core.source.Marker;
+import io.crosscut.core.source.Source;
+import io.crosscut.core.source.SourceDivergedException;
+import io.crosscut.core.source.SourceTrimmedException;
+import io.crosscut.core.topology.SourceHistory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A comparison of the source and its journal with the witnesses' votes.
+ *
+ * @param tail null if the source cannot be read
+ * @param trimmedEpoch see {@link Candidate#trimmedEpoch}
+ * @param lacksMarker the journal lacks a marker that a standby has
+ * @param lostPredecessors the earlier writers of this generation whose tails the log lacks
+ */
+record SourceInspection(
+    @Nullable Marker tail,
+    long trimmedEpoch,
+    boolean lacksMarker,
+    List<Candidate> lostPredecessors,
+    List<ComparedRival> rivals) {
+
+  /** A rival, and whether the log contains its tail and its start marker. */
+  record ComparedRival(Rival rival, Marker tail, boolean containsTail, boolean containsStart) {}
+
+  /** Runs on the source thread, and records a divergence for a lost predecessor's tail. */
+  static SourceInspection inspectSource(
+      SourceContext context,
+      SourceHistory history,
+      List<NewestMarker> markers,
+      Collection<WriterVote> votes)
+      throws IOException {
+    Source source = context.source();
+    boolean lacksMarker = false;
+    for (NewestMarker marker : markers) {
+      lacksMarker |= !context.createGuard().hasMarker(marker);
+    }
+    List<Candidate> lostPredecessors = new ArrayList<>();
+    List<ComparedRival> rivals = new ArrayList<>();
+    for (WriterVote vote : votes) {
+
+      Candidate predecessor = vote.predecessor();
+      if (predecessor != null
+          && isOfCurrentGeneration(predecessor, history)
+          && !history.isCurrentGenerationBroken()
+          && !containsMarker(source, predecessor.tail())) {
+        lostPredecessors.add(predecessor);
+        context
+            .access()
+            .recordDivergence(
+                "its log lacks records that it had acknowledged on "
+                    + predecessor.location()
+                    + "; the host had an old or empty disk");
+      }
+      for (Rival rival : vote.rivals()) {
+        Candidate candidate = rival.candidate();
+        Marker tail = candidate.tail();
+        if (tail != null && isOfCurrentGeneration(candidate, history)) {
+          rivals.add(
+              new ComparedRival(
+                  rival,
+                  tail,
+                  containsMarker(source, tail),
+                  containsMarker(source, candidate.startMarker())));
+        }
+      }
+    }
+    long trimmedEpoch = context.journal().getFirstEpoch() - 1;
+    try {
+      return new SourceInspection(
+          source.readTail(), trimmedEpoch, lacksMarker, lostPredecessors, rivals);
+    } catch (SourceDivergedException | SourceTrimmedException unreadable) {
+      // A source that has lost records itself contains nobody's tail.
+      return new SourceInspection(null, trimmedEpoch, lacksMarker, lostPredecessors, List.of());
+    }
+  }
+
+  /** A reseed accepts the loss of what the processes of earlier generations had. */
+  private static boolean isOfCurrentGeneration(Candidate candidate, SourceHistory history) {
+    return history.hasIdentity(candidate.sequence().timeline(), candidate.sequence().source())
+        && candidate.sequence().generation() >= history.getCurrentSequence().generation();
+  }
+
+  private static boolean containsMarker(Source source, @Nullable Marker marker) throws IOException {
+    try {
+      if (marker != null) {
+        source.verifyMarker(marker);
+      }
+      return marker != null;
+    } catch (SourceTrimmedException trimmed) {
+      return true;
+    } catch (SourceDivergedException different) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.crosscut.core.protocol;
+
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
+import io.crosscut.core.source.Marker;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages that elect the one agent process that may add to a source's backup (rule 18). Standbys
+ * and coordinators are the witnesses: each votes for one process at a time, and remembers how far
+ * each process's log reached. See journal/one-writer.md.
+ */
+public sealed interface WriterProtocol extends Message {
+  /** A process's right to be the writer, from lowest to highest. */
+  enum Priority {
+    /** It is outdated, and has run beside a writer. It gets no vote until it is restarted. */
+    REFUSED,
+    /** It lacks a marker or a record that a witness has seen. */
+    OUTDATED,
+    /** It lacks nothing, but is not at the last writer's location, or has run beside a writer. */
+    RELOCATED,
+    CURRENT,
+    /** It lacks nothing, and two standbys have voted for it. */
+    WRITER
+  }
+
+  /** Precedes the frames on each of an agent's connections to a standby. */
+  record IdentifyProcess(long processId) implements WriterProtocol {}
+
+  /**
+   * One active process of an agent.
+   *
+   * @param processId random, but equal in the clones of a virtual machine's memory
+   * @param location the host and the directories, for the operator
+   * @param sequence the newest generation that the process knows of
+   * @param tail see {@link io.crosscut.core.source.Source#readTail}; null if that has failed
+   * @param savedEpoch a cut that was saved before {@code tail} was read
+   * @param startMarker the journal's last marker when the process became active; a writer omits it
+   * @param trimmedEpoch the epoch before the journal's first marker
+   * @param refusedBy the id of the last writer that has seen this process running, or 0
+   */
+  record Candidate(
+      long processId,
+      String location,
+      SequenceId sequence,
+      Priority priority,
+      boolean elected,
+      @Nullable Marker tail,
+      long savedEpoch,
+      @Nullable Marker startMarker,
+      long trimmedEpoch,
+      long refusedBy) {
+    /** The greatest candidate gets a free vote. */
+    public static final Comparator<Candidate> ORDER =
+        Comparator.comparing(Candidate::priority)
+            .thenComparing(Candidate::elected)
+            .thenComparingLong(Candidate::processId);
+  }
+
+  /**
+   * From an active agent process to every witness, periodically.
+   *
+   * @param round raising it returns the vote, after the process has stopped counting it
+   * @param replacesPredecessor the process has been the writer, and its log contains the tail of
+   *     this witness's {@link WriterVote#predecessor}
+   * @param refusedRivalIds from a writer, the ids of the running rivals that it has seen
+   */
+  record WriterClaim(
+      Candidate candidate, long round, boolean replacesPredecessor, List<Long> refusedRivalIds)
+      implements WriterProtocol {}
+
+  /** The last claim on another connection of the same agent. */
+  record Rival(long id, Candidate candidate, boolean running) {}
+
+  /**
+   * From a witness, whenever its answer to a claim changes.
+   *
+   * @param grantId identifies the grant of the vote to {@code round}; 0 if there is none
+   * @param newestMarker what the witness had of the source at the grant, or else has now
+   * @param predecessor the last claim of a writer, at the same time
+   * @param refusedBy the id of the writer whose claim lists this connection, or 0
+   */
+  record WriterVote(
+      long round,
+      long grantId,
+      NewestMarker newestMarker,
+      @Nullable Candidate predecessor,
+      List<Rival> rivals,
+      long refusedBy)
+      implements WriterProtocol {}
+}

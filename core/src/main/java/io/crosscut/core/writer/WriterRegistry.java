@@ -1,0 +1,218 @@
+package io.crosscut.core.writer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.core.net.Acceptor;
+import io.crosscut.core.platform.Clock;
+import io.crosscut.core.platform.Connection;
+import io.crosscut.core.protocol.Message;
+import io.crosscut.core.protocol.SessionProtocol.Hello;
+import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
+import io.crosscut.core.protocol.WriterProtocol.Candidate;
+import io.crosscut.core.protocol.WriterProtocol.IdentifyProcess;
+import io.crosscut.core.protocol.WriterProtocol.Priority;
+import io.crosscut.core.protocol.WriterProtocol.Rival;
+import io.crosscut.core.protocol.WriterProtocol.WriterClaim;
+import io.crosscut.core.protocol.WriterProtocol.WriterVote;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A witness's side of the writer election (rule 18), in memory. The vote for an agent belongs to a
+ * connection, because clones of a virtual machine's memory differ in nothing else. It stays there
+ * until that connection returns it, closes or goes silent.
+ */
+public final class WriterRegistry {
+  /** Five claims, and less than the silence after which a dialer replaces its connection. */
+  private static final long SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final int MAX_RIVALS = 8;
+  private static final long MAX_QUEUED_BYTES = 64 << 10;
+
+  private final Clock clock;
+  private final Function<Hello, NewestMarker> newestMarkers;
+  private final Map<Hello, Election> elections = new HashMap<>();
+  private long lastId;
+
+  /** {@code newestMarkers} returns what this witness stores of an agent's source. */
+  public WriterRegistry(Clock clock, Function<Hello, NewestMarker> newestMarkers) {
+    this.clock = clock;
+    this.newestMarkers = newestMarkers;
+  }
+
+  /** Returns the registry's side of a new connection from {@code agent}. */
+  public Member openMember(Hello agent, Connection connection) {
+    return new Member(elections.computeIfAbsent(agent, Election::new), connection);
+  }
+
+  /** The state of one agent. */
+  private final class Election {
+    private final Hello agent;
+
+    /** The open connections that have claimed, and closed ones that the predecessor omits. */
+    private final List<Member> claimants = new ArrayList<>();
+
+    private @Nullable Member holder;
+
+    /** Outlasts the holder's connection, so that replacing that one loses no frame. */
+    private long grantedProcessId;
+
+    private @Nullable Candidate predecessor;
+
+    Election(Hello agent) {
+      this.agent = agent;
+    }
+
+    void grantFreeVote() {
+      if (holder != null && holder.isRunning()) {
+        return;
+      }
+      holder =
+          claimants.stream()
+              .filter(member -> member.isRunning() && member.getPriority() != Priority.REFUSED)
+              .max(Comparator.comparing(Member::getCandidate, Candidate.ORDER))
+              .orElse(null);
+      if (holder != null) {
+        grantedProcessId = holder.getCandidate().processId();
+        holder.grant = new Grant(++lastId, newestMarkers.apply(agent), predecessor);
+        holder.sendVote();
+      }
+    }
+
+    void addClaimant(Member member) {
+      if (claimants.size() > MAX_RIVALS) {
+        claimants.stream()
+            .filter(other -> !other.equals(holder))
+            .min(Comparator.comparingLong(other -> other.claimedAtNanos))
+            .ifPresent(claimants::remove);
+      }
+      claimants.add(member);
+    }
+  }
+
+  private record Grant(long id, NewestMarker newestMarker, @Nullable Candidate predecessor) {}
+
+  /** One connection of an agent. */
+  public final class Member {
+    private final long id = ++lastId;
+    private final Election election;
+    private final Connection connection;
+    private long processId;
+    private @Nullable WriterClaim claim;
+    private long claimedAtNanos;
+    private @Nullable Grant grant;
+    private @Nullable WriterVote sentVote;
+    private boolean isPredecessor;
+    private boolean closed;
+
+    private Member(Election election, Connection connection) {
+      this.election = election;
+      this.connection = connection;
+    }
+
+    /** Returns a session that passes all messages but the election's to {@code session}. */
+    public Acceptor.Session wrapSession(Acceptor.Session session) {
+      return new Acceptor.Session() {
+        @Override
+        public void onMessage(Message message) {
+          switch (message) {
+            case IdentifyProcess(long identified) -> processId = identified;
+            case WriterClaim received -> acceptClaim(received);
+            default -> session.onMessage(message);
+          }
+        }
+
+        @Override
+        public void onClose() {
+          closeMember();
+          session.onClose();
+        }
+      };
+    }
+
+    /** Returns whether the last vote was for this connection's process. */
+    public boolean mayWrite() {
+      return processId == election.grantedProcessId;
+    }
+
+    /** Returns whether another connection has the vote, and is heard. */
+    public boolean isOutvoted() {
+      Member holder = election.holder;
+      return holder != null && !holder.equals(this) && holder.isRunning();
+    }
+
+    private void acceptClaim(WriterClaim received) {
+      if (!election.claimants.contains(this)) {
+        election.addClaimant(this);
+      }
+      if (equals(election.holder) && received.round() != getClaim().round()) {
+        election.holder = null;
+      }
+      claim = received;
+      claimedAtNanos = clock.getMonotonicNanos();
+      // A claim that precedes a new grant cannot have been compared with its predecessor.
+      isPredecessor = equals(election.holder) && received.replacesPredecessor();
+      if (isPredecessor) {
+        election.predecessor = received.candidate();
+      }
+      election.grantFreeVote();
+      sendVote();
+    }
+
+    private void closeMember() {
+      closed = true;
+      if (isPredecessor) {
+        election.claimants.remove(this);
+      }
+      election.grantFreeVote();
+    }
+
+    private void sendVote() {
+      Grant state =
+          equals(election.holder) && grant != null
+              ? grant
+              : new Grant(0, newestMarkers.apply(election.agent), election.predecessor);
+      Member holder = election.holder;
+      WriterVote vote =
+          new WriterVote(
+              getClaim().round(),
+              state.id(),
+              state.newestMarker(),
+              state.predecessor(),
+              election.claimants.stream()
+                  .filter(other -> !other.equals(this))
+                  .filter(other -> other.isRunning() || !other.isPredecessor)
+                  .map(other -> new Rival(other.id, other.getCandidate(), other.isRunning()))
+                  .toList(),
+              holder != null && holder.getClaim().refusedRivalIds().contains(id)
+                  ? holder.getCandidate().processId()
+                  : 0);
+      if (!vote.equals(sentVote) && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+        sentVote = vote;
+        connection.send(vote);
+      }
+    }
+
+    private boolean isRunning() {
+      return !closed && clock.getMonotonicNanos() - claimedAtNanos < SILENCE_TIMEOUT_NANOS;
+    }
+
+    private WriterClaim getClaim() {
+      return requireNonNull(claim);
+    }
+
+    private Candidate getCandidate() {
+      return getClaim().candidate();
+    }
+
+    private Priority getPriority() {
+      return getCandidate().priority();
+    }
+  }
+}

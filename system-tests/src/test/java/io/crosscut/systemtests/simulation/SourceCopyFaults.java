@@ -1,0 +1,105 @@
+package io.crosscut.systemtests.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.simulation.SimulatedDisk;
+
+/**
+ * Runs one {@link SourceCopy} at a time. The checker makes no allowance for it, so a copy is
+ * stopped before it may rightly replace a source that no witness has heard for the grace period.
+ */
+final class SourceCopyFaults {
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+  private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(1900);
+
+  private final SimulatedSystem system;
+  private int copyCount;
+  private RunningCopy running;
+
+  SourceCopyFaults(SimulatedSystem system) {
+    this.system = system;
+  }
+
+  boolean hasCopyOf(ExpectedSource source) {
+    return running != null && running.source.equals(source);
+  }
+
+  /** Half of the images take requests once they are refused. Returns null if a copy is running. */
+  Fault bootImage(ExpectedSource source, SimulatedDisk.Snapshot disk) {
+    if (running != null) {
+      return null;
+    }
+    String name = source.name + "-image-" + ++copyCount;
+    SourceCopy copy = SourceCopy.bootClone(system, source, disk, name);
+    boolean keepsHostName = system.simulation.getRandom().nextBoolean();
+    copy.startAgent(keepsHostName ? system.getPrimary().getHost(source).getName() : name);
+    // Two copies at one location share a break, so only the first is certain to be reported.
+    boolean takesRequests =
+        (!keepsHostName || copyCount == 1) && system.simulation.getRandom().nextBoolean();
+    return superviseCopy(source, copy, takesRequests);
+  }
+
+  /** Returns null if a copy is running. */
+  Fault startSecondAgent(ExpectedSource source) {
+    if (running != null || !system.getPrimary().getHost(source).isPoweredOn()) {
+      return null;
+    }
+    return superviseCopy(
+        source,
+        SourceCopy.startSecondAgent(system.getPrimary(), source, "/data/second-" + ++copyCount),
+        false);
+  }
+
+  private Fault superviseCopy(ExpectedSource source, SourceCopy copy, boolean takesRequests) {
+    RunningCopy started = new RunningCopy(source, copy, takesRequests);
+    running = started;
+    started.pollCopy();
+    return new Fault(copy.host.getName(), () -> started.ended = true);
+  }
+
+  private final class RunningCopy {
+    final ExpectedSource source;
+    final SourceCopy copy;
+    final boolean takesRequests;
+    final long earlierReportCount;
+    boolean ended;
+
+    /** A witness has heard the source's own agent since then, or the copy is younger. */
+    long heardSinceNanos = system.simulation.getNowNanos();
+
+    long probeStartNanos = heardSinceNanos;
+    long probeEpoch = system.getPrimary().findOpenEpoch();
+
+    RunningCopy(ExpectedSource source, SourceCopy copy, boolean takesRequests) {
+      this.source = source;
+      this.copy = copy;
+      this.takesRequests = takesRequests;
+      earlierReportCount = countReports();
+    }
+
+    void pollCopy() {
+      long nowNanos = system.simulation.getNowNanos();
+      if (system.checker.getAnnouncedEpoch() > probeEpoch) {
+        heardSinceNanos = probeStartNanos;
+        probeStartNanos = nowNanos;
+        probeEpoch = system.getPrimary().findOpenEpoch();
+      }
+      boolean isPromoted = !system.getPrimary().sources.contains(source);
+      boolean awaitsReport = copy.hasOwnWrites() && countReports() == earlierReportCount;
+      if (isPromoted
+          || (copy.isRefused()
+              ? ended && !awaitsReport
+              : ended || nowNanos - heardSinceNanos > MAX_SILENCE_NANOS)) {
+        copy.stop();
+        running = null;
+      } else {
+        copy.setReceivesRequests(takesRequests && !ended && copy.isRefused());
+        system.simulation.schedule(POLL_INTERVAL_NANOS, this::pollCopy);
+      }
+    }
+
+    private long countReports() {
+      return source.listCopyBreaks(system.checker.expected.getTopology()).size();
+    }
+  }
+}
