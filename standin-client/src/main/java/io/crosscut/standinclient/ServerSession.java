@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.client.CausalContext;
+import io.crosscut.client.HybridTimestamp;
 import io.crosscut.standinclient.StandinException.Code;
 import io.crosscut.standinclient.wire.FrameChannel;
 import io.crosscut.standinclient.wire.FrameReader;
@@ -359,6 +360,10 @@ final class ServerSession implements Closeable {
   }
 
   private void handleReply(PendingRequest<?> request, boolean isResentWrite, Reply reply) {
+    HybridTimestamp refusedToken = reply.readRefusedToken();
+    if (refusedToken != null) {
+      context.discardTimestamp(refusedToken);
+    }
     StandinException failure = reply.failure();
     if (failure != null && isResentWrite) {
       failResentWrite(request, failure);

@@ -30,6 +30,23 @@ public record Reply(
         .writeValue(String.valueOf(failure.getMessage()).getBytes(UTF_8));
   }
 
+  /** Starts a failure whose one field is the forged token. Version 1.0.0 ignores that field. */
+  public static FrameWriter startTokenRefusal(Request request) {
+    return startFailure(
+            request.sequence(),
+            new StandinException(
+                StandinException.Code.INVALID_REQUEST,
+                "the causal token is forged: no service has issued its epoch "
+                    + request.token().epoch()
+                    + "; import only unchanged results of exportToken, and repeat the request"))
+        .writeTimestamp(request.token());
+  }
+
+  /** Returns the token of {@link #startTokenRefusal}, or null for any other reply. Call it once. */
+  public @Nullable HybridTimestamp readRefusedToken() {
+    return failure != null && fields.hasRemaining() ? fields.readTimestamp() : null;
+  }
+
   /** Sets the clock last, because it must be read after the data. */
   public static ByteBuffer finishFrame(FrameWriter reply, HybridTimestamp clock) {
     ByteBuffer frame = reply.toFrame();
