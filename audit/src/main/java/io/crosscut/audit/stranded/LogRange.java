@@ -50,24 +50,25 @@ record LogRange(
     AtomicReference<@Nullable Marker> journaledCut = new AtomicReference<>();
     AtomicReference<@Nullable Marker> journalEnd = new AtomicReference<>();
     Optional<AgentConfig> agent = config.findAgentOf(standin.name());
-    if (agent.isPresent()) {
-      MarkerJournal.scanEntries(
-          disk,
-          agent.get().dataDirectory(),
-          entry -> {
-            journalEnd.set(entry.marker());
-            // The entry before a generation has the position of a snapshot, not that of a cut.
-            if (entry.getEpoch() == cut.epoch() && entry.generation() <= cut.epoch()) {
-              journaledCut.set(entry.marker());
-            }
-          });
+    List<String> problems = new ArrayList<>();
+    if (agent.isPresent()
+        && !MarkerJournal.scanEntries(
+            disk,
+            agent.get().dataDirectory(),
+            entry -> {
+              journalEnd.set(entry.marker());
+              // The entry before a generation has the position of a snapshot, not that of a cut.
+              if (entry.getEpoch() == cut.epoch() && entry.generation() <= cut.epoch()) {
+                journaledCut.set(entry.marker());
+              }
+            })) {
+      problems.add("its agent's marker journal is damaged, so a loss of records may be unnoticed");
     }
     Marker marker =
         cut.markersBySource().containsKey(standin.name())
             ? cut.markersBySource().get(standin.name())
             : journaledCut.get();
     Marker lastMarker = journalEnd.get();
-    List<String> problems = new ArrayList<>();
     Path logDirectory = CommitLog.getLogDirectory(standin.dataDirectory());
     try (LogReader reader = new LogReader(disk, logDirectory)) {
       StoredLog log =

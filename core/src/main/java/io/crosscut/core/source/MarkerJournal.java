@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.core.codec.BinaryCodec;
 import io.crosscut.core.platform.Disk;
+import io.crosscut.core.storage.DamagedLogException;
 import io.crosscut.core.storage.LogReader;
 import io.crosscut.core.storage.RecordLog;
 import java.io.Closeable;
@@ -15,12 +16,15 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The durable markers of a source's newest generation, in epoch order without gaps. One thread uses
  * it.
  */
 public final class MarkerJournal implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MarkerJournal.class);
   private static final String DIRECTORY_NAME = "markers";
 
   /** Small, because a spare replays the retained segments when it takes over. */
@@ -37,23 +41,26 @@ public final class MarkerJournal implements Closeable {
   private long lastReadEpoch = -1;
   private long lastReadEndPosition;
 
-  /** Opens the journal in an agent's data directory. */
+  /**
+   * Opens the journal in an agent's data directory. After damage it has only the later markers, and
+   * none if the last one is damaged, because that epoch must not get a second marker.
+   */
   public MarkerJournal(Disk disk, Path agentDirectory) throws IOException {
     Path directory = agentDirectory.resolve(DIRECTORY_NAME);
     log =
-        new RecordLog(
+        RecordLog.openSkippingDamage(
             disk,
             directory,
             SEGMENT_BYTES,
             0,
-            entry -> indexEntry(decodeEntry(entry), entry.position()));
-
+            entry -> indexEntry(decodeEntry(entry), entry.position()),
+            this::discardEntries);
     reader = new LogReader(disk, directory);
   }
 
   /**
-   * Returns the epoch of the last marker in an agent's data directory, or 0, and changes nothing. A
-   * service calls this after a reboot, because {@code open_epoch} must start above it.
+   * Returns the epoch of the last marker before any damage in an agent's data directory, or 0, and
+   * changes nothing.
    */
   public static long readLastEpoch(Disk disk, Path agentDirectory) throws IOException {
     AtomicLong lastEpoch = new AtomicLong();
@@ -61,14 +68,21 @@ public final class MarkerJournal implements Closeable {
     return lastEpoch.get();
   }
 
-  /** Visits the retained markers of all generations in order, and changes nothing. */
-  public static void scanEntries(Disk disk, Path agentDirectory, Consumer<MarkerEntry> visitor)
+  /**
+   * Visits the retained markers of all generations in order, and changes nothing.
+   *
+   * @return false if damage has ended the scan
+   */
+  public static boolean scanEntries(Disk disk, Path agentDirectory, Consumer<MarkerEntry> visitor)
       throws IOException {
-    Path directory = agentDirectory.resolve(DIRECTORY_NAME);
-    try (LogReader reader = new LogReader(disk, directory)) {
-      reader.scanEntries(
-          RecordLog.findStartPosition(disk, directory),
+    try {
+      RecordLog.scanEntries(
+          disk,
+          agentDirectory.resolve(DIRECTORY_NAME),
           entry -> visitor.accept(decodeEntry(entry)));
+      return true;
+    } catch (DamagedLogException _) {
+      return false;
     }
   }
 
@@ -149,13 +163,26 @@ public final class MarkerJournal implements Closeable {
     return position;
   }
 
+  private void discardEntries(DamagedLogException damage) {
+    LOGGER.error(
+        "{}; discarding the markers up to there, and reseeding if a standby still needs them",
+        damage.getMessage());
+    positionsByEpoch.clear();
+    lastEntry = null;
+    generation = 0;
+  }
+
   private void indexEntry(MarkerEntry entry, long position) {
     if (entry.generation() != generation) {
       generation = entry.generation();
       positionsByEpoch.clear();
       lastReadEpoch = -1;
     }
-    if (positionsByEpoch.isEmpty() || entry.getEpoch() % INDEX_INTERVAL == 0) {
+    // Without the entry before it, a seeded generation would appear to start at an empty log.
+    boolean mayLackSnapshotEntry = entry.getEpoch() == generation && position > 0;
+    if (positionsByEpoch.isEmpty()
+        ? !mayLackSnapshotEntry
+        : entry.getEpoch() % INDEX_INTERVAL == 0) {
       positionsByEpoch.put(entry.getEpoch(), position);
     }
     lastEntry = entry;
