@@ -43,11 +43,18 @@ final class CrosscutProcess {
    * scratchDirectory}.
    */
   CrosscutProcess(Path scratchDirectory, Object... arguments) throws IOException {
+    this(List.of(), scratchDirectory, arguments);
+  }
+
+  /** Runs the launcher as the argument of {@code wrapperCommand}. */
+  CrosscutProcess(List<String> wrapperCommand, Path scratchDirectory, Object... arguments)
+      throws IOException {
     outputFile = Files.createTempFile(scratchDirectory, "stdout-", ".txt");
     errorFile = Files.createTempFile(scratchDirectory, "stderr-", ".txt");
     ProcessBuilder builder =
         new ProcessBuilder(
-                Stream.concat(Stream.of(LAUNCHER), Stream.of(arguments))
+                Stream.of(wrapperCommand, List.of(LAUNCHER), List.of(arguments))
+                    .flatMap(List::stream)
                     .map(Object::toString)
                     .toList())
             .redirectOutput(outputFile.toFile())

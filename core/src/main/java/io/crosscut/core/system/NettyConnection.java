@@ -26,6 +26,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -102,9 +103,6 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
         new LengthFieldBasedFrameDecoder(Message.MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
     decoder.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
     channel.pipeline().addLast(tls, decoder, this);
-    if (!isClient) {
-      loop.dispatchTask(() -> connections.addAcceptedHandshake(this));
-    }
   }
 
   @Override
@@ -199,14 +197,12 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     return Optional.of(requireNonNull(peerIdentity));
   }
 
-  /** Bypasses the TLS handler, whose close_notify would wait behind a blocked send queue. */
   @Override
   public void close() {
     flushBatch();
     closing = true;
-    ChannelHandlerContext first = channel == null ? null : channel.pipeline().firstContext();
-    if (first != null) {
-      first.close();
+    if (channel != null) {
+      NettyTransport.closeSocket(channel);
     }
   }
 
@@ -223,6 +219,10 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
         && context.channel().isActive()) {
       SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
       X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
+      if (context.channel().parent() != null) {
+        AcceptLimiter.markIdentified(context.channel());
+      }
+      selectCongestionControl(context.channel());
       loop.dispatchTask(() -> finishHandshake(certificate));
     }
   }
@@ -232,7 +232,6 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     // Verified again, because trust.pem may have changed during the handshake.
     if (verifyPeer()) {
       connections.addAuthenticated(this);
-      selectCongestionControl(requireNonNull(channel));
       handler.onOpen(this);
     }
   }
@@ -248,6 +247,10 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
               + " add bbr to net.ipv4.tcp_allowed_congestion_control",
           opened.remoteAddress());
     }
+  }
+
+  Instant getPeerExpiry() {
+    return requireNonNull(peerCertificate).getNotAfter().toInstant();
   }
 
   /**

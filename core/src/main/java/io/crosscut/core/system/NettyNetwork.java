@@ -11,6 +11,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.function.Consumer;
 
 /** Message connections over mutual TLS. */
@@ -20,32 +22,55 @@ final class NettyNetwork implements Network {
   private final SystemEventLoop loop;
   private final EventLoopGroup group;
   private final TlsConnections connections;
+  private final HostResolver resolver;
   private final Consumer<Channel> socketDecorator;
 
   NettyNetwork(
       SystemEventLoop loop,
       EventLoopGroup group,
       Credentials credentials,
+      HostResolver.Lookup lookup,
       Consumer<Channel> socketDecorator) {
+    resolver = new HostResolver(loop, lookup);
     this.socketDecorator = socketDecorator;
     connections = new TlsConnections(loop, credentials);
     this.loop = loop;
     this.group = group;
   }
 
+  /** Accepted connections may take half of the process's descriptors. */
   @Override
   public void listen(Address address, ConnectionHandler handler) {
-    ChannelFuture binding =
-        NettyTransport.bindServer(
-            new ServerBootstrap().group(group),
-            address,
-            channel -> attachConnection(new NettyConnection(loop, connections, handler), channel));
-    onFailure(binding, cause -> loop.reportFailure(NettyTransport.createBindError(address, cause)));
+    ServerBootstrap server =
+        NettyTransport.createServer(group, address, ConnectionBudget.readFileLimit() / 2);
+    Consumer<Throwable> failureHandler =
+        cause -> loop.reportFailure(NettyTransport.createBindError(address, cause));
+    Consumer<Channel> acceptor =
+        channel -> attachConnection(new NettyConnection(loop, connections, handler), channel);
+    resolver.resolveHost(
+        address.host(),
+        found ->
+            found.ifPresentOrElse(
+                host ->
+                    onFailure(
+                        NettyTransport.bindServer(
+                            server, new InetSocketAddress(host, address.port()), acceptor),
+                        failureHandler),
+                () -> failureHandler.accept(new UnknownHostException("unknown host"))));
   }
 
   @Override
   public void connect(Address address, ConnectionHandler handler) {
     NettyConnection connection = new NettyConnection(loop, connections, handler);
+    resolver.resolveHost(
+        address.host(),
+        found ->
+            found.ifPresentOrElse(
+                host -> connectSocket(new InetSocketAddress(host, address.port()), connection),
+                connection::reportClosed));
+  }
+
+  private void connectSocket(InetSocketAddress address, NettyConnection connection) {
     ChannelInitializer<Channel> initializer =
         new ChannelInitializer<>() {
           @Override
@@ -62,7 +87,7 @@ final class NettyNetwork implements Network {
             // own.
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(initializer)
-            .connect(address.host(), address.port());
+            .connect(address);
     onFailure(attempt, _ -> loop.dispatchTask(connection::reportClosed));
   }
 

@@ -5,6 +5,7 @@ import io.crosscut.core.platform.Address;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -19,6 +20,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 
 /** Selects Netty's epoll transport, or NIO where epoll is absent. */
@@ -37,9 +39,22 @@ public final class NettyTransport {
     return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
   }
 
+  /** Returns a server that keeps {@code maxConnectionCount} as a {@link ConnectionBudget}. */
+  public static ServerBootstrap createServer(
+      EventLoopGroup group, Address address, int maxConnectionCount) {
+    return new ServerBootstrap()
+        .group(group)
+        .handler(new AcceptLimiter(new ConnectionBudget<>(address, maxConnectionCount)));
+  }
+
   /** Starts to bind {@code bootstrap}, and passes each accepted connection to {@code acceptor}. */
   public static ChannelFuture bindServer(
       ServerBootstrap bootstrap, Address address, Consumer<Channel> acceptor) {
+    return bindServer(bootstrap, address.toSocketAddress(), acceptor);
+  }
+
+  static ChannelFuture bindServer(
+      ServerBootstrap bootstrap, InetSocketAddress address, Consumer<Channel> acceptor) {
     return bootstrap
         .channel(getServerChannelClass())
         .option(ChannelOption.SO_REUSEADDR, true)
@@ -50,7 +65,15 @@ public final class NettyTransport {
                 acceptor.accept(channel);
               }
             })
-        .bind(address.toSocketAddress());
+        .bind(address);
+  }
+
+  /** Bypasses the TLS handler, whose close_notify would wait behind a blocked send queue. */
+  static void closeSocket(Channel channel) {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first != null) {
+      var _ = first.close();
+    }
   }
 
   /** Returns the error for a failure of {@link #bindServer}. */

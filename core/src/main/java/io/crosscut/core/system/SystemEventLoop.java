@@ -15,6 +15,7 @@ import io.crosscut.core.tls.Credentials;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -61,7 +62,7 @@ public final class SystemEventLoop implements EventLoop, AutoCloseable {
         new Platform(
             clock,
             this,
-            new NettyNetwork(this, ioGroup, credentials, socketDecorator),
+            new NettyNetwork(this, ioGroup, credentials, InetAddress::getByName, socketDecorator),
             disk,
             new SplittableRandom(new SecureRandom().nextLong())));
   }

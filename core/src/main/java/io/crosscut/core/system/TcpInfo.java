@@ -34,15 +34,18 @@ final class TcpInfo {
 
   /**
    * Returns false if the kernel lacks the congestion control {@code name}, or does not allow it.
+   * Call it on the thread of {@code channel}, which alone closes its descriptor.
    */
   static boolean trySetCongestionControl(Channel channel, String name) {
     byte[] bytes = name.getBytes(UTF_8);
     try {
-      return channel
-          .config()
-          .setOption(
-              new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, bytes.length),
-              ByteBuffer.wrap(bytes));
+      return channel.isOpen()
+          && channel
+              .config()
+              .setOption(
+                  new RawUnixChannelOption(
+                      "TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, bytes.length),
+                  ByteBuffer.wrap(bytes));
     } catch (ChannelException refused) {
       return false;
     }
@@ -52,6 +55,9 @@ final class TcpInfo {
   static Optional<TcpState> readState(Channel channel) {
     try {
       return Optional.ofNullable(channel.config().getOption(OPTION))
+          // Netty marks a channel as closed before it frees the descriptor, which it goes on using.
+          // If it is still open after the call, no other socket can have had that descriptor.
+          .filter(_ -> channel.isOpen())
           .map(info -> info.order(ByteOrder.nativeOrder()))
           .filter(info -> info.getLong(BYTES_ACKED_OFFSET) > 0)
           .map(TcpInfo::decodeState);

@@ -12,10 +12,8 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -25,17 +23,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The connections of one identity. It reloads the credentials when their files change, applies them
- * to open connections, and bounds the send queues and the connections that have not authenticated.
+ * to open connections, and bounds the send queues.
  */
 final class TlsConnections {
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsConnections.class);
   private static final long RELOAD_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
   private static final long EXPIRY_CHECK_INTERVAL_NANOS = HOURS.toNanos(6);
-  private static final int MAX_HANDSHAKE_COUNT = 2048;
 
   private final EventLoop loop;
   private final Worker worker;
-  private final SequencedSet<NettyConnection> acceptedHandshakes = new LinkedHashSet<>();
   private final Set<NettyConnection> authenticated = new HashSet<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final FileReloader trustReloader =
@@ -56,21 +52,11 @@ final class TlsConnections {
     return credentials;
   }
 
-  /** Past the limit the oldest handshake ends, so that idle sockets cannot exclude a node. */
-  void addAcceptedHandshake(NettyConnection connection) {
-    acceptedHandshakes.add(connection);
-    if (acceptedHandshakes.size() > MAX_HANDSHAKE_COUNT) {
-      acceptedHandshakes.removeFirst().close();
-    }
-  }
-
   void addAuthenticated(NettyConnection connection) {
-    acceptedHandshakes.remove(connection);
     authenticated.add(connection);
   }
 
   void removeConnection(NettyConnection connection) {
-    acceptedHandshakes.remove(connection);
     authenticated.remove(connection);
   }
 
@@ -101,9 +87,13 @@ final class TlsConnections {
   }
 
   private void applyCredentials(Credentials reloaded) {
-    if (!reloaded.equals(credentials)) {
-      credentials = reloaded;
-      List.copyOf(authenticated).forEach(NettyConnection::verifyPeer);
+    boolean changed = !reloaded.equals(credentials);
+    credentials = reloaded;
+    Instant now = Instant.now();
+    for (NettyConnection connection : List.copyOf(authenticated)) {
+      if (changed || now.isAfter(connection.getPeerExpiry())) {
+        connection.verifyPeer();
+      }
     }
     scheduleReload();
   }

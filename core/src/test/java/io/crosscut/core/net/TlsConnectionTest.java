@@ -10,6 +10,8 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.Role;
 import io.crosscut.core.config.TlsConfig;
 import io.crosscut.core.net.TlsFixture.Client;
+import io.crosscut.core.platform.Connection;
+import io.crosscut.core.platform.Network;
 import io.crosscut.core.protocol.ConsensusProtocol.ConsensusEnvelope;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
@@ -31,10 +33,13 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
@@ -202,6 +207,50 @@ class TlsConnectionTest {
   }
 
   @Test
+  void expiredCertificateLosesItsOpenConnection() throws Exception {
+    startEchoServer(config);
+    CertificateAuthority.runLocked(
+        config, authority -> authority.rotateKeys(List.of("client"), Duration.ofSeconds(8)));
+    TlsFixture.Client client = fixture.dialServer(config, REQUEST);
+    client.replies.take();
+
+    assertThat(client.awaitRefusal()).contains("TLS failed");
+  }
+
+  @Test
+  void closesTheLongestQueueAtTheLimitOfAConnectionOrOfTheProcess() throws Exception {
+    Message reply = new ConsensusEnvelope(new byte[1 << 20]);
+    BlockingQueue<Long> queuedTotals = new LinkedBlockingQueue<>();
+    List<Connection> connections = new ArrayList<>();
+    fixture.startServer(
+        config,
+        (_, connection) -> {
+          connections.add(connection);
+          // The first peer alone exceeds the limit of a connection, and four more that of the
+          // process.
+          for (int index = 0; index < (connections.size() == 1 ? 80 : 45); index++) {
+            connection.send(reply);
+          }
+          queuedTotals.add(connections.stream().mapToLong(Connection::getQueuedBytes).sum());
+          return Optional.of(_ -> {});
+        });
+
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < 5; index++) {
+        sockets.add(openTlsSocket("TLSv1.3", true));
+        sendHello(sockets.getLast());
+        assertThat(queuedTotals.take())
+            .isLessThanOrEqualTo(index == 0 ? 0 : Network.MAX_QUEUED_BYTES);
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void dialerDisconnectsFromARevokedServer() throws Exception {
     startEchoServer(copyHostFiles("standby.server.pem"));
     TlsFixture.Client client = fixture.dialServer(config, REQUEST);
@@ -292,20 +341,26 @@ class TlsConnectionTest {
   /** Sends a hello, and waits for the server's first byte or for the end of the connection. */
   private boolean isAdmitted(Socket socket) {
     int previousCount = sessionCount.get();
+    try (socket) {
+      sendHello(socket);
+      socket.getInputStream().skipNBytes(1);
+    } catch (IOException _) {
+      // The server has closed the connection.
+    }
+    return sessionCount.get() > previousCount;
+  }
+
+  private void sendHello(Socket socket) throws IOException {
     ByteBuf hello =
         WireCodec.joinBodies(
             List.of(
                 BinaryCodec.encodeFields(
                     Hello.create(config, Role.AGENT, "client"), Message.class)),
             ByteBufAllocator.DEFAULT);
-    try (socket) {
+    try {
       hello.readBytes(socket.getOutputStream(), hello.readableBytes());
-      socket.getInputStream().skipNBytes(1);
-    } catch (IOException _) {
-      // The server has closed the connection.
     } finally {
       hello.release();
     }
-    return sessionCount.get() > previousCount;
   }
 }

@@ -56,6 +56,12 @@ final class TcpInfoTest {
       }
       channel.close().sync();
       assertThat(TcpInfo.readState(channel)).isEmpty();
+      // The kernel gives a new socket the lowest free descriptor, which the closed one had.
+      try (Socket _ = new Socket(server.getInetAddress(), server.getLocalPort());
+          Socket _ = new Socket(server.getInetAddress(), server.getLocalPort())) {
+        assertThat(TcpInfo.readState(channel)).isEmpty();
+        assertThat(TcpInfo.trySetCongestionControl(channel, "reno")).isFalse();
+      }
     } finally {
       group.shutdownGracefully(0, 1, SECONDS).sync();
     }

@@ -3,6 +3,8 @@ package io.crosscut.standins.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.core.platform.Address;
+import io.crosscut.core.system.ConnectionBudget;
 import io.crosscut.standinclient.wire.FrameChannel;
 import io.crosscut.standinclient.wire.FrameSocket;
 import io.crosscut.standinclient.wire.Handshake;
@@ -13,6 +15,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -26,14 +29,20 @@ import org.slf4j.LoggerFactory;
 public final class ConnectionListener implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionListener.class);
   private static final int MAX_CONNECTIONS = 2048;
+
+  /** Left to RocksDB, the log and the jar files, unless the limit is very low. */
+  private static final int RESERVED_FILE_COUNT = 1024;
+
   private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
   private static final int ACCEPT_RETRY_DELAY_MS = 100;
+  private static final long CLOSE_POLL_INTERVAL_NANOS = 100_000;
 
   private final ServerSocket serverSocket;
   private final ServerContext server;
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().name("standin-connection-", 0).factory());
+  private final ConnectionBudget<Socket> budget;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Map<Long, ClientConnection> connectionsBySession = new ConcurrentHashMap<>();
 
@@ -41,6 +50,13 @@ public final class ConnectionListener implements Closeable {
   public ConnectionListener(ServerSocket serverSocket, ServerContext server) {
     this.serverSocket = serverSocket;
     this.server = server;
+    int fileLimit = ConnectionBudget.readFileLimit();
+    budget =
+        new ConnectionBudget<>(
+            new Address(
+                serverSocket.getInetAddress().getHostAddress(), serverSocket.getLocalPort()),
+            Math.clamp(
+                Math.max(fileLimit / 4, fileLimit - RESERVED_FILE_COUNT), 1, MAX_CONNECTIONS));
     threads.execute(this::acceptConnections);
   }
 
@@ -48,6 +64,10 @@ public final class ConnectionListener implements Closeable {
     while (!serverSocket.isClosed()) {
       try {
         startConnection(serverSocket.accept());
+        // A socket's descriptor stays open until the thread that reads it has woken up.
+        while (budget.isExceeded() && !serverSocket.isClosed()) {
+          LockSupport.parkNanos(CLOSE_POLL_INTERVAL_NANOS);
+        }
       } catch (IOException e) {
         if (!serverSocket.isClosed()) {
           LOGGER.warn("cannot accept a connection: {}", e.toString());
@@ -58,11 +78,16 @@ public final class ConnectionListener implements Closeable {
   }
 
   private synchronized void startConnection(Socket socket) throws IOException {
-    if (serverSocket.isClosed() || sockets.size() >= MAX_CONNECTIONS) {
+    if (serverSocket.isClosed()) {
       socket.close();
       return;
     }
     sockets.add(socket);
+    Optional<Socket> replaced = budget.addConnection(socket);
+    // Before its thread starts, in case the new connection itself is refused.
+    if (replaced.isPresent()) {
+      replaced.get().close();
+    }
     threads.execute(
         () -> {
           try (socket) {
@@ -72,6 +97,7 @@ public final class ConnectionListener implements Closeable {
                 "connection from {} ended: {}", socket.getRemoteSocketAddress(), e.toString());
           } finally {
             sockets.remove(socket);
+            budget.removeConnection(socket);
           }
         });
   }
@@ -91,6 +117,7 @@ public final class ConnectionListener implements Closeable {
       return;
     }
 
+    budget.markIdentified(socket);
     ClientConnection connection =
         new ClientConnection(
             server, new FrameChannel(server.loop(), socket.getChannel()), handshake);
