@@ -52,6 +52,9 @@ final class TransferReader {
                 ? journal.readEntry(sequence.generation() - 1)
                 : null;
     cursor = source.openCursor(start == null ? null : start.marker());
+    encoder.acceptCommit(
+        start == null ? 0 : start.marker().positions()[0],
+        start == null ? 0 : start.marker().fingerprints()[0]);
   }
 
   TransferBatch readBatch() throws IOException {
@@ -93,7 +96,7 @@ final class TransferReader {
     DeltaManifest.Context context =
         new DeltaManifest.Context(
             progress.topologyEpoch, progress.getSavedEpoch(), source.isSealedAt(entry.marker()));
-    source.verifyMarker(entry.marker());
+    encoder.setRuns(source.listRuns(entry.marker()));
     encoder.finishDelta(entry, context, null);
   }
 }

@@ -10,6 +10,7 @@ import io.crosscut.core.source.Source;
 import io.crosscut.core.source.Source.Upload;
 import io.crosscut.core.source.SourceCursor;
 import io.crosscut.core.source.SourceReplacedException;
+import io.crosscut.core.source.SourceRun;
 import io.crosscut.core.source.SourceSnapshot;
 import io.crosscut.core.source.SourceTrimmedException;
 import io.crosscut.standins.backlog.SnapshotPin;
@@ -209,6 +210,11 @@ public final class StandinSource implements Source {
   @Override
   public void verifyMarker(Marker marker) throws IOException {
     getLog().verifyMarker(marker);
+  }
+
+  @Override
+  public List<SourceRun> listRuns(Marker marker) throws IOException {
+    return getLog().listRuns(marker);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.crosscut.standins;
 
 import io.crosscut.core.platform.Address;
 import io.crosscut.standinclient.wire.FrameReader;
+import io.crosscut.standinclient.wire.ProofFrame;
 import io.crosscut.standinclient.wire.Reply;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -73,7 +74,10 @@ final class ReplyDroppingProxy implements Closeable {
     while (true) {
       byte[] body = input.readNBytes(input.readInt());
       if (dropsReplies) {
-        droppedReplies.add(Reply.decode(new FrameReader(body)));
+        Reply reply = Reply.decode(new FrameReader(body));
+        if (reply.sequence() != ProofFrame.SEQUENCE) {
+          droppedReplies.add(reply);
+        }
       } else {
         ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + body.length);
         client.getOutputStream().write(frame.putInt(body.length).put(body).array());

@@ -1,6 +1,8 @@
 package io.crosscut.standins.log;
 
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.LogRun;
+import io.crosscut.client.WriteProof;
 import io.crosscut.core.codec.ByteWriter;
 import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.codec.Hashes;
@@ -42,6 +44,7 @@ public final class CommitLog implements Closeable {
   /** A cursor reads whole blocks, so this bounds how far it exceeds its byte limit. */
   private static final int TARGET_BLOCK_BYTES = 128 << 10;
 
+  private final String name;
   private final Clock clock;
   private final Disk disk;
   private final Path dataDirectory;
@@ -55,6 +58,7 @@ public final class CommitLog implements Closeable {
   private boolean isWriting;
   private long groupWallMicros;
   private volatile Checkpoint published;
+  private volatile WriteProof publishedProof;
   private volatile LogHistory history;
   private volatile Admission admission;
 
@@ -73,6 +77,7 @@ public final class CommitLog implements Closeable {
       Checkpoint checkpoint,
       LogRecord.Visitor replayVisitor)
       throws IOException {
+    this.name = name;
     this.clock = clock;
     this.disk = disk;
     StandinConfig standin = config.getStandin(name);
@@ -94,6 +99,7 @@ public final class CommitLog implements Closeable {
       control = openControlBlock(config, name, controlBlocks, reader);
       seal = new Seal(disk, dataDirectory, control);
       published = startRun(config, name);
+      publishedProof = createProof();
       reader.scanEntries(checkpoint.position(), entry -> visitBlock(entry, replayVisitor));
     } catch (IOException | RuntimeException e) {
       log.close();
@@ -220,6 +226,8 @@ public final class CommitLog implements Closeable {
       return;
     }
     published = publishPosition();
+    // Second, so that a clock that is read after the proof has the epoch of its records.
+    publishedProof = createProof();
     for (LogReader.Entry block : unpublishedBlocks) {
       visitBlock(block, revealer);
     }
@@ -229,6 +237,21 @@ public final class CommitLog implements Closeable {
   /** Returns the timestamp for a reply (rule 4). Call it after reading the reply's data. */
   public HybridTimestamp readClock() {
     return published.timestamp().raiseToEpoch(control.load(Field.OPEN_EPOCH));
+  }
+
+  /**
+   * Returns a proof of the published records, without its epoch and connection. Call it after
+   * reading a reply's data, and before {@link #readClock}.
+   */
+  public WriteProof readProof() {
+    return publishedProof;
+  }
+
+  /** Returns the newest runs of the log, oldest first. */
+  public List<LogRun> listRuns() {
+    return history.listRuns(Long.MAX_VALUE).stream()
+        .map(run -> new LogRun(run.id(), run.endPosition()))
+        .toList();
   }
 
   /** Returns the end of the published records. */
@@ -352,6 +375,17 @@ public final class CommitLog implements Closeable {
     control.store(Field.HISTORY_VERSION, version + version % 2);
     control.store(Field.READY, 1);
     return end;
+  }
+
+  private WriteProof createProof() {
+    long position = log.getEndPosition();
+    return new WriteProof(
+        name,
+        history.findRunId(position),
+        position,
+        history.computeMarkerFingerprint(position, log.getFingerprint()),
+        0,
+        0);
   }
 
   private void endWrites() {

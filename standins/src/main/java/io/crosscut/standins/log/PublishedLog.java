@@ -8,6 +8,7 @@ import io.crosscut.core.source.RecordSink;
 import io.crosscut.core.source.Source.MarkerProgress;
 import io.crosscut.core.source.SourceDivergedException;
 import io.crosscut.core.source.SourceReplacedException;
+import io.crosscut.core.source.SourceRun;
 import io.crosscut.core.source.SourceTrimmedException;
 import io.crosscut.core.storage.LogReader;
 import io.crosscut.standins.log.ControlBlock.Field;
@@ -121,6 +122,12 @@ public final class PublishedLog implements Closeable {
     verifyPosition(marker, getCommittedPosition());
   }
 
+  /** See {@link Source#listRuns}. */
+  public List<SourceRun> listRuns(Marker marker) throws IOException {
+    verifyMarker(marker);
+    return history.listRuns(getPosition(marker));
+  }
+
   /** Returns whether applying all retained records to an empty state gives the service's state. */
   public boolean reproducesState() throws IOException {
     refreshView();
@@ -198,11 +205,12 @@ public final class PublishedLog implements Closeable {
   public long readBlocks(
       long position, long endPosition, long maxEpoch, int maxBytes, RecordSink sink)
       throws IOException {
-    checkRetained(position);
     long limit =
         Math.min(
             Math.min(endPosition, position + Math.max(1, maxBytes)),
             control.load(Field.COMMITTED_POSITION));
+    // This also loads the runs of the blocks before the limit.
+    checkRetained(position);
     boolean mayContainLaterEpoch = control.load(Field.COMMITTED_EPOCH) > maxEpoch;
     long next = position;
     while (next < limit) {
@@ -224,6 +232,7 @@ public final class PublishedLog implements Closeable {
               sink.acceptRecord(
                   record.streamIndex(), record.bytes(), record.offset(), record.length()));
       next = entry.endPosition();
+      sink.acceptCommit(next, history.computeMarkerFingerprint(next, entry.fingerprint()));
     }
     return next;
   }

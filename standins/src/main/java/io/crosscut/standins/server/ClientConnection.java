@@ -3,6 +3,8 @@ package io.crosscut.standins.server;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.LogRun;
+import io.crosscut.client.WriteProof;
 import io.crosscut.standinclient.StandinException;
 import io.crosscut.standinclient.wire.FrameChannel;
 import io.crosscut.standinclient.wire.FrameLoop;
@@ -10,6 +12,7 @@ import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Handshake;
 import io.crosscut.standinclient.wire.Limits;
 import io.crosscut.standinclient.wire.Operation;
+import io.crosscut.standinclient.wire.ProofFrame;
 import io.crosscut.standinclient.wire.Reply;
 import io.crosscut.standinclient.wire.Request;
 import io.crosscut.standins.service.ObjectService;
@@ -53,6 +56,9 @@ final class ClientConnection {
 
   private @Nullable Request pendingUpload;
 
+  /** The position of the last {@link ProofFrame}; -1 before the first. Guarded by this. */
+  private long provenPosition = -1;
+
   ClientConnection(ServerContext server, FrameChannel socket, Handshake handshake) {
     this.server = server;
     this.socket = socket;
@@ -67,8 +73,9 @@ final class ClientConnection {
                 : null;
         ExecutorService readThreads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
-        sendReplies(
+        queueReplies(
             List.of(Reply.startSuccess(0).writeLong(server.log().getCheckpoint().position())));
+        socket.flushFrames();
         while (true) {
           awaitCapacity();
           socket.receiveFrames(frame -> acceptRequest(Request.decode(frame), readThreads)).get();
@@ -190,12 +197,30 @@ final class ClientConnection {
   }
 
   /**
-   * Every reply passes through here, so each carries a clock that was read after its data (rule 4).
+   * Every reply passes through here, so each follows a proof and carries a clock that were read
+   * after its data (rules 4 and 19).
    */
   void sendReplies(List<FrameWriter> replies) {
+    if (handshake.requestsProofs()) {
+      queueProofIfChanged();
+    }
+    queueReplies(replies);
+    socket.flushFrames();
+  }
+
+  /** The lock keeps another thread's reply behind the proof that it has found unchanged. */
+  private synchronized void queueProofIfChanged() {
+    WriteProof proof = server.log().readProof();
+    if (proof.position() != provenPosition) {
+      List<LogRun> runs = provenPosition < 0 ? server.log().listRuns() : List.of();
+      queueReplies(List.of(new ProofFrame(proof, runs).startFrame()));
+      provenPosition = proof.position();
+    }
+  }
+
+  private void queueReplies(List<FrameWriter> replies) {
     HybridTimestamp clock = server.log().readClock();
     replies.forEach(reply -> socket.queueFrame(Reply.finishFrame(reply, clock)));
-    socket.flushFrames();
   }
 
   static FrameWriter startFailure(long sequence, Exception cause) {
