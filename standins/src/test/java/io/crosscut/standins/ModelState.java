@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.core.codec.ByteWriter;
 import io.crosscut.core.platform.Disk;
+import io.crosscut.core.platform.DiskFile;
 import io.crosscut.core.source.BlobReference;
 import io.crosscut.core.source.MutationWriter;
 import io.crosscut.core.source.RecordSink;
@@ -14,6 +15,7 @@ import io.crosscut.standins.backlog.StateReader;
 import io.crosscut.standins.backlog.TrimmableState;
 import io.crosscut.standins.log.LogRecord;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,7 +96,12 @@ final class ModelState implements TrimmableState, LogRecord.Visitor {
     if (replaced != null) {
       content
           .obsoleteBlobs()
-          .add(new ObsoleteBlob(replaced.id(), replaced.commitPosition(), record.position()));
+          .add(
+              new ObsoleteBlob(
+                  replaced.id(),
+                  replaced.commitPosition(),
+                  record.position(),
+                  readBlobBytes(replaced.id())));
     }
   }
 
@@ -115,10 +122,10 @@ final class ModelState implements TrimmableState, LogRecord.Visitor {
 
   @Override
   public long readObsoleteBytes(long position) {
-    return BLOB_BYTES
-        * content.obsoleteBlobs().stream()
-            .filter(blob -> blob.removalPosition() > position)
-            .count();
+    return content.obsoleteBlobs().stream()
+        .filter(blob -> blob.removalPosition() > position)
+        .mapToLong(ObsoleteBlob::diskBytes)
+        .sum();
   }
 
   @Override
@@ -134,6 +141,14 @@ final class ModelState implements TrimmableState, LogRecord.Visitor {
   @Override
   public void removeObsoleteBlob(ObsoleteBlob blob) {
     content.obsoleteBlobs().remove(blob);
+  }
+
+  private long readBlobBytes(UUID blobId) throws IOException {
+    try (DiskFile file = disk.openForReading(dataDirectory.resolve("blobs/" + blobId))) {
+      return file.getSize() - FileFormat.HEADER_BYTES - Integer.BYTES;
+    } catch (NoSuchFileException absent) {
+      return BLOB_BYTES;
+    }
   }
 
   private static Content readContent(Disk disk, Path dataDirectory) throws IOException {

@@ -134,9 +134,13 @@ final class SimulatedStandin {
 
   /** Uploads and commits a blob under one of three keys in turn; false if the service is sealed. */
   boolean writeBlob() throws IOException {
+    return writeBlob(ModelState.BLOB_BYTES);
+  }
+
+  boolean writeBlob(int blobBytes) throws IOException {
     UUID blobId = new UUID(0, blobCount++);
     try (BlobFiles.Writer writer = blobs.beginUpload(blobId)) {
-      writer.writeChunk(0, ByteBuffer.allocate(ModelState.BLOB_BYTES));
+      writer.writeChunk(0, ByteBuffer.allocate(blobBytes));
       writer.syncBlob();
     }
     boolean isAccepted = log.tryBeginWrites();

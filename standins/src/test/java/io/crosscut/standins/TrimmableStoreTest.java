@@ -55,7 +55,8 @@ final class TrimmableStoreTest {
 
       assertThat(blobs)
           .containsExactly(
-              new ObsoleteBlob(new UUID(0, 1), 1, 2), new ObsoleteBlob(new UUID(0, 2), 2, 11));
+              new ObsoleteBlob(new UUID(0, 1), 1, 2, state.readObsoleteBytes(10)),
+              new ObsoleteBlob(new UUID(0, 2), 2, 11, state.readObsoleteBytes(10)));
       assertThat(state.readObsoleteBytes(10)).isGreaterThanOrEqualTo(ModelState.BLOB_BYTES);
       assertThat(state.readObsoleteBytes(0)).isEqualTo(2 * state.readObsoleteBytes(10));
       assertThat(state.readObsoleteBytes(20)).isZero();

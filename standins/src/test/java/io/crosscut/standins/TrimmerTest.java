@@ -12,6 +12,7 @@ import io.crosscut.core.source.SourceTrimmedException;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rule 13 on a simulated host. */
 final class TrimmerTest {
@@ -156,6 +159,46 @@ final class TrimmerTest {
     assertTrimmed(() -> standin.source.openCursor(standin.retainedMarker));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletingAShippedBlobAboveTheLimitFreesItAndKeepsTheBacklog(boolean exceedsFreeSpace)
+      throws IOException {
+    UUID blobId = writeLargeBlob(exceedsFreeSpace);
+    standin.releaseHistory();
+    standin.source.retainUnsavedFrom(standin.retainedMarker);
+    standin.writeAndTrim(3);
+    standin.simulation.runFor(Duration.ofMinutes(1));
+    standin.writeAndTrim(1);
+
+    assertDeltaReadable(standin);
+    assertThat(standin.listStoredBlobIds()).doesNotContain(blobId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletedBlobAboveTheLimitWaitsBrieflyToBeShipped(boolean exceedsFreeSpace)
+      throws IOException {
+    UUID blobId = writeLargeBlob(exceedsFreeSpace);
+    standin.writeAndTrim(4);
+    assertDeltaReadable(standin);
+
+    standin.simulation.runFor(Duration.ofMinutes(1));
+    standin.flushAndTrim(true);
+    assertTrimmed(() -> standin.source.openCursor(standin.retainedMarker));
+    assertThat(standin.listStoredBlobIds()).doesNotContain(blobId);
+  }
+
+  @Test
+  void snapshotKeepsAShippedBlobThatIsDeletedAboveTheLimit() throws IOException {
+    writeLargeBlob(false);
+    standin.releaseHistory();
+    try (SourceSnapshot snapshot = standin.source.openSnapshot()) {
+      standin.writeAndTrim(4);
+      StateCopy.readSnapshot(snapshot).assertBlobsReadable(standin.source);
+      assertDeltaReadable(standin);
+    }
+  }
+
   @Test
   void nothingIsRetainedWithoutAnAgent() throws IOException {
     standin.writeAndTrim(15);
@@ -228,6 +271,16 @@ final class TrimmerTest {
   void serviceRefusesTrimmedLogWithoutItsState() throws IOException {
     standin.host.getDisk().openDirectly().delete(standin.directory.resolve("state"));
     assertThatThrownBy(standin::restartService).hasMessageContaining("the log was trimmed");
+  }
+
+  /** Writes a blob that exceeds either the free space or {@code backlog_limit_bytes}. */
+  private UUID writeLargeBlob(boolean exceedsFreeSpace) throws IOException {
+    int limitBytes = (int) SimulatedStandin.BACKLOG_LIMIT_BYTES;
+    standin.writeBlob(exceedsFreeSpace ? limitBytes * 3 / 4 : 2 * limitBytes);
+    SimulatedDisk disk = standin.host.getDisk();
+    disk.setCapacityBytes(
+        exceedsFreeSpace ? disk.getUsedBytes() + limitBytes * 5 / 8 : Long.MAX_VALUE);
+    return standin.acknowledgedBlobId;
   }
 
   private static void writeAndRelease(SimulatedStandin standin) throws IOException {

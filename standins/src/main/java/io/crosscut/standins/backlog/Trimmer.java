@@ -1,5 +1,6 @@
 package io.crosscut.standins.backlog;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.core.platform.Clock;
@@ -11,6 +12,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +30,22 @@ public final class Trimmer {
   private static final int MAX_UNFLUSHED_SEGMENTS = 2;
   private static final int MAX_DELETIONS_PER_SYNC = 1024;
 
+  /** How long one deleted blob may exceed the limit: a current backup needs it no longer. */
+  private static final long LARGE_BLOB_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** The result of {@link #releaseShippedBlobs} at two positions. */
+  private static final class Release {
+    final long trimPosition;
+    final long durablePosition;
+    long releasedBytes;
+    long maxNeededBlobBytes;
+
+    Release(long trimPosition, long durablePosition) {
+      this.trimPosition = trimPosition;
+      this.durablePosition = durablePosition;
+    }
+  }
+
   private final Clock clock;
   private final Disk disk;
   private final Path dataDirectory;
@@ -36,6 +55,8 @@ public final class Trimmer {
   private long durablePosition;
   private long lastFlushNanos;
   private volatile long backlogBytes;
+  private Release release = new Release(-1, -1);
+  private @Nullable Long overLimitSinceNanos;
 
   /** Obsolete blobs before this are deleted, except those live at {@link #pinnedPositions}. */
   private long scannedPosition;
@@ -62,22 +83,9 @@ public final class Trimmer {
     // The durable position is read before retain_from and the pins. A snapshot that this call does
     // not see is therefore at or after that position.
     updateDurablePosition();
+    long position = hasAgent ? findKeptPosition(backlogLimitBytes) : durablePosition;
+    backlogBytes = hasAgent ? countBacklogBytes() : 0;
     long trimPosition = log.getTrimPosition();
-    long retainPosition =
-        hasAgent ? Math.max(log.getRetainPosition(), trimPosition) : durablePosition;
-    backlogBytes = retainPosition < durablePosition ? countBytesAfter(retainPosition) : 0;
-    if (retainPosition < durablePosition
-        && isOverLimit(retainPosition, backlogLimitBytes, "the agent will reseed this source")) {
-      retainPosition = durablePosition;
-    }
-    long position = Math.min(retainPosition, durablePosition);
-    long savedPosition = Math.max(log.findSavedPosition().orElse(position), trimPosition);
-    if (hasAgent
-        && savedPosition < position
-        && !isOverLimit(
-            savedPosition, backlogLimitBytes, "'crosscut stranded' cannot list these writes")) {
-      position = savedPosition;
-    }
     // Raising the trim position costs two syncs, so it waits until it can free something.
     if (position - trimPosition >= log.getSegmentBytes() / 2
         || state.readObsoleteBytes(trimPosition) > state.readObsoleteBytes(position)) {
@@ -107,26 +115,108 @@ public final class Trimmer {
     durablePosition = position;
   }
 
-  private boolean isOverLimit(long retainPosition, long backlogLimitBytes, String consequence)
+  /** Returns the position of the saved cut, or else of the backlog, if the limit allows either. */
+  private long findKeptPosition(long limitBytes) throws IOException {
+    long trimPosition = log.getTrimPosition();
+    long retainPosition =
+        Math.max(Math.min(log.getRetainPosition(), durablePosition), trimPosition);
+    long savedPosition =
+        Math.clamp(log.findSavedPosition().orElse(retainPosition), trimPosition, retainPosition);
+    long position = durablePosition;
+    if (savedPosition < retainPosition
+        && tryKeepFrom(savedPosition, limitBytes, "'crosscut stranded' cannot list these writes")) {
+      position = savedPosition;
+    } else if (retainPosition < durablePosition
+        && tryKeepFrom(retainPosition, limitBytes, "the agent will reseed this source")) {
+      position = retainPosition;
+    } else {
+      overLimitSinceNanos = null;
+    }
+    return position;
+  }
+
+  private long countBacklogBytes() throws IOException {
+    long position = Math.max(log.getRetainPosition(), log.getTrimPosition());
+    return position < durablePosition
+        ? Math.max(0, countBytesAfter(position) - getReleasedBytes())
+        : 0;
+  }
+
+  /** Returns whether what the backup needs after {@code position} is within the limit. */
+  private boolean tryKeepFrom(long position, long backlogLimitBytes, String consequence)
       throws IOException {
-    long retainedBytes = countBytesAfter(retainPosition);
+    long listedBytes = countBytesAfter(position);
     // Dropping less than a segment would cost a reseeding and free next to nothing.
-    if (retainedBytes <= log.getSegmentBytes()) {
-      return false;
+    long limitBytes = log.getSegmentBytes();
+    if (listedBytes > limitBytes) {
+      limitBytes =
+          Math.max(limitBytes, Math.min(backlogLimitBytes, disk.getFreeBytes(dataDirectory)));
     }
-    long freeBytes = disk.getFreeBytes(dataDirectory);
-    boolean isOverLimit = retainedBytes > Math.min(backlogLimitBytes, freeBytes);
-    if (isOverLimit) {
-      LOGGER.warn(
-          "dropping the backup's backlog of {} bytes (backlog_limit_bytes is {}, and {} bytes are"
-              + " free in {}); {}",
-          retainedBytes,
-          backlogLimitBytes,
-          freeBytes,
-          dataDirectory,
-          consequence);
+    if (listedBytes > limitBytes
+        && (release.trimPosition != position
+            || release.durablePosition != durablePosition
+            || listedBytes - release.releasedBytes > limitBytes)) {
+      log.raiseTrimPosition(position);
+      release = releaseShippedBlobs();
     }
-    return isOverLimit;
+    long neededBytes = listedBytes - getReleasedBytes();
+    if (neededBytes <= limitBytes) {
+      overLimitSinceNanos = null;
+      return true;
+    }
+    long nowNanos = clock.getMonotonicNanos();
+    overLimitSinceNanos = requireNonNullElse(overLimitSinceNanos, nowNanos);
+    if (release.maxNeededBlobBytes > log.getSegmentBytes()
+        && neededBytes - release.maxNeededBlobBytes <= limitBytes
+        && nowNanos - overLimitSinceNanos < LARGE_BLOB_TIMEOUT_NANOS) {
+      return true;
+    }
+    LOGGER.warn(
+        "dropping the backup's backlog of {} bytes (backlog_limit_bytes is {}, and {} bytes are"
+            + " free in {}); {}",
+        neededBytes,
+        backlogLimitBytes,
+        disk.getFreeBytes(dataDirectory),
+        dataDirectory,
+        consequence);
+    return false;
+  }
+
+  /**
+   * Deletes the files of the obsolete blobs whose own record is trimmed, because shipping a
+   * deletion needs no blob. They stay listed until the trim position passes their removal.
+   */
+  private Release releaseShippedBlobs() throws IOException {
+    Release result = new Release(log.getTrimPosition(), durablePosition);
+    Set<Long> positions = SnapshotPin.collectPositions(disk, dataDirectory).orElse(null);
+    List<UUID> batch = new ArrayList<>();
+    state.scanObsoleteBlobs(
+        result.trimPosition,
+        Long.MAX_VALUE,
+        blob -> {
+          if (blob.commitPosition() > result.trimPosition) {
+            result.maxNeededBlobBytes = Math.max(result.maxNeededBlobBytes, blob.diskBytes());
+            return;
+          }
+          result.releasedBytes += blob.diskBytes();
+          if (blob.removalPosition() < durablePosition
+              && positions != null
+              && positions.stream().noneMatch(blob::isLiveAt)) {
+            batch.add(blob.id());
+          }
+          if (batch.size() == MAX_DELETIONS_PER_SYNC) {
+            blobs.deleteBlobs(batch);
+            batch.clear();
+          }
+        });
+    if (!batch.isEmpty()) {
+      blobs.deleteBlobs(batch);
+    }
+    return result;
+  }
+
+  private long getReleasedBytes() {
+    return release.trimPosition == log.getTrimPosition() ? release.releasedBytes : 0;
   }
 
   private long countBytesAfter(long position) throws IOException {

@@ -66,8 +66,11 @@ final class BlobTracker implements LogRecord.Visitor {
     if (commitPosition == null) {
       commitPosition = store.readLong(StoreKeys.createBlobKey(blob.id()));
     }
-    store.getWriter().putLongs(createEntryKey(position, blob.id()), commitPosition, totalBytes);
-    totalBytes += blob.size() + FILE_OVERHEAD_BYTES;
+    long diskBytes = blob.size() + FILE_OVERHEAD_BYTES;
+    store
+        .getWriter()
+        .putLongs(createEntryKey(position, blob.id()), commitPosition, totalBytes, diskBytes);
+    totalBytes += diskBytes;
     store.getWriter().putLongs(TOTAL_BYTES_KEY, totalBytes);
   }
 }

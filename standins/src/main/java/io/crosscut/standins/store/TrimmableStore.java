@@ -65,7 +65,10 @@ public final class TrimmableStore implements TrimmableState {
           long removalPosition = suffix.getLong();
           if (removalPosition < endPosition) {
             UUID id = new UUID(suffix.getLong(), suffix.getLong());
-            visitor.visitBlob(new ObsoleteBlob(id, StoreKeys.decodeLong(value), removalPosition));
+            long diskBytes =
+                value.length > 2 * Long.BYTES ? ByteBuffer.wrap(value).getLong(2 * Long.BYTES) : 0;
+            visitor.visitBlob(
+                new ObsoleteBlob(id, StoreKeys.decodeLong(value), removalPosition, diskBytes));
           }
           return removalPosition < endPosition;
         });
