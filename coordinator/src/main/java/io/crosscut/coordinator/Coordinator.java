@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.crosscut.consensus.GroupConfig;
 import io.crosscut.consensus.GroupMember;
 import io.crosscut.consensus.MemberStatus;
-import io.crosscut.core.codec.BinaryCodec;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.core.config.Role;
@@ -165,10 +164,7 @@ public final class Coordinator implements Closeable {
               config,
               agents,
               standbys,
-              command ->
-                  member.propose(
-                      newStatus.term(),
-                      BinaryCodec.encode(command, EpochStateMachine.OpenEpoch.class)));
+              command -> member.propose(newStatus.term(), command));
       opener.start(state, newStatus.electedAfterRestart());
     }
   }

@@ -7,34 +7,59 @@ import io.crosscut.coordinator.IncarnationStart.Baseline;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.EpochKey;
 import io.crosscut.core.protocol.EpochProtocol.EpochNotOpened;
+import io.crosscut.core.protocol.EpochProtocol.SubscribeEpochs;
 import io.crosscut.core.protocol.EpochRecord;
+import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.topology.Topology;
 import io.crosscut.core.topology.TopologyChange;
+import io.crosscut.core.topology.TopologyChange.RequestReseed;
+import io.crosscut.core.topology.TopologyChange.StartGeneration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader's work during one term: it proposes one epoch at once, and then one at each multiple
  * of the interval. At most one proposal is uncommitted, so a slow commit skips times, never
  * numbers.
+ *
+ * <p>A service that cannot verify tokens yet, such as one of version 1.0.0, may adopt an epoch that
+ * nobody has opened. No marker can pass its records, so the leader continues after that epoch.
  */
 final class EpochOpener {
   /** A query for {@code epoch} that arrived when the last proposal was {@code proposedEpoch}. */
   private record Query(long epoch, long proposedEpoch) {}
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(EpochOpener.class);
   private static final long EVIDENCE_POLL_NANOS = MILLISECONDS.toNanos(10);
+
+  /** An agent ships a marker for each skipped epoch. Beyond this, all sources reseed instead. */
+  private static final long MAX_SKIPPED_MARKERS = 10_000;
+
+  /** Leaves room for the epochs that follow. No stand-in accepts a greater unverified epoch. */
+  private static final long MAX_SKIP_TARGET = 7L << 60;
+
+  /** A stand-in of version 1.0.0 refuses every token above twice this epoch. */
+  private static final long MAX_SKIP_TARGET_DURING_UPGRADE = 1L << 61;
 
   private final Platform platform;
   private final ClusterConfig config;
   private final AgentSubscriptions agents;
   private final StandbyLinks standbys;
-  private final Consumer<OpenEpoch> proposer;
+  private final Consumer<byte[]> proposer;
   private final ChangeQueue changes;
+  private final EpochKeySelector keys;
   private final Map<Connection, Query> queries = new LinkedHashMap<>();
   private CoordinatorState state = CoordinatorState.INITIAL;
   private long proposedEpoch;
+
+  /** The highest epoch that an agent has found in its source since it subscribed. */
+  private long reportedSourceEpoch;
+
   private long dueAtNanos;
   private boolean startingIncarnation;
   private boolean stopped;
@@ -44,13 +69,14 @@ final class EpochOpener {
       ClusterConfig config,
       AgentSubscriptions agents,
       StandbyLinks standbys,
-      Consumer<OpenEpoch> proposer) {
+      Consumer<byte[]> proposer) {
     this.platform = platform;
     this.config = config;
     this.agents = agents;
     this.standbys = standbys;
     this.proposer = proposer;
     changes = new ChangeQueue(config, agents);
+    keys = new EpochKeySelector(agents, platform.random());
   }
 
   /** Continues after {@code committed}, in a new incarnation if the log may lack epochs. */
@@ -64,11 +90,15 @@ final class EpochOpener {
   }
 
   void submitChange(TopologyChange change, Connection requester) {
+    if (change instanceof StartGeneration start) {
+      reportedSourceEpoch = Math.max(reportedSourceEpoch, start.highestEpoch());
+    }
     changes.addRequest(change, requester);
   }
 
   /** Tells {@code requester} if {@code epoch} is unopened, once a later commit proves it. */
   void submitQuery(long epoch, Connection requester) {
+    reportedSourceEpoch = Math.max(reportedSourceEpoch, epoch);
     if (epoch > proposedEpoch && !startingIncarnation) {
       queries.putIfAbsent(requester, new Query(epoch, proposedEpoch));
     }
@@ -100,7 +130,7 @@ final class EpochOpener {
     if (startingIncarnation) {
       pollEvidence(start);
     } else {
-      Baseline baseline = new Baseline(state.incarnation(), proposedEpoch, state.topology(), false);
+      Baseline baseline = start.getCommittedBaseline();
       scheduleTask(
           Math.max(0, dueAtNanos - platform.clock().getMonotonicNanos()),
           () -> proposeEpoch(baseline));
@@ -128,12 +158,25 @@ final class EpochOpener {
   }
 
   private void proposeEpoch(Baseline baseline) {
-    proposedEpoch = baseline.lastEpoch() + 1;
+    EpochKey key =
+        keys.selectKey(
+            state.topology().timeline() == config.getTimeline() ? state.epochKey() : null,
+            baseline,
+            startingIncarnation);
+    boolean canEnforceKey = keys.isInUseEverywhere(key, baseline);
+    proposedEpoch = selectEpoch(baseline, canEnforceKey);
+    if (canEnforceKey && !key.isEnforced()) {
+      LOGGER.info("all services refuse forged tokens from epoch {}", proposedEpoch);
+      key = key.enforceFrom(proposedEpoch);
+    }
     long intervalNanos = config.getEpochInterval().toNanos();
     long lateNanos = Math.max(0, platform.clock().getMonotonicNanos() - dueAtNanos);
     dueAtNanos += (lateNanos / intervalNanos + 1) * intervalNanos;
     Topology topology = changes.applyChanges(baseline.topology(), proposedEpoch);
-    proposer.accept(
+    if (proposedEpoch - baseline.lastEpoch() > MAX_SKIPPED_MARKERS) {
+      topology = requestReseeds(topology);
+    }
+    OpenEpoch command =
         new OpenEpoch(
             state.incarnation(),
             state.getLastEpoch(),
@@ -144,6 +187,44 @@ final class EpochOpener {
                 topology.epoch(),
                 standbys.listClockReadings()),
             topology.equals(state.topology()) ? null : topology,
-            baseline.discardsRecords()));
+            baseline.discardsRecords());
+    proposer.accept(
+        EpochStateMachine.encodeCommand(command, key.equals(state.epochKey()) ? null : key));
+  }
+
+  /** Returns the first epoch above those of the log and the sources. */
+  private long selectEpoch(Baseline baseline, boolean areServicesUpgraded) {
+    long sourceEpoch =
+        agents.listSubscriptions(baseline.agentNames()).stream()
+            .mapToLong(SubscribeEpochs::sourceEpoch)
+            .reduce(reportedSourceEpoch, Math::max);
+    if (sourceEpoch <= baseline.lastEpoch()
+        || sourceEpoch > (areServicesUpgraded ? MAX_SKIP_TARGET : MAX_SKIP_TARGET_DURING_UPGRADE)) {
+      return baseline.lastEpoch() + 1;
+    }
+    // A new service writes in epoch 1 before any record exists.
+    if (sourceEpoch > 1) {
+      LOGGER.warn(
+          "a source shows epoch {}, but the last opened epoch is {}; proposing to skip the epochs"
+              + " between",
+          sourceEpoch,
+          baseline.lastEpoch());
+    }
+    return sourceEpoch + 1;
+  }
+
+  private Topology requestReseeds(Topology topology) {
+    Topology changed = topology;
+    for (SourceHistory source : topology.listCurrentSources()) {
+      long generation = source.generations().getLast().firstEpoch();
+      if (generation < proposedEpoch) {
+        changed =
+            changed.applyChange(
+                new RequestReseed(source.getName(), generation, false),
+                config.getTimeline(),
+                proposedEpoch);
+      }
+    }
+    return changed;
   }
 }

@@ -27,9 +27,15 @@ final class IncarnationStart {
   /**
    * What the next epoch follows.
    *
+   * @param agentNames the agents of the next epoch's timeline
    * @param discardsRecords whether an agent has accepted records that may contradict the log's
    */
-  record Baseline(long incarnation, long lastEpoch, Topology topology, boolean discardsRecords) {}
+  record Baseline(
+      long incarnation,
+      long lastEpoch,
+      Topology topology,
+      Set<String> agentNames,
+      boolean discardsRecords) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(IncarnationStart.class);
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
@@ -72,6 +78,13 @@ final class IncarnationStart {
             > state.incarnation();
   }
 
+  /** Returns the baseline of a log that needs no new incarnation. */
+  Baseline getCommittedBaseline() {
+    Topology topology = state.topology();
+    return new Baseline(
+        state.incarnation(), state.getLastEpoch(), topology, listAgents(topology), false);
+  }
+
   /** Requests the missing promises, and returns the baseline once nothing is missing. */
   Optional<Baseline> pollBaseline() {
     Topology topology = state.topology().getNewest(getShownTopology());
@@ -90,7 +103,8 @@ final class IncarnationStart {
       agents.requestPromises(incarnation);
     }
     return hasAllEvidence(agentNames)
-        ? Optional.of(new Baseline(incarnation, computeLastEpoch(topology), topology, superseded))
+        ? Optional.of(
+            new Baseline(incarnation, computeLastEpoch(topology), topology, agentNames, superseded))
         : Optional.empty();
   }
 
@@ -117,19 +131,12 @@ final class IncarnationStart {
     return complete;
   }
 
-  /** A source's epoch can be forged, so it counts only if the log is known to be incomplete. */
   private long computeLastEpoch(Topology topology) {
-    Set<String> agentNames = listAgents(topology);
-    long openedEpoch =
+    long shownEpoch =
         Math.max(
-            findMaximum(agentNames, SubscribeEpochs::announcedEpoch),
+            findMaximum(listAgents(topology), SubscribeEpochs::announcedEpoch),
             Math.max(standbys.getHighestEpoch(), topology.epoch()));
-    if (openedEpoch <= state.getLastEpoch() && !isNewTimeline()) {
-      return state.getLastEpoch();
-    }
-    long shownEpoch = Math.max(openedEpoch, findMaximum(agentNames, SubscribeEpochs::sourceEpoch));
-    // A new service writes in epoch 1 before any record exists, which is no gap to warn about.
-    if (shownEpoch > Math.max(1, state.getLastEpoch())) {
+    if (shownEpoch > state.getLastEpoch()) {
       LOGGER.warn(
           "an agent or standby shows epoch {}, but the log ends at epoch {}; proposing to skip the"
               + " epochs between",

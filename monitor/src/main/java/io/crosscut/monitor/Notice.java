@@ -81,7 +81,9 @@ record Notice(Severity severity, String label, String text) {
                           unopened.source()
                               + " showed epoch "
                               + unopened.epoch()
-                              + " before it was opened")));
+                              + " before it was opened")
+                  + "; the coordinators skip it. If the backup stays stale, upgrade all"
+                  + " stand-ins"));
     }
     Long firstFlaggedEpoch = status.restorable().firstFlaggedEpoch();
     if (firstFlaggedEpoch != null) {
