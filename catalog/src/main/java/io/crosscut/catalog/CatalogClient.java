@@ -15,17 +15,20 @@ import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadTopology;
 import io.crosscut.core.protocol.CatalogProtocol.StoredTopology;
+import io.crosscut.core.protocol.CutFlags;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.system.SystemClock;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.system.SystemEventLoop;
 import io.crosscut.core.tls.Credentials;
+import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.core.topology.Placement;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.topology.Topology;
 import io.crosscut.core.topology.TopologyVersion;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -212,14 +215,31 @@ public final class CatalogClient implements Closeable {
     return new RestorableCuts(
         reading.watermark().savedEpochs(),
         reading.getRetention(),
-        getTopology(reading).listBreaksBefore(Long.MAX_VALUE),
+        CutFlags.create(getTopology(reading), reading.getRetention()),
         reading.confirmed());
+  }
+
+  /**
+   * Returns the present caveats of cut {@code epoch}, whose break may have been reported since it
+   * was planned. If no standby answers, returns {@code knownBreaks}, and that newer cuts may exist.
+   */
+  public CutCaveats readCaveats(long epoch, List<HistoryBreak> knownBreaks)
+      throws InterruptedIOException {
+    try {
+      return readRestorableCuts().getCaveats(epoch);
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException _) {
+      return CutCaveats.create(knownBreaks, true);
+    }
   }
 
   /** Plans the restore of a cut, or throws a {@link UsageException} if it is not restorable. */
   public RestorePlan planRestore(long epoch) throws IOException {
-    readRestorableCuts().requireRestorable(epoch);
-    return new CutReader(this, router, topology).planRestore(epoch);
+    RestorableCuts cuts = readRestorableCuts();
+    cuts.requireRestorable(epoch);
+    RestorePlan plan = new CutReader(this, router, topology).planRestore(epoch);
+    return new RestorePlan(epoch, plan.sources(), cuts.flags().listBreaks(epoch));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.crosscut.catalog;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crosscut.core.config.SourceTopology;
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A saved cut, as {@code cuts show} reports it.
  *
- * @param endedAt when the next epoch was opened, by the coordinator's wall clock; null if unknown
+ * @param nextEpochOpenedAt by the coordinator's wall clock; null if unknown. The cut has every
+ *     write that was acknowledged before it, and can have later ones
  * @param markersPlacedBefore the latest wall-clock time at which a source had placed its marker
  * @param recordCount the records that this cut adds to the previous one
  * @param compressedBytes the stored payload that this cut adds to the previous one
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Cut(
     long epoch,
-    @Nullable Instant endedAt,
+    @Nullable Instant nextEpochOpenedAt,
     Instant markersPlacedBefore,
     long recordCount,
     long compressedBytes,
@@ -33,6 +35,15 @@ public record Cut(
     List<StreamMarker> streams) {
   /** A record of {@code stream} is in the cut if its position is at most {@code position}. */
   public record StreamMarker(String stream, long position, String chain) {}
+
+  /**
+   * Returns a time that follows every write of the cut by its source's clock, in whole
+   * milliseconds.
+   */
+  @JsonProperty("ended_at")
+  public Instant endedAt() {
+    return markersPlacedBefore.plusNanos(999_999).truncatedTo(ChronoUnit.MILLIS);
+  }
 
   static Cut combineDeltas(Map<SourceTopology, Delta> deltasBySource) {
     Collection<Delta> deltas = deltasBySource.values();

@@ -2,6 +2,7 @@ package io.crosscut.catalog;
 
 import io.crosscut.core.UsageException;
 import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.protocol.CutFlags;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.topology.HistoryBreak;
 import java.util.List;
@@ -13,7 +14,26 @@ import java.util.List;
  * @param confirmed whether two nodes answered; otherwise newer cuts may exist
  */
 public record RestorableCuts(
-    IntervalSet savedEpochs, Retention retention, List<HistoryBreak> breaks, boolean confirmed) {
+    IntervalSet savedEpochs, Retention retention, CutFlags flags, boolean confirmed) {
+  /** Treats every break as unacknowledged. */
+  RestorableCuts(
+      IntervalSet savedEpochs, Retention retention, List<HistoryBreak> breaks, boolean confirmed) {
+    this(
+        savedEpochs,
+        retention,
+        new CutFlags(breaks.stream().map(loss -> new CutFlags.Flag(loss, 0, null)).toList()),
+        confirmed);
+  }
+
+  /** Returns every break, acknowledged or not. */
+  public List<HistoryBreak> breaks() {
+    return flags.flags().stream().map(CutFlags.Flag::historyBreak).toList();
+  }
+
+  public CutCaveats getCaveats(long epoch) {
+    return CutCaveats.create(flags.listBreaks(epoch), !confirmed);
+  }
+
   /** Returns the saved cuts from the floor on, and the held and leased ones. */
   public IntervalSet getRestorableEpochs() {
     return retention.selectRestorable(savedEpochs);

@@ -3,10 +3,16 @@ package io.crosscut.cli;
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.decision.DecisionClient;
 import io.crosscut.core.UsageException;
+import io.crosscut.core.config.Durations;
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.protocol.DecisionProtocol.CatalogView;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code crosscut cuts}. */
@@ -22,13 +28,20 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExample:%n",
     footer = "  crosscut cuts list --config crosscut.toml")
 final class CutsCommand {
-  /** The result of {@code cuts hold} and {@code cuts release}. */
+  /** The result of {@code cuts hold}. */
   record HoldReport(long epoch, boolean held) {}
+
+  /**
+   * The result of {@code cuts release}.
+   *
+   * @param gracePeriodS the time until the cut expires, if it is older than the retention
+   */
+  record ReleaseReport(long epoch, boolean held, boolean expired, @Nullable Double gracePeriodS) {}
 
   @Command(
       name = "hold",
       description =
-          "Keeps a cut restorable until it is released. Once the cut is older than retention_s,"
+          "Keeps a cut restorable until it is released. Once the cut is older than the retention,"
               + " each standby stores a full copy of it.",
       footerHeading = "%nExample:%n",
       footer = "  crosscut cuts hold 1200 --config crosscut.toml")
@@ -44,25 +57,49 @@ final class CutsCommand {
 
   @Command(
       name = "release",
-      description = "Removes a hold. A cut that is older than retention_s then expires at once.",
+      description =
+          "Removes a hold. A cut that is older than the retention expires an hour later, or after"
+              + " the retention if that is shorter. Until then it can be held again.",
       footerHeading = "%nExample:%n",
       footer = "  crosscut cuts release 1200 --config crosscut.toml")
   static final class ReleaseCut implements Callable<Integer> {
+    private static final Duration MAX_GRACE_PERIOD = Duration.ofHours(1);
     @Mixin ConfigOption configOption;
     @Mixin ReportOption reportOption;
 
     @Parameters(paramLabel = "EPOCH", description = "The epoch of a held cut.")
     long epoch;
 
+    @Option(
+        names = "--now",
+        description = "Expires such a cut at once, to free disk space. This cannot be undone.")
+    boolean expiresNow;
+
     @Override
     public Integer call() throws IOException {
       try (DecisionClient decisions = new DecisionClient(configOption.readConfig())) {
-        if (!decisions.releaseHold(epoch)) {
+        CatalogView before = decisions.readCatalog();
+        long gracePeriodMs =
+            Math.min(MAX_GRACE_PERIOD.toMillis(), before.retention().getPolicy().periodMs());
+        if (!decisions.releaseHold(epoch, expiresNow ? null : gracePeriodMs)
+            && !(expiresNow && before.findLease(epoch).isPresent())) {
           throw new UsageException(
               "cut " + epoch + " is not held; 'crosscut cuts list' shows the holds");
         }
+        CatalogView after = decisions.readCatalog();
+        boolean expired =
+            !after.retention().selectRestorable(IntervalSet.ofRange(epoch, epoch)).contains(epoch);
+        boolean hasGracePeriod = after.findLease(epoch).isPresent();
         reportOption.printReport(
-            new HoldReport(epoch, false), _ -> "Cut " + epoch + " is released.");
+            new ReleaseReport(epoch, false, expired, hasGracePeriod ? gracePeriodMs / 1e3 : null),
+            _ ->
+                "Cut "
+                    + epoch
+                    + " is released"
+                    + (hasGracePeriod
+                        ? ", and expires in %s. To keep it, run: crosscut cuts hold %s"
+                            .formatted(Durations.formatDuration(gracePeriodMs), epoch)
+                        : expired ? ", and has expired." : "."));
       }
       return Main.EXIT_SUCCESS;
     }

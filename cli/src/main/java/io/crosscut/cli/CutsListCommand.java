@@ -3,12 +3,13 @@ package io.crosscut.cli;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.Cut;
+import io.crosscut.catalog.CutCaveats;
 import io.crosscut.catalog.RestorableCuts;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.IntervalSet.Range;
+import io.crosscut.core.protocol.CutFlags.Flag;
 import io.crosscut.core.protocol.Retention;
-import io.crosscut.core.topology.HistoryBreak;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ final class CutsListCommand implements Callable<Integer> {
 
   record Summary(
       long epoch,
-      @Nullable Instant endedAt,
+      Instant endedAt,
       long recordCount,
       long compressedBytes,
       boolean held,
@@ -43,7 +44,8 @@ final class CutsListCommand implements Callable<Integer> {
    * The report.
    *
    * @param oldestEpoch the oldest saved cut from {@code floorEpoch} on, or 0 if none is saved
-   * @param leases the cuts that a restore or a follower uses
+   * @param leases the cuts that a restore or a follower uses, and those in the grace period of a
+   *     release
    */
   record Listing(
       long oldestEpoch,
@@ -54,7 +56,7 @@ final class CutsListCommand implements Callable<Integer> {
       List<Range> gaps,
       List<Long> holds,
       List<Long> leases,
-      List<HistoryBreak> breaks,
+      List<Flag> breaks,
       List<Summary> cuts) {}
 
   @Mixin ConfigOption configOption;
@@ -110,7 +112,7 @@ final class CutsListCommand implements Callable<Integer> {
                     cut.recordCount(),
                     cut.compressedBytes(),
                     report.held(),
-                    report.flagged(),
+                    report.caveats().flagged(),
                     includesMarkers ? cut.streams() : List.of()));
           });
     }
@@ -123,7 +125,7 @@ final class CutsListCommand implements Callable<Integer> {
         restorable.listGaps(),
         retention.heldEpochs(),
         retention.leasedEpochs(),
-        restorable.breaks(),
+        restorable.flags().flags(),
         summaries);
   }
 
@@ -165,8 +167,10 @@ final class CutsListCommand implements Callable<Integer> {
                         .map(gap -> IntervalSet.ofRange(gap.first(), gap.last()))
                         .toList()),
                 formatValues("Held", listing.holds()),
-                formatValues("Leased by a restore or follower", listing.leases()),
-                CutReport.formatBreaks(listing.breaks()),
+                formatValues("Leased by a restore or follower, or just released", listing.leases()),
+                listing.breaks().stream()
+                    .map(CutsListCommand::formatFlag)
+                    .collect(Collectors.joining()),
                 "EPOCH",
                 "ENDED AT",
                 "NEW RECORDS",
@@ -177,13 +181,22 @@ final class CutsListCommand implements Callable<Integer> {
               Locale.ROOT,
               "%10d  %-24s %,12d %,14d%s%s%n",
               cut.epoch(),
-              CutReport.formatTime(cut.endedAt()),
+              cut.endedAt(),
               cut.recordCount(),
               cut.compressedBytes(),
               cut.held() ? "  held" : "",
               cut.flagged() ? "  flagged" : ""));
     }
     return text.toString();
+  }
+
+  private static String formatFlag(Flag flag) {
+    return "Flagged: %s, so later cuts %s may not be causally closed.\n"
+        .formatted(
+            CutCaveats.describeBreak(flag.historyBreak()),
+            flag.lastFlaggedEpoch() == null
+                ? "until 'crosscut acknowledge'"
+                : "up to " + flag.lastFlaggedEpoch());
   }
 
   private static String formatValues(String label, List<?> values) {

@@ -26,16 +26,14 @@ final class CutsShowCommand extends SingleCutCommand {
         new StringBuilder(
             String.format(
                 Locale.ROOT,
-                "Cut:            %d%nEpoch ended:    %s%nMarkers placed: before %s%nAdds:        "
-                    + "   %,d records in %,d stored bytes%nHeld:           %s%n%s%n%-28s %16s "
-                    + " %s%n",
+                "Cut:            %d%nEnded at:       %s%nAdds:           %,d records in %,d stored"
+                    + " bytes%nHeld:           %s%s%n%n%-28s %16s  %s%n",
                 cut.epoch(),
-                CutReport.formatTime(cut.endedAt()),
-                CutReport.formatTime(cut.markersPlacedBefore().plusMillis(1)),
+                cut.endedAt(),
                 cut.recordCount(),
                 cut.compressedBytes(),
                 report.held() ? "yes" : "no",
-                CutReport.formatBreaks(report.breaks()),
+                report.caveats().formatWarnings(cut.epoch()),
                 "STREAM",
                 "POSITION",
                 "CHAIN"));

@@ -1,9 +1,12 @@
 package io.crosscut.cli;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.crosscut.catalog.CatalogClient;
+import io.crosscut.catalog.CutCaveats;
 import io.crosscut.catalog.DeltaClient;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigWatcher;
+import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.recovery.FollowerControl;
 import io.crosscut.recovery.RestoreDirectory;
 import io.crosscut.restore.BackgroundLease;
@@ -12,6 +15,7 @@ import io.crosscut.restore.Restorer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -34,7 +38,7 @@ final class FollowCommand implements Callable<Integer> {
    * @param bytes the uncompressed size of the records and blobs applied so far
    * @param maxApplyMs the longest time that applying a new cut took since the previous report
    */
-  record Report(long epoch, long bytes, long maxApplyMs) {}
+  record Report(long epoch, long bytes, long maxApplyMs, @JsonUnwrapped CutCaveats caveats) {}
 
   @Mixin ConfigOption configOption;
   @Mixin ReportOption reportOption;
@@ -50,7 +54,8 @@ final class FollowCommand implements Callable<Integer> {
       names = "--interval",
       paramLabel = "DURATION",
       defaultValue = "10s",
-      description = "The least time between two reports (default: ${DEFAULT-VALUE}).")
+      description =
+          "The least time between two reports, unless a flag changes (default: ${DEFAULT-VALUE}).")
   Duration reportInterval;
 
   @Override
@@ -72,7 +77,7 @@ final class FollowCommand implements Callable<Integer> {
       control.lockForFollower(directory);
       Restorer restorer = directory.createRestorer(catalog, deltas);
       try (RestoreProgress progress = new RestoreProgress("Catching up", restorer, reportOption)) {
-        new Follower(catalog, restorer, new Reporter(restorer, lease, progress))
+        new Follower(catalog, restorer, new Reporter(catalog, restorer, lease, progress))
             .followUntil(control::isStopRequested);
       }
     }
@@ -81,35 +86,46 @@ final class FollowCommand implements Callable<Integer> {
   }
 
   private final class Reporter implements Follower.Listener {
+    private final CatalogClient catalog;
     private final Restorer restorer;
     private final BackgroundLease lease;
     private final RestoreProgress initialProgress;
     private long nextReportNanos = System.nanoTime();
     private long nextWarningNanos = nextReportNanos;
     private long maxApplyMs;
+    private List<HistoryBreak> reportedBreaks = List.of();
 
-    Reporter(Restorer restorer, BackgroundLease lease, RestoreProgress initialProgress) {
+    Reporter(
+        CatalogClient catalog,
+        Restorer restorer,
+        BackgroundLease lease,
+        RestoreProgress initialProgress) {
+      this.catalog = catalog;
       this.restorer = restorer;
       this.lease = lease;
       this.initialProgress = initialProgress;
     }
 
     @Override
-    public void onCutDurable(long epoch, Duration maxApplyDuration) {
+    public void onCutDurable(long epoch, Duration maxApplyDuration) throws IOException {
       initialProgress.close();
       lease.advanceTo(epoch);
       maxApplyMs = Math.max(maxApplyMs, maxApplyDuration.toMillis());
-      if (System.nanoTime() - nextReportNanos >= 0) {
+      // The report of a break can follow the cut that it flags.
+      CutCaveats caveats = catalog.readCaveats(epoch, reportedBreaks);
+      if (System.nanoTime() - nextReportNanos >= 0 || !caveats.breaks().equals(reportedBreaks)) {
+        reportedBreaks = caveats.breaks();
         nextReportNanos = System.nanoTime() + reportInterval.toNanos();
         reportOption.printRepeatedReport(
-            new Report(epoch, restorer.getProgress().byteCount(), maxApplyMs),
+            new Report(epoch, restorer.getProgress().byteCount(), maxApplyMs, caveats),
             report ->
                 String.format(
-                    Locale.ROOT,
-                    "At cut %d: %,d bytes applied; the slowest cut took %d ms.",
-                    report.epoch(),
-                    report.bytes(),
-                    report.maxApplyMs()));
+                        Locale.ROOT,
+                        "At cut %d: %,d bytes applied; the slowest cut took %d ms.",
+                        report.epoch(),
+                        report.bytes(),
+                        report.maxApplyMs())
+                    + caveats.formatWarnings(epoch));
         maxApplyMs = 0;
       }
     }

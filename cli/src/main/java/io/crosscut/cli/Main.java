@@ -64,6 +64,8 @@ public final class Main {
           DumpCommand.class,
           TopologyCommand.class,
           ReseedCommand.class,
+          AcknowledgeCommand.class,
+          RetentionCommand.class,
           InitCommand.class,
           CertificatesCommand.class,
           ConfigCommand.class,

@@ -2,6 +2,7 @@ package io.crosscut.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.crosscut.catalog.CutCaveats;
 import io.crosscut.core.OutputPaths;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
@@ -85,7 +86,11 @@ final class PromoteCommand implements Callable<Integer> {
     Result result =
         new Promoter(config, outputDirectory, timeout, reportOption)
             .promoteTimeline(timeline, planned, !noStart, startedAtNanos);
-    reportOption.printReport(result, this::formatReport);
+    reportOption.printReport(
+        result,
+        _ ->
+            formatReport(result)
+                + CutCaveats.create(result.breaks(), false).formatWarnings(result.epoch()));
     return result.promoted() ? Main.EXIT_SUCCESS : Main.EXIT_FAILURE;
   }
 
@@ -108,7 +113,8 @@ final class PromoteCommand implements Callable<Integer> {
         report.timeline(),
         report.durationS(),
         report.sealed()
-            ? "It has every acknowledged write."
+            ? "It has every acknowledged write"
+                + (report.flagged() ? " that production has kept." : ".")
             : "It lacks any later write of the old primary.",
         noStart ? "The configuration is" : "The services accept writes at the addresses in",
         report.config(),

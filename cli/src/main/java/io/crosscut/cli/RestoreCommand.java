@@ -3,12 +3,14 @@ package io.crosscut.cli;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.crosscut.catalog.CatalogClient;
+import io.crosscut.catalog.CutCaveats;
 import io.crosscut.catalog.DataUnavailableException;
 import io.crosscut.core.OutputPaths;
+import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
-import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.recovery.AppliedCut;
 import io.crosscut.recovery.ColdRestore;
 import io.crosscut.recovery.CutSelection;
@@ -45,16 +47,18 @@ final class RestoreCommand implements Callable<Integer> {
         names = "--time",
         paramLabel = "RFC3339",
         description =
-            "Restores the newest cut that is certain to hold no write issued after this time.")
+            "Restores the newest cut that is certain to hold no write issued after this time. A"
+                + " time after the newest cut is refused.")
     @Nullable Instant time;
   }
 
   /** The report of {@code --dry-run}. */
-  record Plan(long epoch, @Nullable Instant endedAt, List<HistoryBreak> breaks, boolean dryRun) {}
+  record Plan(long epoch, Instant endedAt, @JsonUnwrapped CutCaveats caveats, boolean dryRun) {}
 
   /**
    * A finished restore.
    *
+   * @param endedAt null if an earlier run has written all data, and the standbys do not supply it
    * @param digest identifies the cut's logical state, before in-doubt transactions are resolved
    * @param bytes the uncompressed size of the records and blobs that all runs applied
    * @param durationS the duration of this run
@@ -62,11 +66,12 @@ final class RestoreCommand implements Callable<Integer> {
    */
   record Result(
       long epoch,
+      @Nullable Instant endedAt,
       String digest,
       long bytes,
       double durationS,
       boolean resumed,
-      List<HistoryBreak> breaks) {}
+      @JsonUnwrapped CutCaveats caveats) {}
 
   @Mixin ConfigOption configOption;
   @Mixin ReportOption reportOption;
@@ -109,6 +114,8 @@ final class RestoreCommand implements Callable<Integer> {
         new RestoreDirectory(outputDirectory, config.clusterId(), false)) {
       long startNanos = System.nanoTime();
       boolean isResumed = directory.hasState();
+      Instant endedAt;
+      CutCaveats caveats;
       try (CatalogClient catalog = new CatalogClient(config, standbys)) {
         ColdRestore restore =
             new ColdRestore(
@@ -122,11 +129,17 @@ final class RestoreCommand implements Callable<Integer> {
           printPlan(catalog, epoch);
           return Main.EXIT_SUCCESS;
         }
+        endedAt = findEndTime(catalog, epoch);
         applyCut(restore, epoch);
+        caveats = catalog.readCaveats(epoch, directory.readAppliedCut().orElseThrow().breaks());
       }
       var _ = directory.completeServices(config, UnaryOperator.identity());
       printResult(
-          directory.readAppliedCut().orElseThrow(), System.nanoTime() - startNanos, isResumed);
+          directory.readAppliedCut().orElseThrow(),
+          endedAt,
+          caveats,
+          System.nanoTime() - startNanos,
+          isResumed);
       // Last, so that a run that was killed before its report can be repeated.
       directory.deleteControlFiles();
     }
@@ -146,24 +159,49 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void printPlan(CatalogClient catalog, long epoch) throws IOException {
-    List<HistoryBreak> breaks = catalog.planRestore(epoch).breaks();
-    printBreaks(breaks);
-    reportOption.printReport(
-        new Plan(epoch, catalog.readCut(epoch).endedAt(), breaks, true),
-        _ -> "Would restore cut " + epoch + " into " + outputDirectory + ". Nothing was written.");
+  /**
+   * A restore that has written all data can finish without the standbys, and after its cut's
+   * expiry.
+   */
+  private static @Nullable Instant findEndTime(CatalogClient catalog, long epoch) {
+    try {
+      return catalog.readCut(epoch).endedAt();
+    } catch (IOException | UsageException _) {
+      return null;
+    }
   }
 
-  private void printResult(AppliedCut cut, long durationNanos, boolean isResumed) {
-    printBreaks(cut.breaks());
+  private void printPlan(CatalogClient catalog, long epoch) throws IOException {
+    CutCaveats caveats = catalog.readCaveats(epoch, catalog.planRestore(epoch).breaks());
+    caveats.listWarnings(epoch).forEach(reportOption::printWarning);
+    reportOption.printReport(
+        new Plan(epoch, catalog.readCut(epoch).endedAt(), caveats, true),
+        plan ->
+            "Would restore cut "
+                + epoch
+                + ", which ended at "
+                + plan.endedAt()
+                + ", into "
+                + outputDirectory
+                + ". Nothing was written.");
+  }
+
+  private void printResult(
+      AppliedCut cut,
+      @Nullable Instant endedAt,
+      CutCaveats caveats,
+      long durationNanos,
+      boolean isResumed) {
+    caveats.listWarnings(cut.epoch()).forEach(reportOption::printWarning);
     reportOption.printReport(
         new Result(
             cut.epoch(),
+            endedAt,
             requireNonNull(cut.digest()),
             cut.byteCount(),
             NANOSECONDS.toMillis(durationNanos) / 1e3,
             isResumed,
-            cut.breaks()),
+            caveats),
         result ->
             String.format(
                 Locale.ROOT,
@@ -175,18 +213,5 @@ final class RestoreCommand implements Callable<Integer> {
                 isResumed ? " (resumed)" : "",
                 result.digest(),
                 OutputPaths.quoteForShell(outputDirectory)));
-  }
-
-  private void printBreaks(List<HistoryBreak> breaks) {
-    for (HistoryBreak historyBreak : breaks) {
-      reportOption.printWarning(
-          "this cut may not be causally closed: source "
-              + historyBreak.source()
-              + " lost acknowledged writes after cut "
-              + historyBreak.lastClosedEpoch()
-              + " ("
-              + historyBreak.detail()
-              + ")");
-    }
   }
 }

@@ -6,10 +6,12 @@ import io.crosscut.catalog.Cut;
 import io.crosscut.catalog.RestorableCuts;
 import io.crosscut.core.codec.Json;
 import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.protocol.CutFlags;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.topology.HistoryBreak;
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
@@ -19,7 +21,10 @@ class CutsCommandTest {
       new RestorableCuts(
           IntervalSet.ofRange(1, 20).unite(IntervalSet.ofRange(30, 32)),
           new Retention(1, 10, List.of(5L), List.of()),
-          List.of(new HistoryBreak("database-0", 1, 20, "its disk is empty")),
+          new CutFlags(
+              List.of(
+                  new CutFlags.Flag(
+                      new HistoryBreak("database-0", 1, 20, "its disk is empty"), 29, 31L))),
           true);
 
   @ParameterizedTest
@@ -37,8 +42,27 @@ class CutsCommandTest {
         .hasToString(expectedEpochs);
   }
 
+  /** The marker of a paused agent follows the opening of the next epoch by 12 s. */
+  @Test
+  void endedAtFollowsEveryMarker() {
+    Instant placedBefore = Instant.parse("2027-01-01T00:00:12.000400Z");
+    Cut cut =
+        new Cut(20, Instant.parse("2027-01-01T00:00:00Z"), placedBefore, 0, 0, false, List.of());
+
+    JsonNode report = Json.MAPPER.valueToTree(CutReport.create(cut, RESTORABLE));
+
+    assertThat(Instant.parse(report.required("ended_at").asString()))
+        .isEqualTo("2027-01-01T00:00:12.001Z");
+  }
+
   @ParameterizedTest
-  @CsvSource({"5, true, false", "20, false, false", "30, false, true"})
+  @CsvSource({
+    "5, true, false",
+    "20, false, false",
+    "30, false, true",
+    "31, false, true",
+    "32, false, false"
+  })
   void reportShowsHoldsAndFlagsCutsAfterABreak(long epoch, boolean held, boolean flagged) {
     Cut cut = new Cut(epoch, null, Instant.EPOCH, 0, 0, false, List.of());
     JsonNode report = Json.MAPPER.valueToTree(CutReport.create(cut, RESTORABLE));

@@ -8,8 +8,8 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.restore.CutSelector;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param time selects the newest cut that is certain to hold no write issued after it
  */
 public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
+  /** A cut that precedes the requested time by more than this and its resolution gets a warning. */
+  private static final Duration MAX_SILENT_DISTANCE = Duration.ofSeconds(1);
+
   /** Returns the epoch of the cut, or throws a {@link UsageException} if it is not restorable. */
   public long resolveEpoch(ClusterConfig config, CatalogClient catalog, RecoveryListener listener)
       throws IOException {
@@ -36,14 +39,20 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
       throws IOException {
     IntervalSet epochs = catalog.readRestorableCuts().getRestorableEpochs();
     long epoch = CutSelector.findCutAt(catalog::readCut, epochs, time, config.getMaxClockError());
-    if (epoch < epochs.getLast() && !epochs.contains(epoch + 1)) {
+    Instant endedAt = catalog.readCut(epoch).endedAt();
+    Duration distance =
+        Duration.between(endedAt, time)
+            .minus(config.getMaxClockError())
+            .minus(config.getEpochInterval());
+    if (epoch < epochs.getLast()
+        && (!epochs.contains(epoch + 1) || distance.compareTo(MAX_SILENT_DISTANCE) > 0)) {
       listener.printWarning(
           "no cut is restorable between "
               + epoch
               + " and "
               + epochs.findFirstPresent(epoch + 1)
               + ", so the chosen cut is from "
-              + catalog.readCut(epoch).markersPlacedBefore().truncatedTo(ChronoUnit.MILLIS));
+              + endedAt);
     }
     return epoch;
   }

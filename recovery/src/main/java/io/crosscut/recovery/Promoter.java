@@ -10,9 +10,11 @@ import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.protocol.DecisionProtocol.CatalogView;
 import io.crosscut.core.protocol.DecisionProtocol.Promotion;
+import io.crosscut.core.topology.HistoryBreak;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,8 @@ public record Promoter(
    * The result.
    *
    * @param promoted false if the directory at {@code location} was promoted instead
-   * @param sealed whether the cut has every write that the old primary acknowledged
+   * @param sealed whether the cut has every write that the old primary acknowledged and has kept
+   * @param flagged whether the cut may not be causally closed, because of {@code breaks}
    */
   public record Result(
       long epoch,
@@ -34,6 +37,8 @@ public record Promoter(
       boolean promoted,
       String location,
       boolean sealed,
+      boolean flagged,
+      List<HistoryBreak> breaks,
       double durationS,
       @Nullable String config) {}
 
@@ -54,6 +59,8 @@ public record Promoter(
             planned && !committed
                 ? promoteSealedSources(catalog, decisions, directory, timeline)
                 : commitPromotion(decisions, directory, timeline, null);
+        List<HistoryBreak> breaks =
+            catalog.readRestorableCuts().flags().listBreaks(promotion.finalWatermark().epoch());
         boolean promoted = promotion.ownerId().equals(directory.getOrCreateOwnerId());
         String configFile =
             promoted ? directory.finishPromotion(catalog, promotion).toString() : null;
@@ -66,6 +73,8 @@ public record Promoter(
             promoted,
             promotion.location(),
             promotion.sealed(),
+            !breaks.isEmpty(),
+            breaks,
             Duration.ofNanos(System.nanoTime() - startedAtNanos).toMillis() / 1000.0,
             configFile);
       }

@@ -15,6 +15,8 @@ public final class CutSelector {
   /**
    * Returns the newest of the cuts {@code epochs} that is certain to hold no write issued after
    * {@code time}, provided that no source host's clock is off by more than {@code maxClockError}.
+   *
+   * @throws UsageException if {@code time} lies outside the backup
    */
   public static long findCutAt(
       TaskScope.IoFunction<Long, Cut> cutReader,
@@ -22,8 +24,36 @@ public final class CutSelector {
       Instant time,
       Duration maxClockError)
       throws IOException {
+    Cut newest = cutReader.apply(epochs.getLast());
+    if (time.isAfter(newest.endedAt())) {
+      throw new UsageException(
+          "the backup does not reach "
+              + time
+              + ": its newest cut, "
+              + newest.epoch()
+              + ", ended at "
+              + newest.endedAt()
+              + "; choose a time up to that, or use --cut latest");
+    }
+    long epoch = findCutPlacedBefore(cutReader, epochs, time.minus(maxClockError));
+    if (epoch == 0) {
+      throw new UsageException(
+          "every restorable cut may hold writes issued after "
+              + time
+              + "; choose a time from "
+              + cutReader.apply(epochs.findFirstPresent(0)).endedAt().plus(maxClockError)
+              + " on, or use --cut");
+    }
+    return epoch;
+  }
 
-    Instant latestPlacement = time.minus(maxClockError);
+  /**
+   * Returns the newest of the cuts {@code epochs} with no marker after {@code latestPlacement}, or
+   * 0.
+   */
+  public static long findCutPlacedBefore(
+      TaskScope.IoFunction<Long, Cut> cutReader, IntervalSet epochs, Instant latestPlacement)
+      throws IOException {
     long certainEpoch = 0;
     long candidateEpoch = epochs.getLast();
     while (certainEpoch < candidateEpoch) {
@@ -36,17 +66,7 @@ public final class CutSelector {
         certainEpoch = epoch;
       }
     }
-    if (certainEpoch == 0) {
-      throw new UsageException(
-          "every restorable cut may hold writes issued after "
-              + time
-              + "; choose a time from "
-              + cutReader
-                  .apply(epochs.findFirstPresent(0))
-                  .markersPlacedBefore()
-                  .plus(maxClockError)
-              + " on");
-    }
+
     return certainEpoch;
   }
 }

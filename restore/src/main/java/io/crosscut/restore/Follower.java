@@ -26,7 +26,7 @@ public final class Follower {
      * @param maxApplyDuration the longest time from reading a watermark to having applied its cut,
      *     since the previous call
      */
-    void onCutDurable(long epoch, Duration maxApplyDuration);
+    void onCutDurable(long epoch, Duration maxApplyDuration) throws IOException;
 
     /** The standbys cannot supply the next cut at present. The follower retries. */
     void onUnavailable(String cause);

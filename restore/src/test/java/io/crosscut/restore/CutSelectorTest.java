@@ -22,7 +22,7 @@ class CutSelectorTest {
 
   @Test
   void selectsTheNewestCertainCutAtEveryTime() throws IOException {
-    for (long second = 4; second < 110; second++) {
+    for (long second = 4; second <= 99; second++) {
       assertThat(findCutAt(second))
           .as("second %d", second)
           .isEqualTo(EPOCHS.intersect(IntervalSet.ofRange(1, second - 1)).getLast());
@@ -34,6 +34,16 @@ class CutSelectorTest {
     assertThatThrownBy(() -> findCutAt(3))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining("from 1970-01-01T00:00:04Z on");
+  }
+
+  @Test
+  void refusesEveryTimeAfterTheNewestCut() {
+    for (long second = 100; second < 110; second++) {
+      long lateSecond = second;
+      assertThatThrownBy(() -> findCutAt(lateSecond))
+          .isInstanceOf(UsageException.class)
+          .hasMessageContaining("its newest cut, 99, ended at 1970-01-01T00:01:39Z");
+    }
   }
 
   private static long findCutAt(long second) throws IOException {

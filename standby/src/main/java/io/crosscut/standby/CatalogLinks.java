@@ -115,6 +115,7 @@ final class CatalogLinks {
             holdings.getTopology().epoch(),
             confirmation,
             holdings.findHighestEpoch(),
+            ClosedCutTracker.findClosedEpoch(holdings),
             scheduler.findOldestBacklogEpoch(),
             retention,
             expiryVote,

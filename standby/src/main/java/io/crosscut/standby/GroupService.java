@@ -35,6 +35,7 @@ final class GroupService {
   private final LinkScheduler scheduler;
   private final Supplier<List<Integer>> sealedTimelines;
   private final RecentReports<GroupProgress> reports;
+  private final ClosedCutTracker closedCuts = new ClosedCutTracker();
   private final Map<Connection, Integer> groupsBySubscriber = new LinkedHashMap<>();
   private List<Map.Entry<Integer, Long>> oldestBacklogs = List.of();
   private Watermark sentWatermark = Watermark.NONE;
@@ -72,6 +73,11 @@ final class GroupService {
     if (groupsBySubscriber.remove(connection) != null) {
       writer.removeNode(node);
     }
+  }
+
+  /** See {@link ClosedCutTracker}. */
+  long findClosedEpoch() {
+    return closedCuts.updateClosedEpoch(writer.getHoldings(), reports.listRecent().values());
   }
 
   /** Returns the greatest epoch that another group knows to have been opened. */

@@ -2,6 +2,7 @@ package io.crosscut.standby;
 
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.Watermark;
+import io.crosscut.core.topology.Topology;
 import io.crosscut.standby.catalog.CatalogHost;
 import io.crosscut.standby.compaction.Compactor;
 import io.crosscut.standby.compaction.ExpiryEstimate;
@@ -42,6 +43,16 @@ record StandbyCatalogHost(
         || (epoch <= writer.getReportedEpoch()
             && !writer.hasPendingTopology()
             && !holdings.getIncompleteCuts().contains(epoch));
+  }
+
+  @Override
+  public Topology getTopology() {
+    return writer.getHoldings().getTopology();
+  }
+
+  @Override
+  public long findClosedEpoch() {
+    return groups.findClosedEpoch();
   }
 
   @Override

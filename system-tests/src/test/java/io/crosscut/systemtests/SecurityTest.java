@@ -117,7 +117,7 @@ class SecurityTest {
             new Request(
                 1, new ReadFrames(own, own.generation(), FrameSetId.forRecords(1, 1), 0, 1)),
             new Request(1, new ReadDeltas(other, other.generation(), 1)),
-            new DecisionRequest(1, new ReleaseHold(1, 0)));
+            new DecisionRequest(1, new ReleaseHold(1, 0, null)));
     List<Message> forbiddenRequests = new ArrayList<>(operatorRequests);
     forbiddenRequests.add(new DecisionRequest(1, new Fence(2, null)));
     forbiddenRequests.add(new RepairRequest(own, Inventory.EMPTY, Topology.MAX_EPOCH, 0));

@@ -377,7 +377,7 @@ class StrandedWritesTest {
     StrandedLister lister =
         new StrandedLister(
             config,
-            new FinalCut(finalEpoch, topology, markersBySource, shippedMarkersBySource),
+            new FinalCut(finalEpoch, topology, markersBySource, shippedMarkersBySource, List.of()),
             true);
     for (String mergedName : mergedNames) {
       lister.mergeListing(directory.resolve(mergedName));

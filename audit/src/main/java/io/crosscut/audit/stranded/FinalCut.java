@@ -2,6 +2,8 @@ package io.crosscut.audit.stranded;
 
 import io.crosscut.audit.SavedHistory;
 import io.crosscut.catalog.CatalogClient;
+import io.crosscut.catalog.CutCaveats;
+import io.crosscut.catalog.RestorableCuts;
 import io.crosscut.catalog.UnsavedMarkerReader;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
@@ -28,15 +30,17 @@ import org.jspecify.annotations.Nullable;
  * @param topology null if the standbys were not asked
  * @param markersBySource empty if the standbys were not asked, or the cut has expired
  * @param shippedMarkersBySource the newest marker that a standby still has, if it follows the cut
+ * @param breaks those that flag the cut
  */
 public record FinalCut(
     long epoch,
     @Nullable Topology topology,
     Map<String, Marker> markersBySource,
-    Map<String, Marker> shippedMarkersBySource) {
+    Map<String, Marker> shippedMarkersBySource,
+    List<HistoryBreak> breaks) {
   /** Returns a cut whose markers must come from the agents' journals. */
   public static FinalCut fromEpoch(long epoch) {
-    return new FinalCut(epoch, null, Map.of(), Map.of());
+    return new FinalCut(epoch, null, Map.of(), Map.of(), List.of());
   }
 
   /** Asks the standbys, or throws a {@link UsageException} unless {@code timeline} ended there. */
@@ -50,7 +54,8 @@ public record FinalCut(
     }
     long epoch = history.findNewestEpoch(timeline);
     Map<String, Marker> markersBySource = new HashMap<>();
-    if (catalog.readRestorableCuts().getRestorableEpochs().contains(epoch)) {
+    RestorableCuts cuts = catalog.readRestorableCuts();
+    if (cuts.getRestorableEpochs().contains(epoch)) {
       for (SourceHistory source : history.topology().listSourcesAt(epoch)) {
         markersBySource.put(
             source.getName(),
@@ -67,7 +72,8 @@ public record FinalCut(
         epoch,
         history.topology(),
         markersBySource,
-        UnsavedMarkerReader.readNewestMarkers(catalog, history.topology(), timeline, epoch));
+        UnsavedMarkerReader.readNewestMarkers(catalog, history.topology(), timeline, epoch),
+        cuts.flags().listBreaks(epoch));
   }
 
   /** Returns the sources of {@code config}, and any others that the backup had on its timeline. */
@@ -118,7 +124,9 @@ public record FinalCut(
             loss ->
                 problems.add(
                     "it lost acknowledged writes before the failover (" + loss.detail() + ")"));
-    return coverage.addProblems(problems);
+    List<HistoryBreak> ownBreaks =
+        breaks.stream().filter(loss -> loss.source().equals(source)).toList();
+    return coverage.addFindings(problems, CutCaveats.create(ownBreaks, false).listWarnings(epoch));
   }
 
   private List<HistoryBreak> listLaterBreaks(int timeline, String source) {

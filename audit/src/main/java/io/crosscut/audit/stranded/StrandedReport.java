@@ -63,12 +63,16 @@ public record StrandedReport(
       List<String> problems,
       List<String> warnings) {
     Coverage addProblems(List<String> added) {
+      return addFindings(added, List.of());
+    }
+
+    Coverage addFindings(List<String> added, List<String> addedWarnings) {
       return new Coverage(
           state == State.COMPLETE && !added.isEmpty() ? State.INCOMPLETE : state,
           marker,
           log,
           Stream.concat(problems.stream(), added.stream()).distinct().toList(),
-          warnings);
+          Stream.concat(warnings.stream(), addedWarnings.stream()).distinct().toList());
     }
   }
 

@@ -11,8 +11,10 @@ import io.crosscut.core.protocol.DecisionProtocol.Promotion;
 import io.crosscut.core.system.SystemEventLoop;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The blocking, thread-safe form of {@link DecisionSession}. Its methods throw a {@link
@@ -40,8 +42,17 @@ public final class DecisionClient implements Closeable {
   }
 
   /** See {@link DecisionSession#releaseHold}. */
-  public boolean releaseHold(long epoch) throws IOException {
-    return callSession(decisions -> decisions.releaseHold(epoch));
+  public boolean releaseHold(long epoch, @Nullable Long gracePeriodMs) throws IOException {
+    return callSession(decisions -> decisions.releaseHold(epoch, gracePeriodMs));
+  }
+
+  public CatalogView setRetention(Duration retention) throws IOException {
+    return callSession(decisions -> decisions.setRetention(retention));
+  }
+
+  /** See {@link DecisionSession#acknowledgeBreaks}. */
+  public CatalogView acknowledgeBreaks(long epoch) throws IOException {
+    return callSession(decisions -> decisions.acknowledgeBreaks(epoch));
   }
 
   /** See {@link DecisionSession#acquireLease}. */

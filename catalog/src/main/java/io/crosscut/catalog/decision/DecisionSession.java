@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.DecisionProtocol.AcknowledgeBreaks;
 import io.crosscut.core.protocol.DecisionProtocol.CatalogView;
 import io.crosscut.core.protocol.DecisionProtocol.CheckCut;
 import io.crosscut.core.protocol.DecisionProtocol.CheckPromotion;
@@ -22,6 +23,7 @@ import io.crosscut.core.protocol.DecisionProtocol.Promotion;
 import io.crosscut.core.protocol.DecisionProtocol.PutLease;
 import io.crosscut.core.protocol.DecisionProtocol.ReadCatalog;
 import io.crosscut.core.protocol.DecisionProtocol.ReleaseHold;
+import io.crosscut.core.protocol.DecisionProtocol.SetRetention;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.Watermark;
 import java.time.Duration;
@@ -73,12 +75,27 @@ public final class DecisionSession {
 
   /** Removes the hold on cut {@code epoch}, and returns whether there was one. */
   public CompletableFuture<Boolean> releaseHold(long epoch) {
+    return releaseHold(epoch, null);
+  }
+
+  /** See {@link ReleaseHold} for {@code gracePeriodMs}. */
+  public CompletableFuture<Boolean> releaseHold(long epoch, @Nullable Long gracePeriodMs) {
     return readCatalog()
         .thenApply(CatalogView::retention)
         .thenCompose(
             retention ->
-                commitOperation(new ReleaseHold(epoch, retention.version()))
+                commitOperation(new ReleaseHold(epoch, retention.version(), gracePeriodMs))
                     .thenApply(_ -> retention.heldEpochs().contains(epoch)));
+  }
+
+  /** See {@link SetRetention}. */
+  public CompletableFuture<CatalogView> setRetention(Duration retention) {
+    return commitOperation(new SetRetention(retention.toMillis()));
+  }
+
+  /** See {@link AcknowledgeBreaks}. */
+  public CompletableFuture<CatalogView> acknowledgeBreaks(long epoch) {
+    return commitOperation(new AcknowledgeBreaks(epoch));
   }
 
   /** Keeps cut {@code cutEpoch} from expiring and the floor from moving. */

@@ -55,8 +55,18 @@ public sealed interface DecisionProtocol extends Message {
   /**
    * Removes a hold unless it was placed after {@link Retention#version} {@code version}, so that a
    * delayed duplicate cannot remove a later hold.
+   *
+   * @param gracePeriodMs the duration of a lease, with the epoch as its id, that replaces the hold
+   *     of a cut beyond the retention; null to expire such a cut at once
    */
-  record ReleaseHold(long epoch, long version) implements LogOperation {}
+  record ReleaseHold(long epoch, long version, @Nullable Long gracePeriodMs)
+      implements LogOperation {}
+
+  /** Sets the effective retention. The leader's configuration must have the same value. */
+  record SetRetention(long periodMs) implements LogOperation {}
+
+  /** Removes the flags of earlier generations' breaks from the cuts after {@code epoch}. */
+  record AcknowledgeBreaks(long epoch) implements LogOperation {}
 
   /**
    * Creates or renews a lease.

@@ -43,6 +43,7 @@ public sealed interface GroupProtocol extends Message {
    *
    * @param topologyEpoch the version of the topology by which the sender has confirmed the cuts
    * @param highestEpoch the greatest epoch that the sender knows to have been opened
+   * @param closedEpoch no further break of the group's sources can flag this cut
    * @param oldestBacklogEpoch the oldest epoch that a backlogged agent of the group has to send
    * @param retention lets catalog nodes that have lost their disks recover a floor up to which the
    *     sender deletes
@@ -56,6 +57,7 @@ public sealed interface GroupProtocol extends Message {
       long topologyEpoch,
       Confirmation confirmation,
       long highestEpoch,
+      long closedEpoch,
       long oldestBacklogEpoch,
       Retention retention,
       ExpiryVote expiryVote,

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.crosscut.core.protocol.DecisionProtocol.LogOperation;
 import io.crosscut.core.protocol.Retention;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry of the catalog log. The leader proposes one at a time, so a command applies to the state
@@ -20,12 +21,25 @@ sealed interface CatalogCommand {
   /** Reinstates a committed state that the stores still have, after two members have lost it. */
   record RecoverRetention(long timeMs, Retention retention) implements CatalogCommand {}
 
-  /** Records the newest announced cut, removes lapsed leases and sets the floor. */
+  /**
+   * Notes that the breaks with {@code lastClosedEpoch} are handled, so that a release is final.
+   *
+   * @param heldEpoch the cut to hold, or 0
+   */
+  record HoldClosedCut(long timeMs, long lastClosedEpoch, long heldEpoch)
+      implements CatalogCommand {}
+
+  /**
+   * Records the newest announced cut, removes lapsed leases and sets the floor.
+   *
+   * @param provisionalEpoch see {@link Retention.Policy}; absent in the logs of version 1.0.0
+   */
   record Tick(
       long timeMs,
       long retentionMs,
       long announcedEpoch,
       List<Long> lapsedLeaseIds,
-      long floorEpoch)
+      long floorEpoch,
+      @Nullable Long provisionalEpoch)
       implements CatalogCommand {}
 }

@@ -2,6 +2,7 @@ package io.crosscut.standby.catalog;
 
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.Watermark;
+import io.crosscut.core.topology.Topology;
 import java.util.function.Consumer;
 
 /** What a standby offers to its member of the catalog log. Everything runs on the event loop. */
@@ -16,6 +17,12 @@ public interface CatalogHost {
   long getAnnouncedEpoch();
 
   boolean holdsCut(long epoch);
+
+  /** Returns this node's durable topology. */
+  Topology getTopology();
+
+  /** Returns an epoch up to which no break that {@link #getTopology} lacks can flag a cut. */
+  long findClosedEpoch();
 
   /**
    * Returns whether expiring the cuts below {@code floorEpoch} frees enough to pay for new bases.

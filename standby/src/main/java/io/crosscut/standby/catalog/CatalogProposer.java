@@ -1,5 +1,6 @@
 package io.crosscut.standby.catalog;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,8 +10,10 @@ import io.crosscut.core.protocol.DecisionProtocol;
 import io.crosscut.core.protocol.DecisionProtocol.LogOperation;
 import io.crosscut.core.protocol.DecisionProtocol.Outcome;
 import io.crosscut.core.protocol.DecisionProtocol.ReadCatalog;
+import io.crosscut.core.protocol.DecisionProtocol.SetRetention;
 import io.crosscut.core.protocol.DecisionProtocol.Unavailable;
 import io.crosscut.standby.catalog.CatalogCommand.Execute;
+import io.crosscut.standby.catalog.CatalogCommand.HoldClosedCut;
 import io.crosscut.standby.catalog.CatalogCommand.RecoverRetention;
 import io.crosscut.standby.catalog.CatalogCommand.Tick;
 import io.crosscut.standby.catalog.CatalogState.RenewedLease;
@@ -49,7 +52,7 @@ final class CatalogProposer {
   private final CatalogClock catalogClock;
   private final long startedAtNanos;
   private final Queue<Request> requests = new ArrayDeque<>();
-  private long retentionMs;
+  private long configuredRetentionMs;
   private MemberStatus status = MemberStatus.INITIAL;
   private long statusChangedAtNanos;
   private CatalogState state = CatalogState.INITIAL;
@@ -69,7 +72,7 @@ final class CatalogProposer {
   }
 
   void setRetention(Duration retention) {
-    retentionMs = retention.toMillis();
+    configuredRetentionMs = retention.toMillis();
   }
 
   void submitOperation(LogOperation operation, Consumer<Outcome> callback) {
@@ -107,10 +110,14 @@ final class CatalogProposer {
       return;
     }
     Tick tick = createTick();
+    Optional<HoldClosedCut> breakHold = AutomaticHolds.findBreakHold(state, host, tick.timeMs());
     if (host.getRetention().isNewerThan(state.retention())) {
       // A deposed leader also gets here, but cannot commit.
-      proposal = new Proposal(Optional.empty(), _ -> {});
-      log.accept(new RecoverRetention(tick.timeMs(), host.getRetention()), status.term());
+      proposeOwnCommand(new RecoverRetention(tick.timeMs(), host.getRetention()));
+    } else if (tick.retentionMs() > state.retention().getPolicy().periodMs()) {
+      proposeOwnCommand(new Execute(tick.timeMs(), new SetRetention(tick.retentionMs())));
+    } else if (breakHold.isPresent()) {
+      proposeOwnCommand(breakHold.get());
     } else if (isTickDue(tick)) {
       // Timed from the commit, so that ticks cannot starve requests when commits are slow.
       proposal = new Proposal(Optional.empty(), _ -> lastTickAtNanos = clock.getMonotonicNanos());
@@ -118,7 +125,8 @@ final class CatalogProposer {
     } else if (!requests.isEmpty()) {
       Request request = requests.remove();
       Optional<Outcome> rejection =
-          OperationValidator.findRejection(request.operation(), state.createView(), host);
+          OperationValidator.findRejection(
+              request.operation(), state.createView(), host, configuredRetentionMs);
       proposal = new Proposal(rejection, request.callback());
       // A rejection also waits for a commit, which proves that it was based on the newest state.
       log.accept(
@@ -127,7 +135,23 @@ final class CatalogProposer {
     }
   }
 
+  private void proposeOwnCommand(CatalogCommand command) {
+    proposal = new Proposal(Optional.empty(), _ -> {});
+    log.accept(command, status.term());
+  }
+
+  /**
+   * The configuration can only raise the retention. An operator's {@link SetRetention} lowers it.
+   */
+  private long getEffectiveRetentionMs() {
+    long periodMs = state.retention().getPolicy().periodMs();
+    return Math.max(
+        configuredRetentionMs,
+        periodMs > 0 ? periodMs : requireNonNullElse(state.tickRetentionMs(), 0L));
+  }
+
   private Tick createTick() {
+    long retentionMs = getEffectiveRetentionMs();
     long announcedEpoch = host.getAnnouncedEpoch();
     long timeMs = catalogClock.getTimeMs();
     boolean leasesMayLapse =
@@ -149,7 +173,13 @@ final class CatalogProposer {
         && host.isWorthCompacting(candidateEpoch)) {
       floorEpoch = candidateEpoch;
     }
-    return new Tick(timeMs, retentionMs, announcedEpoch, lapsedLeaseIds, floorEpoch);
+    return new Tick(
+        timeMs,
+        retentionMs,
+        announcedEpoch,
+        lapsedLeaseIds,
+        floorEpoch,
+        AutomaticHolds.findProvisionalEpoch(state.retention(), floorEpoch, host));
   }
 
   private boolean isTickDue(Tick tick) {
@@ -157,7 +187,7 @@ final class CatalogProposer {
     long uptimeMs = NANOSECONDS.toMillis(lastTickAtNanos - startedAtNanos);
     long intervalMs =
         Math.clamp(
-            Math.min(retentionMs / TICKS_PER_RETENTION, uptimeMs),
+            Math.min(tick.retentionMs() / TICKS_PER_RETENTION, uptimeMs),
             MIN_TICK_INTERVAL_MS,
             MAX_TICK_INTERVAL_MS);
     return tick.floorEpoch() > state.retention().floorEpoch()

@@ -1,5 +1,7 @@
 package io.crosscut.standby.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.crosscut.core.protocol.DecisionProtocol.CatalogView;
 import io.crosscut.core.protocol.DecisionProtocol.LeaseGrant;
 import io.crosscut.core.protocol.DecisionProtocol.Promotion;
@@ -7,6 +9,7 @@ import io.crosscut.core.protocol.Retention;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of the catalog log. Its collections are never modified.
@@ -14,6 +17,9 @@ import java.util.TreeMap;
  * @param version increases with each applied command
  * @param timeMs the catalog time of the last command
  * @param holdVersions by held epoch, the version at which the hold was last placed
+ * @param tickRetentionMs that of the last tick, which is the effective value in a log of version
+ *     1.0.0; absent in its snapshots
+ * @param handledBreakEpochs of each {@link CatalogCommand.HoldClosedCut}; absent likewise
  */
 record CatalogState(
     long version,
@@ -22,7 +28,9 @@ record CatalogState(
     Retention retention,
     NavigableMap<Long, Long> holdVersions,
     NavigableMap<Long, RenewedLease> leasesById,
-    List<Promotion> promotions) {
+    List<Promotion> promotions,
+    @Nullable Long tickRetentionMs,
+    @Nullable List<Long> handledBreakEpochs) {
   /** A lease and the catalog time of its last renewal. */
   record RenewedLease(LeaseGrant grant, long renewedAtMs) {}
 
@@ -34,7 +42,13 @@ record CatalogState(
           Retention.NONE,
           new TreeMap<>(),
           new TreeMap<>(),
-          List.of());
+          List.of(),
+          null,
+          null);
+
+  List<Long> listHandledBreakEpochs() {
+    return requireNonNullElse(handledBreakEpochs, List.of());
+  }
 
   CatalogView createView() {
     return new CatalogView(

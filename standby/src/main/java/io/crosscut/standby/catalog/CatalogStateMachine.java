@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.consensus.StateMachine;
 import io.crosscut.core.codec.Cbor;
+import io.crosscut.core.protocol.DecisionProtocol;
+import io.crosscut.core.protocol.DecisionProtocol.AcknowledgeBreaks;
 import io.crosscut.core.protocol.DecisionProtocol.CommitPromotion;
 import io.crosscut.core.protocol.DecisionProtocol.LeaseGrant;
 import io.crosscut.core.protocol.DecisionProtocol.PlaceHold;
@@ -12,19 +14,30 @@ import io.crosscut.core.protocol.DecisionProtocol.PutLease;
 import io.crosscut.core.protocol.DecisionProtocol.ReadCatalog;
 import io.crosscut.core.protocol.DecisionProtocol.ReleaseHold;
 import io.crosscut.core.protocol.DecisionProtocol.ReleaseLease;
+import io.crosscut.core.protocol.DecisionProtocol.SetRetention;
 import io.crosscut.core.protocol.Retention;
+import io.crosscut.core.protocol.Retention.Policy;
 import io.crosscut.standby.catalog.CatalogCommand.Execute;
+import io.crosscut.standby.catalog.CatalogCommand.HoldClosedCut;
 import io.crosscut.standby.catalog.CatalogCommand.RecoverRetention;
 import io.crosscut.standby.catalog.CatalogCommand.Tick;
 import io.crosscut.standby.catalog.CatalogState.RenewedLease;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Applies {@link CatalogCommand}s, which the leader has validated. */
 final class CatalogStateMachine implements StateMachine<CatalogState> {
+  /** Dropping the oldest acknowledgement only extends a flag to the next one. */
+  private static final int MAX_ACKNOWLEDGEMENT_COUNT = 256;
+
+  private static final String GRACE_PURPOSE = "released hold";
+
   @Override
   public CatalogState createInitialState() {
     return CatalogState.INITIAL;
@@ -40,18 +53,49 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
     NavigableMap<Long, Long> holdVersions = new TreeMap<>(state.holdVersions());
     NavigableMap<Long, RenewedLease> leasesById = new TreeMap<>(state.leasesById());
     List<Promotion> promotions = new ArrayList<>(state.promotions());
+    Long tickRetentionMs = state.tickRetentionMs();
+    List<Long> handledBreakEpochs = new ArrayList<>(state.listHandledBreakEpochs());
+    long periodMs = retention.getPolicy().periodMs();
+    long provisionalEpoch = retention.getPolicy().provisionalEpoch();
+    NavigableSet<Long> acknowledgedEpochs =
+        new TreeSet<>(retention.getPolicy().acknowledgedEpochs());
     switch (command) {
       case Tick tick -> {
         announcements =
             announcements.addSample(tick.timeMs(), tick.announcedEpoch(), tick.retentionMs());
         tick.lapsedLeaseIds().forEach(leasesById::remove);
         floorEpoch = tick.floorEpoch();
+        tickRetentionMs = tick.retentionMs();
+        if (requireNonNullElse(tick.provisionalEpoch(), 0L) != provisionalEpoch) {
+          holdVersions.remove(provisionalEpoch);
+          provisionalEpoch = requireNonNullElse(tick.provisionalEpoch(), 0L);
+          if (provisionalEpoch > 0) {
+            holdVersions.put(provisionalEpoch, version);
+          }
+        }
+      }
+      case HoldClosedCut(_, long lastClosedEpoch, long heldEpoch) -> {
+        handledBreakEpochs.add(lastClosedEpoch);
+        if (heldEpoch > 0) {
+          holdVersions.put(heldEpoch, version);
+          provisionalEpoch = heldEpoch == provisionalEpoch ? 0 : provisionalEpoch;
+        }
       }
       case RecoverRetention(long timeMs, Retention recovered) -> {
         version = Math.max(version, recovered.version() + 1);
         floorEpoch = recovered.floorEpoch();
         retention =
-            new Retention(version, floorEpoch, recovered.heldEpochs(), recovered.leasedEpochs());
+            new Retention(
+                version,
+                floorEpoch,
+                recovered.heldEpochs(),
+                recovered.leasedEpochs(),
+                recovered.getPolicy());
+        periodMs = recovered.getPolicy().periodMs();
+        provisionalEpoch = recovered.getPolicy().provisionalEpoch();
+        acknowledgedEpochs.addAll(recovered.getPolicy().acknowledgedEpochs());
+        // The recovered state may lack the holds that this log has placed.
+        handledBreakEpochs.clear();
         holdVersions.clear();
         recovered.heldEpochs().forEach(epoch -> holdVersions.put(epoch, recovered.version()));
         // The lease ids are lost. These leases lapse after their owners have renewed the real ones.
@@ -64,11 +108,31 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
         }
       }
       case Execute(_, ReadCatalog _) -> {}
-      case Execute(_, PlaceHold hold) -> holdVersions.put(hold.epoch(), version);
-      case Execute(_, ReleaseHold release) ->
-          holdVersions.computeIfPresent(
-              release.epoch(),
-              (_, holdVersion) -> holdVersion > release.version() ? holdVersion : null);
+      case Execute(_, PlaceHold(long epoch)) -> {
+        holdVersions.put(epoch, version);
+        provisionalEpoch = epoch == provisionalEpoch ? 0 : provisionalEpoch;
+        removeGraceLease(leasesById, epoch);
+      }
+      case Execute(long timeMs, ReleaseHold(long epoch, long knownVersion, Long gracePeriodMs)) -> {
+        if (gracePeriodMs == null) {
+          removeGraceLease(leasesById, epoch);
+        }
+        if (holdVersions.getOrDefault(epoch, Long.MAX_VALUE) <= knownVersion) {
+          holdVersions.remove(epoch);
+          provisionalEpoch = epoch == provisionalEpoch ? 0 : provisionalEpoch;
+          if (gracePeriodMs != null
+              && epoch < Math.max(floorEpoch, announcements.findFloorCandidate(timeMs, periodMs))) {
+            leasesById.put(epoch, createGraceLease(epoch, timeMs + gracePeriodMs));
+          }
+        }
+      }
+      case Execute(_, SetRetention request) -> periodMs = request.periodMs();
+      case Execute(_, AcknowledgeBreaks(long epoch)) -> {
+        acknowledgedEpochs.add(epoch);
+        if (acknowledgedEpochs.size() > MAX_ACKNOWLEDGEMENT_COUNT) {
+          acknowledgedEpochs.removeFirst();
+        }
+      }
       case Execute(long timeMs, PutLease lease) ->
           leasesById.put(
               lease.id(),
@@ -92,14 +156,39 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
             .distinct()
             .sorted()
             .toList();
+    Policy policy = new Policy(periodMs, provisionalEpoch, List.copyOf(acknowledgedEpochs));
     if (floorEpoch != retention.floorEpoch()
+        || !policy.equals(retention.getPolicy())
         || !holdVersions.equals(state.holdVersions())
         || !leasedEpochs.equals(retention.leasedEpochs())) {
       retention =
-          new Retention(version, floorEpoch, List.copyOf(holdVersions.keySet()), leasedEpochs);
+          new Retention(
+              version, floorEpoch, List.copyOf(holdVersions.keySet()), leasedEpochs, policy);
     }
     return new CatalogState(
-        version, command.timeMs(), announcements, retention, holdVersions, leasesById, promotions);
+        version,
+        command.timeMs(),
+        announcements,
+        retention,
+        holdVersions,
+        leasesById,
+        promotions,
+        tickRetentionMs,
+        handledBreakEpochs);
+  }
+
+  /**
+   * Returns a lease that nobody renews, that lapses at {@code endMs} and does not stop the floor.
+   */
+  private static RenewedLease createGraceLease(long epoch, long endMs) {
+    return new RenewedLease(
+        new LeaseGrant(epoch, epoch, Long.MAX_VALUE, GRACE_PURPOSE),
+        endMs - DecisionProtocol.LEASE_DURATION.toMillis());
+  }
+
+  private static void removeGraceLease(Map<Long, RenewedLease> leasesById, long epoch) {
+    leasesById.computeIfPresent(
+        epoch, (_, lease) -> lease.grant().purpose().equals(GRACE_PURPOSE) ? null : lease);
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.crosscut.standby.catalog;
 
 import io.crosscut.consensus.GroupMember;
 import io.crosscut.core.codec.Cbor;
+import io.crosscut.core.config.Durations;
+import io.crosscut.core.protocol.DecisionProtocol.AcknowledgeBreaks;
 import io.crosscut.core.protocol.DecisionProtocol.CatalogView;
 import io.crosscut.core.protocol.DecisionProtocol.CommitPromotion;
 import io.crosscut.core.protocol.DecisionProtocol.LogOperation;
@@ -13,6 +15,7 @@ import io.crosscut.core.protocol.DecisionProtocol.ReadCatalog;
 import io.crosscut.core.protocol.DecisionProtocol.Refused;
 import io.crosscut.core.protocol.DecisionProtocol.ReleaseHold;
 import io.crosscut.core.protocol.DecisionProtocol.ReleaseLease;
+import io.crosscut.core.protocol.DecisionProtocol.SetRetention;
 import io.crosscut.core.protocol.DecisionProtocol.Unavailable;
 import io.crosscut.core.protocol.Retention;
 import java.util.Optional;
@@ -32,7 +35,7 @@ final class OperationValidator {
 
   /** Returns the reply to an operation that must not be applied. */
   static Optional<Outcome> findRejection(
-      LogOperation operation, CatalogView view, CatalogHost host) {
+      LogOperation operation, CatalogView view, CatalogHost host, long configuredRetentionMs) {
     int byteCount = Cbor.encode(operation).length;
     if (byteCount > MAX_OPERATION_BYTES) {
       return createRefusal(
@@ -42,6 +45,8 @@ final class OperationValidator {
       case PlaceHold hold -> validateHold(hold.epoch(), view.retention(), host);
       case PutLease lease -> validateLease(lease, view);
       case CommitPromotion commit -> validatePromotion(commit.promotion(), view);
+      case SetRetention request -> validateRetention(request.periodMs(), configuredRetentionMs);
+      case AcknowledgeBreaks request -> requireAnnounced(request.epoch(), host);
       case ReadCatalog _, ReleaseHold _, ReleaseLease _ -> Optional.empty();
     };
   }
@@ -57,6 +62,23 @@ final class OperationValidator {
               + MAX_HOLD_COUNT
               + " holds is reached; remove one with 'crosscut cuts release'");
     }
+    return requireAnnounced(epoch, host);
+  }
+
+  /**
+   * The leader may be about to read the edited file. With a higher value, it would undo the change.
+   */
+  private static Optional<Outcome> validateRetention(long periodMs, long configuredRetentionMs) {
+    return periodMs == configuredRetentionMs
+        ? Optional.empty()
+        : Optional.of(
+            new Unavailable(
+                "has a configuration with a retention of "
+                    + Durations.formatDuration(configuredRetentionMs)
+                    + ", so copy the edited file to every standby"));
+  }
+
+  private static Optional<Outcome> requireAnnounced(long epoch, CatalogHost host) {
     // The other two nodes can announce a cut before the leader learns of it.
     return epoch <= host.getAnnouncedEpoch() && host.getWatermark().savedEpochs().contains(epoch)
         ? Optional.empty()

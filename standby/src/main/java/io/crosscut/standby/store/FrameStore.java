@@ -10,6 +10,7 @@ import io.crosscut.core.protocol.ShippingProtocol.Frame;
 import io.crosscut.core.storage.DamagedLogException;
 import io.crosscut.core.storage.RecordLog;
 import io.crosscut.core.topology.Topology;
+import io.crosscut.standby.store.StoreEntry.DecisionsEntry;
 import io.crosscut.standby.store.StoreEntry.DeltaEntry;
 import io.crosscut.standby.store.StoreEntry.FrameEntry;
 import io.crosscut.standby.store.StoreEntry.RetentionEntry;
@@ -100,7 +101,7 @@ public final class FrameStore implements Closeable {
       appendEntry(new TopologyEntry(newTopology));
     }
     if (!newRetention.equals(retention)) {
-      appendEntry(new RetentionEntry(newRetention));
+      appendEntry(new DecisionsEntry(newRetention));
     }
     if (!newState.equals(state)) {
       appendEntry(new StateEntry(newState));
@@ -293,7 +294,8 @@ public final class FrameStore implements Closeable {
       }
       case StateEntry(NodeState newState) -> state = newState;
       case TopologyEntry(Topology newTopology) -> topology = newTopology;
-      case RetentionEntry(Retention newRetention) -> retention = newRetention;
+      case DecisionsEntry(Retention newRetention) -> retention = newRetention;
+      case RetentionEntry stored -> retention = stored.toRetention();
     }
   }
 

@@ -32,7 +32,16 @@ public sealed interface StoreEntry {
   record TopologyEntry(Topology topology) implements StoreEntry {}
 
   /** Replaces the previous retention. */
-  record RetentionEntry(Retention retention) implements StoreEntry {}
+  record DecisionsEntry(Retention retention) implements StoreEntry {}
+
+  /** The {@link DecisionsEntry} of version 1.0.0, which is only read. */
+  record RetentionEntry(
+      long version, long floorEpoch, List<Long> heldEpochs, List<Long> leasedEpochs)
+      implements StoreEntry {
+    Retention toRetention() {
+      return new Retention(version, floorEpoch, heldEpochs, leasedEpochs);
+    }
+  }
 
   /** The log position and the payload size of each frame of {@code set}, by frame index. */
   record SetPositions(FrameSetId set, long[] positions, long[] payloadSizes) {

@@ -3,6 +3,7 @@ package io.crosscut.standby.catalog;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.Watermark;
+import io.crosscut.core.topology.Topology;
 import io.crosscut.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -11,6 +12,8 @@ import java.util.function.Consumer;
 final class FakeStandby implements CatalogHost {
   SimulatedProcess process;
   long heldEpoch;
+
+  Topology topology = Topology.NONE;
   boolean sealRequested;
   boolean worthCompacting = true;
   Duration syncLatency = Duration.ofMillis(5);
@@ -68,6 +71,16 @@ final class FakeStandby implements CatalogHost {
   @Override
   public boolean holdsCut(long epoch) {
     return epoch <= heldEpoch;
+  }
+
+  @Override
+  public Topology getTopology() {
+    return topology;
+  }
+
+  @Override
+  public long findClosedEpoch() {
+    return Topology.MAX_EPOCH;
   }
 
   @Override

@@ -13,6 +13,9 @@ import io.crosscut.catalog.decision.LeaseRenewer;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.protocol.DecisionProtocol;
 import io.crosscut.core.protocol.Retention;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.core.topology.TopologyChange.ReportBreak;
+import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.Simulation;
 import io.crosscut.standby.catalog.SimulatedCatalog.Operator;
 import java.time.Duration;
@@ -70,6 +73,69 @@ class RetentionTest {
         .hasMessageContaining("cut 10 has expired");
     assertThatThrownBy(() -> operator.runCall(session -> session.acquireLease(10, "restore")))
         .hasCauseInstanceOf(UsageException.class);
+  }
+
+  @Test
+  void releasedCutCanBeHeldAgainDuringItsGracePeriod() {
+    Operator operator = catalog.startOperator();
+    operator.runCall(session -> session.holdCut(10));
+    catalog.runUntilFloorReaches(60, TIMEOUT);
+    operator.runCall(session -> session.releaseHold(10, 100_000L));
+    simulation.runFor(ofSeconds(90));
+    assertThat(catalog.getRetention().floorEpoch()).isGreaterThan(900);
+    operator.runCall(session -> session.holdCut(10));
+
+    operator.runCall(session -> session.releaseHold(10, 100_000L));
+    simulation.runFor(ofSeconds(101));
+
+    assertThat(catalog.getRetention().listBaseEpochs()).doesNotContain(10L);
+  }
+
+  @Test
+  void fileRaisesTheRetentionAndOnlyAnOperatorLowersIt() {
+    Operator operator = catalog.startOperator();
+    catalog.restartWithRetention(ofSeconds(100));
+    simulation.runFor(ofSeconds(5));
+    assertThatThrownBy(() -> operator.runCall(session -> session.setRetention(RETENTION)))
+        .hasMessageContaining("has a configuration with a retention of 100s");
+    catalog.restartWithRetention(RETENTION);
+    simulation.runFor(ofSeconds(50));
+    assertThat(catalog.getRetention().floorEpoch()).isZero();
+
+    operator.runCall(session -> session.setRetention(RETENTION));
+
+    catalog.runUntilFloorReaches(catalog.getAnnouncedEpoch(), ofSeconds(10));
+  }
+
+  @Test
+  void retentionOutlivesTheLossOfEveryCatalogLog() {
+    catalog.restartWithRetention(ofSeconds(100));
+    simulation.runFor(ofSeconds(5));
+    NAMES.forEach(name -> simulation.getHost(name).wipeDisk());
+    catalog.restartWithRetention(RETENTION);
+    simulation.runFor(ofSeconds(50));
+
+    assertThat(
+            catalog.startOperator().runCall(DecisionSession::readCatalog).retention().floorEpoch())
+        .isZero();
+  }
+
+  @Test
+  void releaseOfAnAutomaticHoldIsFinal() {
+    Topology topology = Topology.fromConfig(SimulatedClusters.createConfig(1, 1, 100));
+    ReportBreak report = new ReportBreak(topology.sources().getFirst().getName(), 1, 10, "test");
+    catalog
+        .standbys
+        .values()
+        .forEach(standby -> standby.topology = topology.applyChange(report, 1, 20));
+    catalog.runUntilFloorReaches(60, TIMEOUT);
+    assertThat(catalog.getRetention().heldEpochs()).containsExactly(10L);
+
+    catalog.startOperator().runCall(session -> session.releaseHold(10));
+    catalog.restartWithRetention(RETENTION);
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(catalog.getRetention().heldEpochs()).isEmpty();
   }
 
   @Test

@@ -64,7 +64,7 @@ final class SimulatedCatalog {
   final Map<String, FakeStandby> standbys = new TreeMap<>();
   boolean primaryRunning = true;
   boolean repairEnabled = true;
-  private final ClusterConfig config;
+  private ClusterConfig config;
   private final NavigableMap<Long, Long> announcedAtNanosByEpoch = new TreeMap<>(Map.of(0L, 0L));
   private final Map<Long, Retention> retentionsByVersion = new HashMap<>();
   private Retention newestRetention = Retention.NONE;
@@ -72,13 +72,22 @@ final class SimulatedCatalog {
   SimulatedCatalog(long seed, Duration retention) {
     simulation = new Simulation(seed);
     simulation.getNetwork().setSerializationEnabled(true);
-    ObjectNode tree = Json.MAPPER.valueToTree(SimulatedClusters.createConfig(1, 1, 100));
-    config =
-        Json.MAPPER.treeToValue(
-            tree.put("retention_s", retention.toSeconds()), ClusterConfig.class);
+    config = createConfig(retention);
     NAMES.forEach(name -> standbys.put(name, new FakeStandby(this::checkRetention)));
     NAMES.forEach(this::startStandby);
     exchangeState();
+  }
+
+  private static ClusterConfig createConfig(Duration retention) {
+    ObjectNode tree = Json.MAPPER.valueToTree(SimulatedClusters.createConfig(1, 1, 100));
+    return Json.MAPPER.treeToValue(
+        tree.put("retention_s", retention.toSeconds()), ClusterConfig.class);
+  }
+
+  void restartWithRetention(Duration retention) {
+    config = createConfig(retention);
+    standbys.values().forEach(standby -> standby.process.kill());
+    NAMES.forEach(this::startStandby);
   }
 
   Operator startOperator() {

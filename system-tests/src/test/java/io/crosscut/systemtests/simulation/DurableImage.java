@@ -14,8 +14,8 @@ import io.crosscut.core.topology.TopologyVersion;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.standby.store.NodeState;
 import io.crosscut.standby.store.StoreEntry;
+import io.crosscut.standby.store.StoreEntry.DecisionsEntry;
 import io.crosscut.standby.store.StoreEntry.FrameEntry;
-import io.crosscut.standby.store.StoreEntry.RetentionEntry;
 import io.crosscut.standby.store.StoreEntry.StateEntry;
 import io.crosscut.standby.store.StoreEntry.TopologyEntry;
 import java.io.IOException;
@@ -133,7 +133,7 @@ final class DurableImage implements LogImage.Listener {
         topologyVersion = topology.getVersion();
         expected.acceptTopology(topology);
       }
-      case RetentionEntry(Retention retention) -> expected.acceptRetention(retention);
+      case DecisionsEntry(Retention retention) -> expected.acceptRetention(retention);
       case FrameEntry(Frame frame) when frame.set().kind() == FrameSetId.Kind.MANIFEST ->
           Optional.ofNullable(DeltaManifest.decode(frame).markerEntry().nextEpoch())
               .ifPresent(record -> expected.checkEpochRecord(frame.sequence().timeline(), record));

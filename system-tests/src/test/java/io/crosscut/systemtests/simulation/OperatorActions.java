@@ -62,6 +62,28 @@ final class OperatorActions {
     return keepRecentCut(getOperator()::leaseCut);
   }
 
+  /** Lowers the retention in the files. Half of the edits are slips, which nobody confirms. */
+  Fault editRetention() {
+    Duration retention = Duration.ofMillis(random.nextInt(100, 200));
+    boolean confirmed = random.nextBoolean();
+    system.editRetention(retention);
+    if (confirmed) {
+      getOperator().lowerRetention(retention);
+    }
+    return new Fault(
+        retention + (confirmed ? ", confirmed" : ""), () -> system.editRetention(null));
+  }
+
+  /**
+   * Omits the command's checks, so the request also meets breaks that are unreported or not
+   * reseeded.
+   */
+  Fault acknowledgeBreaks() {
+    long epoch = system.checker.getAnnouncedEpoch();
+    getOperator().acknowledgeBreaks(epoch);
+    return new Fault("cut " + epoch, () -> {});
+  }
+
   Fault reseedSource(ExpectedSource source) {
     if (!system.isInTopology(source) || !system.getPrimary().sources.contains(source)) {
       return null;

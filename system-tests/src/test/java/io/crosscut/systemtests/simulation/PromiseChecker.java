@@ -12,6 +12,7 @@ import io.crosscut.core.topology.Topology;
 import io.crosscut.simulation.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ final class PromiseChecker {
   private static final long DISK_USE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
   final ExpectedBackup expected = new ExpectedBackup();
+  final BreakChecker breaks = new BreakChecker(expected);
   final SavedCuts savedCuts;
 
   /** The cuts whose hold the catalog has confirmed, and whose release nobody has requested. */
@@ -34,16 +36,17 @@ final class PromiseChecker {
   final Set<Long> leasedEpochs = new TreeSet<>();
 
   private final Simulation simulation;
-  private final ClusterConfig config;
+
   private final NavigableMap<Integer, GroupImage> groups = new TreeMap<>();
   private final Set<GroupImage> changedGroups = new LinkedHashSet<>();
   private Watermark saved = Watermark.NONE;
   private Watermark announced = Watermark.NONE;
   private long maxLossWindowNanos;
+  private Duration minRetention;
 
   PromiseChecker(Simulation simulation, ClusterConfig config) {
     this.simulation = simulation;
-    this.config = config;
+    minRetention = config.getRetention();
     savedCuts = new SavedCuts(simulation, expected);
     StandbyConfig.indexByGroup(config.standbys()).values().forEach(this::addGroup);
     observeDiskUse();
@@ -60,6 +63,11 @@ final class PromiseChecker {
                 .getHost(standby.name())
                 .getDisk()
                 .setSyncListener(() -> changedGroups.add(group)));
+  }
+
+  /** Call this when an operator asks to lower the retention. An edited file allows nothing. */
+  void allowRetention(Duration retention) {
+    minRetention = retention.compareTo(minRetention) < 0 ? retention : minRetention;
   }
 
   /** Returns the cuts that readers have returned as confirmed by two nodes. */
@@ -195,7 +203,8 @@ final class PromiseChecker {
         leasedEpochs.stream().allMatch(epoch -> epoch >= expected.getRetention().floorEpoch()),
         "rule 14: the floor has passed one of the leased cuts %s",
         leasedEpochs);
-    savedCuts.checkExpiry(expected.getRetention().floorEpoch(), config.getRetention());
+    savedCuts.checkExpiry(expected.getRetention().floorEpoch(), minRetention);
+    breaks.checkClosedCutIsRestorable(saved.savedEpochs());
   }
 
   private void observeDiskUse() {

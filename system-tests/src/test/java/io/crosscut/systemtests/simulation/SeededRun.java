@@ -100,6 +100,7 @@ final class SeededRun {
         system.runUntilFreed(lastEpoch, TIMEOUT);
       }
       system.checker.savedCuts.checkBreaksAreFlagged();
+      checkBreakDecisions();
       operator
           .findPromotion()
           .filter(Promotion::sealed)
@@ -223,6 +224,23 @@ final class SeededRun {
         && !system.getPrimary().hasSealedService()
         && hasThreeWorkingCoordinators()
         && isLatestReadingFresh();
+  }
+
+  /** The operator acknowledges the breaks at last. */
+  private void checkBreakDecisions() {
+    BreakChecker breaks = system.checker.breaks;
+    if (!system.checker.expected.getTopology().listBreaksBefore(Long.MAX_VALUE).isEmpty()) {
+      long epoch = system.checker.getAnnouncedEpoch();
+      operator.acknowledgeBreaks();
+      system.runUntil(
+          "the breaks are acknowledged, and their last closed cuts are held",
+          () ->
+              breaks.confirmedAcknowledgements.contains(epoch)
+                  && system.checker.getAnnouncedEpoch() > epoch
+                  && breaks.hasConverged(system.checker.getAnnouncedWatermark().savedEpochs()),
+          TIMEOUT);
+      breaks.checkFlags(system.checker.getAnnouncedWatermark().savedEpochs());
+    }
   }
 
   /** A verification during the faults may not have reached the damaged node. */

@@ -73,7 +73,24 @@ final class SimulatedOperator {
         epoch,
         system.checker.heldEpochs,
         () -> getDecisions().holdCut(epoch),
-        _ -> getDecisions().releaseHold(epoch));
+        _ -> {
+          system.checker.breaks.releasedEpochs.add(epoch);
+          return getDecisions().releaseHold(epoch);
+        });
+  }
+
+  /** Confirms the edit of the standbys' files. */
+  void lowerRetention(Duration retention) {
+    system.checker.allowRetention(retention);
+    sendRequest(() -> getDecisions().setRetention(retention), _ -> {}, () -> {});
+  }
+
+  void acknowledgeBreaks(long epoch) {
+    system.checker.breaks.requestedAcknowledgements.add(epoch);
+    sendRequest(
+        () -> getDecisions().acknowledgeBreaks(epoch),
+        _ -> system.checker.breaks.confirmedAcknowledgements.add(epoch),
+        () -> {});
   }
 
   /** Acts like {@link #holdCut} with a lease. */

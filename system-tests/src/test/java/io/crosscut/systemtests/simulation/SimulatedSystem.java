@@ -1,6 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
 import io.crosscut.catalog.WatermarkReader;
+import io.crosscut.core.codec.Json;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The production nodes of both regions, with model services, clients and readers, under a {@link
@@ -61,6 +63,7 @@ final class SimulatedSystem {
   private PrimaryRegion primary;
   private ClusterLayout layout;
   private ClusterConfig standbyConfig;
+  private Duration editedRetention;
   private WatermarkReader.Reading latestReading;
 
   SimulatedSystem(Simulation simulation, SystemParameters parameters) {
@@ -118,6 +121,12 @@ final class SimulatedSystem {
       regions.forEach(region -> region.connectStandbys(names));
       names.forEach(this::startStandby);
     }
+  }
+
+  /** Edits the retention in the standbys' files; null restores the initial value. */
+  void editRetention(Duration retention) {
+    editedRetention = retention;
+    editLayout(layout);
   }
 
   /** Returns the hosts from which a standby can learn of a promotion. */
@@ -251,7 +260,13 @@ final class SimulatedSystem {
   }
 
   private ClusterConfig createInitialConfig() {
-    return layout.createConfig(parameters, layout.defineSources(parameters, false), 1);
+    ObjectNode tree =
+        Json.MAPPER.valueToTree(
+            layout.createConfig(parameters, layout.defineSources(parameters, false), 1));
+    if (editedRetention != null) {
+      tree.put("retention_s", editedRetention.toMillis() / 1e3);
+    }
+    return Json.MAPPER.treeToValue(tree, ClusterConfig.class);
   }
 
   private void startStandby(String name) {

@@ -9,6 +9,7 @@ import io.crosscut.core.UsageException;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.CatalogProtocol;
+import io.crosscut.core.protocol.CutFlags;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.core.topology.Topology;
@@ -34,7 +35,7 @@ final class CutLog {
   private final EpochRecordCheck epochRecords = new EpochRecordCheck();
   private Topology topology = Topology.NONE;
   private RestorableCuts restorable =
-      new RestorableCuts(IntervalSet.EMPTY, Retention.NONE, List.of(), false);
+      new RestorableCuts(IntervalSet.EMPTY, Retention.NONE, CutFlags.NONE, false);
 
   CutLog(Supplier<CatalogClient> catalog, Duration retention) {
     this.catalog = catalog;
