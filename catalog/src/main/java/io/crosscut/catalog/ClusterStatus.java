@@ -6,6 +6,7 @@ import io.crosscut.core.config.Role;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.StorageReport;
+import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
 import io.crosscut.core.protocol.ShippingProtocol.RefusedCopy;
 import java.time.Duration;
@@ -41,7 +42,8 @@ public record ClusterStatus(
     List<SourceStatus> sources,
     List<GroupStatus> groups,
     LinkUse link,
-    RestorableRange restorable) {
+    RestorableRange restorable,
+    RetentionStatus retention) {
 
   /** The summary of a status, from best to worst. */
   public enum State {
@@ -162,7 +164,7 @@ public record ClusterStatus(
    * @param spanMs the duration of the range, estimated from the epoch interval
    * @param heldEpochs these are restorable even before {@code firstEpoch}
    * @param firstFlaggedEpoch cuts from here on may not be causally closed, because a source lost
-   *     data
+   *     data; null once every break is acknowledged
    */
   public record RestorableRange(
       long firstEpoch,
@@ -171,6 +173,24 @@ public record ClusterStatus(
       List<IntervalSet.Range> gaps,
       List<Long> heldEpochs,
       @Nullable Long firstFlaggedEpoch) {}
+
+  /**
+   * How long cuts stay restorable.
+   *
+   * @param effectiveS null until the catalog has had a leader
+   * @param pendingS the value in the reader's configuration, if that is not in effect
+   * @param provisionalHold the cut that is held while a source may have an unreported break
+   */
+  public record RetentionStatus(
+      @Nullable Double effectiveS, @Nullable Double pendingS, @Nullable Long provisionalHold) {
+    static RetentionStatus create(Retention.Policy policy, Duration configured) {
+      long periodMs = policy.periodMs();
+      return new RetentionStatus(
+          periodMs == 0 ? null : periodMs / 1e3,
+          periodMs == configured.toMillis() ? null : configured.toMillis() / 1e3,
+          policy.provisionalEpoch() == 0 ? null : policy.provisionalEpoch());
+    }
+  }
 
   /**
    * One node as the standbys see it. Only a standby has a group, and only one that answers has the

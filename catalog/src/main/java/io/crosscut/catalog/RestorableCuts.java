@@ -15,15 +15,6 @@ import java.util.List;
  */
 public record RestorableCuts(
     IntervalSet savedEpochs, Retention retention, CutFlags flags, boolean confirmed) {
-  /** Treats every break as unacknowledged. */
-  RestorableCuts(
-      IntervalSet savedEpochs, Retention retention, List<HistoryBreak> breaks, boolean confirmed) {
-    this(
-        savedEpochs,
-        retention,
-        new CutFlags(breaks.stream().map(loss -> new CutFlags.Flag(loss, 0, null)).toList()),
-        confirmed);
-  }
 
   /** Returns every break, acknowledged or not. */
   public List<HistoryBreak> breaks() {

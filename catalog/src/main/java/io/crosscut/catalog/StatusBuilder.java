@@ -9,6 +9,7 @@ import io.crosscut.catalog.ClusterStatus.LinkUse;
 import io.crosscut.catalog.ClusterStatus.NodeStatus;
 import io.crosscut.catalog.ClusterStatus.PromotionStatus;
 import io.crosscut.catalog.ClusterStatus.RestorableRange;
+import io.crosscut.catalog.ClusterStatus.RetentionStatus;
 import io.crosscut.catalog.ClusterStatus.SeedingSource;
 import io.crosscut.catalog.ClusterStatus.SourceStatus;
 import io.crosscut.catalog.ClusterStatus.State;
@@ -21,6 +22,7 @@ import io.crosscut.core.config.Role;
 import io.crosscut.core.metrics.AgeHistory;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.SourceReport;
+import io.crosscut.core.protocol.CutFlags;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.topology.Topology;
@@ -113,7 +115,8 @@ final class StatusBuilder {
         sources,
         listGroups(),
         summarizeLink(sources),
-        summarizeRestorableCuts());
+        summarizeRestorableCuts(),
+        RetentionStatus.create(reading.getRetention().getPolicy(), config.getRetention()));
   }
 
   /** Rounds up to 0.1 ms, so that an upper bound stays one. */
@@ -235,7 +238,7 @@ final class StatusBuilder {
         new RestorableCuts(
             reading.watermark().savedEpochs(),
             retention,
-            topology.listBreaksBefore(savedEpoch),
+            CutFlags.create(topology, retention),
             reading.confirmed());
     long firstEpoch =
         Math.min(savedEpoch, cuts.savedEpochs().findFirstPresent(retention.floorEpoch()));
@@ -245,8 +248,9 @@ final class StatusBuilder {
         (savedEpoch - firstEpoch) * epochIntervalMs,
         cuts.listGaps(),
         retention.heldEpochs(),
-        cuts.breaks().stream()
-            .map(historyBreak -> historyBreak.lastClosedEpoch() + 1)
+        cuts.flags().listUnacknowledged().stream()
+            .map(flag -> flag.historyBreak().lastClosedEpoch() + 1)
+            .filter(epoch -> epoch <= savedEpoch)
             .min(Long::compare)
             .orElse(null));
   }
@@ -359,7 +363,7 @@ final class StatusBuilder {
         ? Optional.of(
             "the standbys are full in group "
                 + group
-                + "; add disk space, raise disk_limit_bytes, lower retention_s or release holds")
+                + "; add disk space, raise disk_limit_bytes, lower the retention or release holds")
         : Optional.empty();
   }
 }

@@ -46,6 +46,7 @@ public final class StatusText {
     if (status.savedEpoch() > 0) {
       text.append(formatField("Restorable", formatRestorable(status.restorable())));
     }
+    text.append(formatField("Retention", RetentionText.formatRetention(status.retention())));
     text.append(formatField("Link", formatLink(status.link())));
     text.append(formatField("Working", formatNodeCounts(status.nodes())));
     text.append('\n').append(formatGroups(status));

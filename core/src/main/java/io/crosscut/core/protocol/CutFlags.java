@@ -63,13 +63,15 @@ public record CutFlags(List<Flag> flags) {
 
   /**
    * Returns the last epoch before the reseed or promotion that follows {@code historyBreak}, or
-   * {@link Topology#MAX_EPOCH} without one.
+   * {@link Topology#MAX_EPOCH} without one. A copy's break lasts until its latest report.
    */
   private static long findLastBrokenEpoch(
       Topology topology, SourceHistory source, HistoryBreak historyBreak) {
-    return topology
-        .getEpochsOf(
-            new SequenceId(source.getName(), source.timeline(), historyBreak.generation(), 0))
-        .getLast();
+    return historyBreak.isFromCopy()
+        ? historyBreak.getReportEpoch()
+        : topology
+            .getEpochsOf(
+                new SequenceId(source.getName(), source.timeline(), historyBreak.generation(), 0))
+            .getLast();
   }
 }

@@ -75,6 +75,7 @@ final class AutomaticHolds {
   private static boolean sharesIncident(Flag flag, List<Flag> flags) {
     long epoch = getLastClosedEpoch(flag);
     return flags.stream()
+        .filter(other -> !other.historyBreak().isFromCopy())
         .anyMatch(other -> getLastClosedEpoch(other) < epoch && epoch <= other.lastBrokenEpoch());
   }
 

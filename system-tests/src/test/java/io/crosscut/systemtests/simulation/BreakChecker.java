@@ -87,18 +87,22 @@ final class BreakChecker {
         .filter(epoch -> epoch < cutEpoch)
         .anyMatch(
             epoch ->
-                expected.getTopology().listSourcesAt(epoch).getFirst().timeline()
-                        > source.timeline()
-                    || source.generations().stream()
-                        .anyMatch(
-                            generation ->
-                                generation.firstEpoch() > historyBreak.generation()
-                                    && generation.firstEpoch() <= epoch));
+                historyBreak.isFromCopy()
+                    ? epoch > historyBreak.getReportEpoch()
+                    : expected.getTopology().listSourcesAt(epoch).getFirst().timeline()
+                            > source.timeline()
+                        || source.generations().stream()
+                            .anyMatch(
+                                generation ->
+                                    generation.firstEpoch() > historyBreak.generation()
+                                        && generation.firstEpoch() <= epoch));
   }
 
   private List<HistoryBreak> listBreaksWithHold(IntervalSet savedEpochs) {
     return expected.getTopology().sources().stream()
         .flatMap(source -> source.breaks().stream())
+        // An old image can name a cut that had expired before the image was started.
+        .filter(historyBreak -> !historyBreak.isFromCopy())
         .filter(historyBreak -> historyBreak.lastClosedEpoch() >= savedEpochs.findFirstPresent(0))
         .filter(
             historyBreak ->

@@ -54,6 +54,7 @@ class StatusLogTest {
         List.of(),
         List.of(),
         null,
+        null,
         null);
   }
 }
