@@ -17,7 +17,7 @@ select_startup_cache() {
 # Creates cache file $2 for the jars in $1/lib from a short run of every role, unless it exists.
 # A failure is reported, and commands work without the cache.
 create_startup_cache() {
-  local build=$1 cache_file=$2 cache_directory=${2%/*} jvm_options
+  local build=$1 cache_file=$2 cache_directory=${2%/*} jvm_options exit_code
   [[ ${CROSSCUT_STARTUP_CACHE:-} != off ]] || return 0
   if ! mkdir -p -- "$cache_directory" 2>/dev/null; then
     echo "crosscut: cannot create $cache_directory, so commands start more slowly; set XDG_CACHE_HOME" >&2
@@ -28,14 +28,18 @@ create_startup_cache() {
     flock 7
     [[ ! -f $cache_file ]] || return 0
     echo "crosscut: creating the start-up cache" >&2
-    rm -rf -- "$cache_directory/training"
-    # The relative output path keeps spaces out of the options that the JVM passes to its child.
-    if env --chdir="$cache_directory" timeout --foreground --kill-after=5 300 "$JAVA_HOME/bin/java" \
-      "${jvm_options[@]}" "-Djava.library.path=$build/native/$HOSTTYPE" -XX:AOTCacheOutput=startup.partial \
-      -cp "$build/lib/*" io.crosscut.cli.StartupTraining "$cache_directory/training" \
-      </dev/null &>"$cache_directory/training.log"; then
-      mv -- "$cache_directory/startup.partial" "$cache_file"
-    fi
+    for _ in 1 2 3; do
+      rm -rf -- "$cache_directory/training"
+      exit_code=0
+      # The relative output path keeps spaces out of the options that the JVM passes to its child.
+      env --chdir="$cache_directory" timeout --foreground --kill-after=5 300 "$JAVA_HOME/bin/java" \
+        "${jvm_options[@]}" "-Djava.library.path=$build/native/$HOSTTYPE" -XX:AOTCacheOutput=startup.partial \
+        -cp "$build/lib/*" io.crosscut.cli.StartupTraining "$cache_directory/training" \
+        </dev/null &>"$cache_directory/training.log" || exit_code=$?
+      # 75 is StartupTraining.EXIT_NODE_FAILURE. Each attempt has new ports.
+      ((exit_code == 75)) || break
+    done
+    ((exit_code != 0)) || mv -- "$cache_directory/startup.partial" "$cache_file"
     rm -rf -- "$cache_directory/training"
   } 7<"$cache_directory"
   if [[ ! -f $cache_file ]]; then

@@ -11,15 +11,20 @@ import io.crosscut.testkit.local.LocalCluster;
 import io.crosscut.workload.Workload;
 import io.crosscut.workload.generator.LoadGenerator;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Runs a whole cluster inside one JVM for a moment, in the directory that is its argument. The
  * launcher records which classes this loads, so that every command and node starts faster.
  */
 public final class StartupTraining {
+  /** A node has ended, usually because its port was taken. The launcher repeats the training. */
+  public static final int EXIT_NODE_FAILURE = 75;
+
   private static final Duration LOAD_DURATION = Duration.ofSeconds(1);
 
   private StartupTraining() {}
@@ -74,12 +79,18 @@ public final class StartupTraining {
     String configOption = "--config=" + cluster.getConfigFile();
     List<LocalNode> nodes =
         cluster.listNodes().stream().filter(node -> node.instance() == 0).toList();
-    nodes.forEach(
-        node ->
-            Thread.ofPlatform()
-                .daemon()
-                .start(
-                    () -> runCommand(node.role().toString(), configOption, "--name", node.name())));
+    AtomicBoolean needsNodes = new AtomicBoolean(true);
+    for (LocalNode node : nodes) {
+      Thread.ofPlatform()
+          .daemon()
+          .start(
+              () -> {
+                runCommand(node.role().toString(), configOption, "--name", node.name());
+                if (needsNodes.get()) {
+                  abortTraining(cluster);
+                }
+              });
+    }
     ClusterReadiness.awaitReady(cluster, nodes);
     try (LoadGenerator generator =
         LoadGenerator.createWithHistory(
@@ -90,8 +101,20 @@ public final class StartupTraining {
     }
     runCommand("status", configOption, "--json");
     runCommand("restore", configOption, "--cut", "latest", "--output", restoreDirectory.toString());
+    needsNodes.set(false);
     runCommand("promote", configOption, "--no-start", "--output", restoreDirectory + "-promoted");
     runCommand("--help");
+  }
+
+  /** Halts, because an orderly exit would spend seconds on writing an incomplete cache. */
+  private static void abortTraining(LocalCluster cluster) {
+    try {
+      Directories.deleteRecursively(cluster.getConfig().getControlDirectory());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_NODE_FAILURE);
+    }
   }
 
   private static void runCommand(String... arguments) {
