@@ -4,17 +4,15 @@ import io.crosscut.catalog.CatalogClient;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.Address;
+import io.crosscut.core.system.ConnectionBudget;
 import io.crosscut.core.system.NettyTransport;
 import io.crosscut.core.tls.Credentials;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +27,6 @@ public final class WaitServer {
   private static final int IDLE_TIMEOUT_S = 300;
 
   private final EventLoopGroup loop = NettyTransport.createEventLoopGroup("wait-server", 1);
-  private final SequencedSet<Channel> connections = new LinkedHashSet<>();
   private final ClusterConfig config;
   private final String name;
 
@@ -44,7 +41,12 @@ public final class WaitServer {
     credentials = Credentials.loadNode(config, name);
     ChannelFuture binding =
         NettyTransport.bindServer(
-                new ServerBootstrap().group(loop), address, this::acceptConnection)
+                NettyTransport.createServer(
+                    loop,
+                    address,
+                    Math.min(MAX_CONNECTION_COUNT, ConnectionBudget.readFileLimit() / 8)),
+                address,
+                this::acceptConnection)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new UsageException(
@@ -66,13 +68,7 @@ public final class WaitServer {
     }
   }
 
-  /** Past the limit the oldest connection ends, so that idle sockets cannot exclude a caller. */
   private void acceptConnection(Channel channel) {
-    connections.add(channel);
-    var _ = channel.closeFuture().addListener(_ -> connections.remove(channel));
-    if (connections.size() > MAX_CONNECTION_COUNT) {
-      var _ = connections.removeFirst().close();
-    }
     try {
       credentials = credentials.reloadTrust().reloadKey();
     } catch (UsageException e) {
