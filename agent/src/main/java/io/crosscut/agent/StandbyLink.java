@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.core.frame.FrameSetId;
-import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.PartialSetTable;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.net.Dialer;
 import io.crosscut.core.net.Endpoint;
@@ -23,7 +23,6 @@ import io.crosscut.core.protocol.ShippingProtocol.TimelineSealed;
 import io.crosscut.core.protocol.WriterProtocol.IdentifyProcess;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +67,7 @@ final class StandbyLink {
   private final List<Dialer> dataDialers = new ArrayList<>();
   private final StripeSelector<Dialer> dataSelector;
   private @Nullable Acknowledgement acknowledgement;
-  private Map<FrameSetId, IntervalSet> partialSets = Map.of();
+  private PartialSetTable partialSets = new PartialSetTable();
   private Listener listener = new Listener() {};
   private @Nullable SequenceId sequence;
   private @Nullable AgentReport lastReport;
@@ -101,7 +100,7 @@ final class StandbyLink {
   void setSequence(SequenceId expected) {
     sequence = expected;
     if (acknowledgement != null && !acknowledgement.sequence().equals(expected)) {
-      forgetAcknowledgement();
+      acknowledgement = null;
     }
   }
 
@@ -165,7 +164,7 @@ final class StandbyLink {
   /** Returns whether the node has a frame durably; {@code epoch} is 0 for an uncommitted blob. */
   boolean hasFrame(long epoch, FrameSetId set, int index) {
     return getInventory().completeEpochs().contains(epoch)
-        || partialSets.getOrDefault(set, IntervalSet.EMPTY).contains(index);
+        || (acknowledgement != null && partialSets.getIndexes(set).contains(index));
   }
 
   /** Returns the round trip of the control connection, which has no queue of its own. */
@@ -241,9 +240,8 @@ final class StandbyLink {
     recordDelay(getRoundTripNanos() - bestRoundTripNanos);
   }
 
-  private void forgetAcknowledgement() {
-    acknowledgement = null;
-    partialSets = Map.of();
+  private boolean isExpected(Acknowledgement received) {
+    return sequence == null || sequence.equals(received.sequence());
   }
 
   private final class ControlListener implements Dialer.Listener {
@@ -258,12 +256,14 @@ final class StandbyLink {
 
     @Override
     public void onMessage(Message message) {
-      if (message instanceof Acknowledgement received
-          && (sequence == null || sequence.equals(received.sequence()))) {
+      if (message instanceof Acknowledgement ofAnySequence) {
+        partialSets.applyChanges(ofAnySequence.inventory());
+        acknowledgement = isExpected(ofAnySequence) ? acknowledgement : null;
+      }
+      if (message instanceof Acknowledgement received && isExpected(received)) {
         boolean first = acknowledgement == null;
         acknowledgement = received;
         hasUnconfirmedConnection = false;
-        partialSets = received.inventory().indexPartialSets();
         acknowledgedAtNanos = clock.getMonotonicNanos();
         if (silenceNanos > OUTAGE_NANOS) {
           recentDelayNanos = 0;
@@ -282,7 +282,8 @@ final class StandbyLink {
 
     @Override
     public void onDisconnected() {
-      forgetAcknowledgement();
+      acknowledgement = null;
+      partialSets = new PartialSetTable();
       ballot.onDisconnected();
     }
   }

@@ -3,6 +3,7 @@ package io.crosscut.standby;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.core.frame.PartialSetTable;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.net.Acceptor;
 import io.crosscut.core.platform.Connection;
@@ -144,6 +145,7 @@ final class AgentService {
     final WriterRegistry.Member member;
     boolean subscribed;
     boolean spare;
+    private final PartialSetTable reportedSets = new PartialSetTable();
     private boolean seeding;
     private @Nullable SequenceId subscribedBase;
 
@@ -168,7 +170,8 @@ final class AgentService {
       connection.send(
           new Acknowledgement(
               sequence,
-              stored ? holdings.getSequence(sequence).inventory() : Inventory.EMPTY,
+              reportedSets.extractChanges(
+                  stored ? holdings.getSequence(sequence).inventory() : Inventory.EMPTY),
               holdings.getNewestMarker(source),
               !holdings.listBaseEpochs(sequence.getDeltas()).isEmpty(),
               watermark.timeline() == agent.timeline() ? watermark.epoch() : 0,

@@ -38,8 +38,8 @@ public sealed interface ShippingProtocol extends Message {
   record PartialSet(FrameSetId set, IntervalSet indexes) {}
 
   /**
-   * What one standby has durably of one sequence. It is state, not an event, so a lost inventory
-   * costs nothing and a wiped node's inventory revokes its earlier ones.
+   * What one standby has durably of one sequence. It is state, not an event, so a wiped node's
+   * inventory revokes its earlier ones.
    *
    * @param completeEpochs the deltas of which the node has every frame, or needs none
    */
@@ -80,6 +80,8 @@ public sealed interface ShippingProtocol extends Message {
    * From a standby to an agent that sends reports or has subscribed to a base, periodically.
    *
    * @param sequence that base, or else the deltas of the source's newest generation
+   * @param inventory lists only the partial sets that have changed since the last acknowledgement
+   *     on the connection; see {@link io.crosscut.core.frame.PartialSetTable}
    * @param hasBase the node has a complete base of that generation
    * @param oldestSendingEpoch the oldest epoch that any other working agent still has to send, plus
    *     any further lead that the node allows
