@@ -93,8 +93,10 @@ record Notice(Severity severity, String label, String text) {
               "Flagged",
               "cuts from "
                   + firstFlaggedEpoch
-                  + " on may not be causally closed, because a source lost acknowledged writes"));
+                  + " on may not be causally closed, because a source lost acknowledged writes;"
+                  + " once its data is repaired, run 'crosscut acknowledge'"));
     }
+    notices.addAll(RetentionText.listNotices(status.retention()));
     if (!status.seeding().isEmpty()) {
       notices.add(
           new Notice(

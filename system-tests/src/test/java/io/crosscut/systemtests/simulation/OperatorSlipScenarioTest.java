@@ -33,6 +33,20 @@ final class OperatorSlipScenarioTest extends Scenario {
   }
 
   @Test
+  void loweredDiskLimitExpiresNoCut() {
+    startSystem(3600, 1);
+    simulation.runFor(FAULT_DURATION);
+    SimulatedClusters.STANDBYS.forEach(name -> system.setDiskLimit(name, 10_000));
+    simulation.runFor(FAULT_DURATION);
+    assertThat(system.getLatestReading().reports()).allMatch(report -> report.storage().full());
+    SimulatedClusters.STANDBYS.forEach(name -> system.setDiskLimit(name, Long.MAX_VALUE));
+    awaitFreshCut();
+
+    assertThat(system.checker.getRestorableCuts().findFirstAbsent(1))
+        .isGreaterThan(system.checker.getAnnouncedEpoch());
+  }
+
+  @Test
   void outageWithoutABreakLeavesNoHold() {
     startSystem(RETENTION_S, 1);
     system.getPrimary().getHost(getSource(0)).losePower();
