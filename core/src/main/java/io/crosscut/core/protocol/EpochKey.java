@@ -28,6 +28,11 @@ public record EpochKey(long secretHigh, long secretLow, long firstEnforcedEpoch)
     return secretHigh == other.secretHigh && secretLow == other.secretLow;
   }
 
+  /** Returns whether this key has another secret than {@code stored}, or adds its enforcement. */
+  public boolean supersedes(EpochKey stored) {
+    return !hasSecretOf(stored) || (isEnforced() && !stored.isEnforced());
+  }
+
   /** Omits the secret. */
   @Override
   public String toString() {

@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.util.Queue;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -64,7 +63,7 @@ public final class SystemEventLoop implements EventLoop, AutoCloseable {
             this,
             new NettyNetwork(this, ioGroup, credentials, InetAddress::getByName, socketDecorator),
             disk,
-            new SplittableRandom(new SecureRandom().nextLong())));
+            new SecureRandom()));
   }
 
   /** Returns the platform of a command, which connects as the operator of {@code config}. */

@@ -44,6 +44,9 @@ public final class CommitLog implements Closeable {
   /** A cursor reads whole blocks, so this bounds how far it exceeds its byte limit. */
   private static final int TARGET_BLOCK_BYTES = 128 << 10;
 
+  /** No honest token has a later physical time, and this leaves room for its successors. */
+  private static final long MAX_TOKEN_MICROS = 1L << 61;
+
   private final String name;
   private final Clock clock;
   private final Disk disk;
@@ -52,6 +55,8 @@ public final class CommitLog implements Closeable {
   private final RecordLog log;
   private final ControlBlock control;
   private final Seal seal;
+  private final EpochKeyStore epochKeys;
+  private final EpochAuthenticator authenticator;
   private final ByteWriter openBlock = new ByteWriter();
   private final List<LogReader.Entry> unpublishedBlocks = new ArrayList<>();
   private HybridTimestamp lastTimestamp;
@@ -98,6 +103,8 @@ public final class CommitLog implements Closeable {
       log.reuseSegments();
       control = openControlBlock(config, name, controlBlocks, reader);
       seal = new Seal(disk, dataDirectory, control);
+      epochKeys = new EpochKeyStore(disk, dataDirectory, control);
+      authenticator = new EpochAuthenticator(config.clusterId(), config.getTimeline(), epochKeys);
       published = startRun(config, name);
       publishedProof = createProof();
       reader.scanEntries(checkpoint.position(), entry -> visitBlock(entry, replayVisitor));
@@ -197,8 +204,12 @@ public final class CommitLog implements Closeable {
     if (!tryBeginWrites()) {
       throw new IllegalStateException("the log is sealed; call tryBeginWrites before appendRecord");
     }
+    HybridTimestamp boundedToken =
+        token.physicalMicros() > MAX_TOKEN_MICROS
+            ? new HybridTimestamp(token.epoch(), MAX_TOKEN_MICROS, 0)
+            : token;
     HybridTimestamp timestamp =
-        HybridTimestamp.max(lastTimestamp, token)
+        HybridTimestamp.max(lastTimestamp, boundedToken)
             .raiseToEpoch(control.load(Field.OPEN_EPOCH))
             .computeSuccessor(groupWallMicros);
     if (timestamp.epoch() != lastTimestamp.epoch() || openBlock.getSize() >= TARGET_BLOCK_BYTES) {
@@ -236,7 +247,15 @@ public final class CommitLog implements Closeable {
 
   /** Returns the timestamp for a reply (rule 4). Call it after reading the reply's data. */
   public HybridTimestamp readClock() {
-    return published.timestamp().raiseToEpoch(control.load(Field.OPEN_EPOCH));
+    return authenticator.attachMac(
+        published.timestamp().raiseToEpoch(control.load(Field.OPEN_EPOCH)));
+  }
+
+  /** Returns false if the epoch of {@code token} is forged. No record may then be given it. */
+  public boolean verifyToken(HybridTimestamp token) {
+    return token.epoch() <= control.load(Field.OPEN_EPOCH)
+        || token.epoch() <= published.timestamp().epoch()
+        || authenticator.verifyEpoch(token);
   }
 
   /**
@@ -271,6 +290,8 @@ public final class CommitLog implements Closeable {
   public void serveStreams(int streamCount, boolean hasAgent) throws IOException {
     long servedCount =
         hasAgent ? Math.min(streamCount, control.load(Field.ADMITTED_STREAM_COUNT)) : streamCount;
+    // The agent installs the key before it admits a stream.
+    epochKeys.persistKey();
     if (servedCount > admission.streamCount()) {
       Admission extended = new Admission((int) servedCount, control.load(Field.OPEN_EPOCH));
       extended.write(disk, dataDirectory);

@@ -49,7 +49,14 @@ public interface ControlBlock {
      * The next {@code RUN_ID}, stored before the {@link LogHistory}. So one of the two is the last
      * run there for as long as the service uses this block, even if it is killed while it starts.
      */
-    STARTING_RUN_ID
+    STARTING_RUN_ID,
+    /** This and the next field are the secret of the {@link EpochKeyStore}. */
+    EPOCH_SECRET_HIGH,
+    EPOCH_SECRET_LOW,
+    /** Stored after the secret; 0 without a key. The three have the writers of {@code SEALED}. */
+    FIRST_ENFORCED_EPOCH,
+    /** The service's copy of {@code EPOCH_SECRET_LOW}, once it has made that key durable. */
+    DURABLE_EPOCH_SECRET_LOW
   }
 
   long load(Field field);

@@ -3,6 +3,7 @@ package io.crosscut.standins.log;
 import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.platform.Disk;
+import io.crosscut.core.protocol.EpochKey;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.RecordSink;
 import io.crosscut.core.source.Source.MarkerProgress;
@@ -43,6 +44,11 @@ public final class PublishedLog implements Closeable {
     seal = new Seal(disk, dataDirectory, control);
     placedEpoch = new PlacedEpochFile(disk, dataDirectory);
     reader = new LogReader(disk, CommitLog.getLogDirectory(dataDirectory));
+  }
+
+  /** See {@link Source#installEpochKey}. */
+  public boolean installEpochKey(EpochKey key) {
+    return EpochKeyStore.installKey(control, key);
   }
 
   /** See {@link Source#admitStreams}. */

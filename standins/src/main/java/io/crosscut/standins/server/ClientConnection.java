@@ -10,7 +10,6 @@ import io.crosscut.standinclient.wire.FrameChannel;
 import io.crosscut.standinclient.wire.FrameLoop;
 import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Handshake;
-import io.crosscut.standinclient.wire.Limits;
 import io.crosscut.standinclient.wire.Operation;
 import io.crosscut.standinclient.wire.ProofFrame;
 import io.crosscut.standinclient.wire.Reply;
@@ -38,9 +37,6 @@ final class ClientConnection {
 
   /** A client that does not read its replies is not served beyond this. */
   private static final int MAX_UNSENT_BYTES = 8 << 20;
-
-  /** Leaves room for the successors of a timestamp. */
-  private static final long MAX_TOKEN_VALUE = Long.MAX_VALUE / 2;
 
   private final ServerContext server;
   private final FrameChannel socket;
@@ -135,9 +131,12 @@ final class ClientConnection {
                 + " is new and not in the backup's topology yet; retry, and check that its agent"
                 + " and the coordinators are running");
       }
-      Limits.checkRange("the token's epoch", request.token().epoch(), 0, MAX_TOKEN_VALUE);
-      Limits.checkRange(
-          "the token's physicalMicros", request.token().physicalMicros(), 0, MAX_TOKEN_VALUE);
+      // Only a write adopts the epoch of its token.
+      if (request.operation().getKind() == Operation.Kind.WRITE
+          && !server.log().verifyToken(request.token())) {
+        sendReplies(List.of(Reply.startTokenRefusal(request)));
+        return;
+      }
       switch (request.operation().getKind()) {
         case CONTROL -> openStream(request);
         case WRITE -> server.commitThread().submitWrite(this, streamIndex, request);
