@@ -88,7 +88,7 @@ final class RaftStorage implements RaftStore, Closeable {
     long replayPosition = 0;
     try {
       Optional<Checkpoint> checkpoint =
-          AtomicFiles.readValue(disk, checkpointPath, CHECKPOINT_FORMAT, Checkpoint.class);
+          AtomicFiles.readUndamagedValue(disk, checkpointPath, CHECKPOINT_FORMAT, Checkpoint.class);
       if (checkpoint.isPresent()) {
         // A killed process can leave the rename unsynced.
         disk.syncDirectory(directory);

@@ -1,6 +1,7 @@
 package io.crosscut.standby;
 
 import io.crosscut.core.UsageException;
+import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.storage.AtomicFiles;
@@ -8,12 +9,15 @@ import io.crosscut.core.storage.FileFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Ties a standby's data directory to one replica group, because a node deletes what its group does
  * not store.
  */
 final class GroupMembership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupMembership.class);
   private static final FileFormat FORMAT = new FileFormat("XGRP", 1);
 
   private GroupMembership() {}
@@ -21,7 +25,12 @@ final class GroupMembership {
   /** Records the group of {@code node} in its locked directory, or refuses a different one. */
   static void claimGroup(Disk disk, StandbyConfig node) throws IOException {
     Path file = node.dataDirectory().resolve("group");
-    Optional<Integer> stored = AtomicFiles.readValue(disk, file, FORMAT, Integer.class);
+    Optional<Integer> stored = Optional.empty();
+    try {
+      stored = AtomicFiles.readValue(disk, file, FORMAT, Integer.class);
+    } catch (CorruptDataException e) {
+      LOGGER.error("{}; writing it again from the configuration", e.getMessage());
+    }
     if (stored.isEmpty()) {
       AtomicFiles.writeValue(disk, file, FORMAT, node.getGroup());
     } else if (stored.get() != node.getGroup()) {

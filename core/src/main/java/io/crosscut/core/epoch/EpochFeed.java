@@ -1,5 +1,6 @@
 package io.crosscut.core.epoch;
 
+import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.AgentConfig;
 import io.crosscut.core.config.NodeConfig.CoordinatorConfig;
@@ -31,9 +32,11 @@ import io.crosscut.core.topology.Topology;
 import io.crosscut.core.topology.TopologyChange;
 import io.crosscut.core.topology.TopologyPatch;
 import io.crosscut.core.topology.TopologyVersion;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +75,11 @@ public final class EpochFeed {
       long promisedIncarnation,
       long acceptedIncarnation,
       Topology topology,
-      @Nullable EpochKey epochKey) {}
+      @Nullable EpochKey epochKey) {
+    StoredState removeTopology() {
+      return new StoredState(promisedIncarnation, acceptedIncarnation, Topology.NONE, epochKey);
+    }
+  }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(EpochFeed.class);
   private static final String FILE_NAME = "subscription";
@@ -92,6 +99,12 @@ public final class EpochFeed {
   private int pendingInstallCount;
 
   /**
+   * Whether the topology of the existing markers was lost with the file. A coordinator that lags
+   * can send an older one, so none is stored or passed on before a record that follows the markers.
+   */
+  private boolean isRebuilding;
+
+  /**
    * Subscribes to the records that the markers after {@code markerEpoch} need. The caller must have
    * locked the agent's data directory.
    */
@@ -108,9 +121,10 @@ public final class EpochFeed {
     announcedEpoch = markerEpoch == 0 ? 0 : markerEpoch + 1;
     worker = platform.loop().createWorker("subscription");
     worker.submit(
-        () -> AtomicFiles.readValue(platform.disk(), getPath(), FORMAT, StoredState.class),
+        this::readState,
         stored -> {
           state = stored.orElse(state);
+          isRebuilding = markerEpoch > 0 && state.topology.equals(Topology.NONE);
           installKey(state.epochKey);
           if (!state.topology.equals(Topology.NONE)) {
             listener.onTopology(state.topology);
@@ -139,6 +153,15 @@ public final class EpochFeed {
 
   private Path getPath() {
     return self.dataDirectory().resolve(FILE_NAME);
+  }
+
+  private Optional<StoredState> readState() throws IOException {
+    try {
+      return AtomicFiles.readValue(platform.disk(), getPath(), FORMAT, StoredState.class);
+    } catch (CorruptDataException e) {
+      LOGGER.error("{}; fetching its content from the coordinators", e.getMessage());
+      return Optional.empty();
+    }
   }
 
   private void connectToCoordinators() {
@@ -191,7 +214,7 @@ public final class EpochFeed {
 
   private void acceptTopology(Topology topology) {
     if (topology.isNewerThan(state.topology)) {
-      storeAcceptance(topology, () -> listener.onTopology(topology));
+      storeAcceptance(topology, isRebuilding ? () -> {} : () -> listener.onTopology(topology));
     }
   }
 
@@ -199,6 +222,12 @@ public final class EpochFeed {
     List<EpochRecord> newRecords =
         records.stream().filter(record -> record.epoch() > announcedEpoch).toList();
     if (!newRecords.isEmpty()) {
+      if (isRebuilding) {
+        isRebuilding = false;
+        Topology current = state.topology;
+        state = state.removeTopology();
+        acceptTopology(current);
+      }
       announcedEpoch = newRecords.getLast().epoch();
       // An unanswered query may have been lost, so it is repeated once in each epoch.
       queriedEpoch = unopenedEpoch;
@@ -242,11 +271,12 @@ public final class EpochFeed {
       callback.run();
       return;
     }
+    StoredState stored = isRebuilding ? newState.removeTopology() : newState;
     pendingTaskCount++;
     worker.submit(
         () -> {
           if (changed) {
-            AtomicFiles.writeValue(platform.disk(), getPath(), FORMAT, newState);
+            AtomicFiles.writeValue(platform.disk(), getPath(), FORMAT, stored);
           }
           return newState;
         },

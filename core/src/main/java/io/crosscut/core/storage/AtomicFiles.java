@@ -12,10 +12,20 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Small files that are replaced as a whole: after a crash, the old or the new content exists. */
 public final class AtomicFiles {
   static final String TEMPORARY_SUFFIX = ".tmp";
+
+  /**
+   * Wider damage of n bytes of content has a chance of 255 n in 2^32 to look like one damaged byte,
+   * and must then still decode.
+   */
+  private static final int MAX_CORRECTED_BYTES = 4096;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(AtomicFiles.class);
 
   private AtomicFiles() {}
 
@@ -43,28 +53,58 @@ public final class AtomicFiles {
   }
 
   /**
-   * Reads what {@link #writeValue} stored; empty if the file does not exist.
+   * Reads what {@link #writeValue} stored; empty if the file does not exist. One damaged byte of a
+   * file of up to {@value #MAX_CORRECTED_BYTES} bytes is corrected in the result.
    *
-   * @throws CorruptDataException if any part of the file is damaged
+   * @throws CorruptDataException if the file has other damage
    */
   public static <T> Optional<T> readValue(Disk disk, Path path, FileFormat format, Class<T> type)
+      throws IOException {
+    return readValue(disk, path, format, type, MAX_CORRECTED_BYTES);
+  }
+
+  /** Acts like {@link #readValue} without correcting, for a value that peers can supply. */
+  public static <T> Optional<T> readUndamagedValue(
+      Disk disk, Path path, FileFormat format, Class<T> type) throws IOException {
+    return readValue(disk, path, format, type, 0);
+  }
+
+  private static <T> Optional<T> readValue(
+      Disk disk, Path path, FileFormat format, Class<T> type, int maxCorrectedBytes)
       throws IOException {
     if (!disk.exists(path)) {
       return Optional.empty();
     }
-    try (DiskFile file = format.openForReading(disk, path)) {
-      int bodyOffset = FileFormat.HEADER_BYTES + Integer.BYTES;
-      if (file.getSize() <= bodyOffset) {
+    ByteBuffer prefix = ByteBuffer.allocate(FileFormat.HEADER_BYTES + Integer.BYTES);
+    byte[] body;
+    try (DiskFile file = disk.openForReading(path)) {
+      if (file.getSize() <= prefix.capacity()) {
         throw new CorruptDataException(path + " is truncated");
       }
-      ByteBuffer checksum = ByteBuffer.allocate(Integer.BYTES);
-      file.read(checksum, FileFormat.HEADER_BYTES);
-      byte[] body = new byte[Math.toIntExact(file.getSize() - bodyOffset)];
-      file.read(ByteBuffer.wrap(body), bodyOffset);
-      if (checksum.getInt(0) != Hashes.computeCrc32c(body, 0, body.length)) {
-        throw new CorruptDataException(path + " fails its checksum");
-      }
-      return Optional.of(Cbor.decode(body, type));
+      file.read(prefix, 0);
+      body = new byte[Math.toIntExact(file.getSize() - prefix.capacity())];
+      file.read(ByteBuffer.wrap(body), prefix.capacity());
     }
+    format.refuseOtherVersion(path, prefix);
+    int syndrome =
+        prefix.getInt(FileFormat.HEADER_BYTES) ^ Hashes.computeCrc32c(body, 0, body.length);
+    long headerErrors = prefix.getLong(0) ^ format.encodeHeader().getLong(0);
+    if (headerErrors != 0 || syndrome != 0) {
+      boolean isCorrected =
+          prefix.capacity() + body.length <= maxCorrectedBytes
+              && (headerErrors != 0
+                  ? syndrome == 0 && isWithinOneByte(headerErrors)
+                  : isWithinOneByte(Integer.toUnsignedLong(syndrome))
+                      || CrcSyndromes.tryCorrectByte(body, syndrome));
+      if (!isCorrected) {
+        throw new CorruptDataException(path + " has a wrong header or fails its checksum");
+      }
+      LOGGER.warn("{} has one damaged byte, which its checksum corrects; check the disk", path);
+    }
+    return Optional.of(Cbor.decode(body, type));
+  }
+
+  private static boolean isWithinOneByte(long errors) {
+    return errors >>> (Long.numberOfTrailingZeros(errors) & -Byte.SIZE) >>> Byte.SIZE == 0;
   }
 }

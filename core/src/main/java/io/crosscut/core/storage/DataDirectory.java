@@ -1,6 +1,7 @@
 package io.crosscut.core.storage;
 
 import io.crosscut.core.UsageException;
+import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.config.Role;
 import io.crosscut.core.platform.Disk;
 import java.io.Closeable;
@@ -12,12 +13,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Ties a directory to one node of one cluster, and to one process at a time. */
 public final class DataDirectory {
   /** The owner of a data directory. */
   public record Identity(UUID clusterId, Role role, String name) {}
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final FileFormat FORMAT = new FileFormat("XIDN", 1);
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
@@ -27,7 +31,8 @@ public final class DataDirectory {
   private DataDirectory() {}
 
   /**
-   * Locks {@code directory} until the result is closed, and claims it if it is absent or empty.
+   * Locks {@code directory} until the result is closed, and claims it if it is absent or empty, or
+   * if its identity file is damaged beyond correction.
    *
    * @throws UsageException if another process, another node or unrelated files occupy it
    */
@@ -46,7 +51,14 @@ public final class DataDirectory {
       throws IOException {
     // Listed first: a concurrent claim writes the identity before any other file.
     List<String> names = disk.listNames(directory);
-    Optional<Identity> owner = readIdentity(disk, directory);
+    Optional<Identity> owner;
+    boolean isDamaged = false;
+    try {
+      owner = readIdentity(disk, directory);
+    } catch (CorruptDataException _) {
+      owner = Optional.empty();
+      isDamaged = true;
+    }
     if (owner.isPresent() && !owner.get().equals(identity)) {
       throw new UsageException(
           String.format(
@@ -58,7 +70,7 @@ public final class DataDirectory {
               owner.get().clusterId(),
               identity.name()));
     }
-    if (owner.isEmpty() && !NAMES_IN_UNUSED_DIRECTORY.containsAll(names)) {
+    if (owner.isEmpty() && !isDamaged && !NAMES_IN_UNUSED_DIRECTORY.containsAll(names)) {
       throw new UsageException(
           "data_directory "
               + directory
@@ -67,6 +79,12 @@ public final class DataDirectory {
     disk.createDirectories(directory);
     Optional<Closeable> lock = tryLock(disk, directory);
     if (lock.isPresent() && owner.isEmpty()) {
+      if (isDamaged) {
+        LOGGER.error(
+            "{} is damaged; writing it again for '{}' from the configuration",
+            directory.resolve(IDENTITY_FILE),
+            identity.name());
+      }
       writeIdentity(disk, directory, identity);
     }
     return lock;

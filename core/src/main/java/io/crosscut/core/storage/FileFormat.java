@@ -33,11 +33,7 @@ public record FileFormat(String magic, int version) {
     try {
       ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
       file.read(header.slice(0, (int) Math.min(HEADER_BYTES, file.getSize())), 0);
-      if (isOtherVersion(header)) {
-        throw new IOException(
-            "%s is in format %s version %d of another release; this release reads version %d"
-                .formatted(path, magic, header.getInt(MAGIC_BYTES), version));
-      }
+      refuseOtherVersion(path, header);
       if (!header.equals(encodeHeader())) {
         throw new CorruptDataException(
             path + " lacks the header of format " + magic + " version " + version);
@@ -50,11 +46,15 @@ public record FileFormat(String magic, int version) {
   }
 
   /** A new version must differ from the released ones in two bits, or it reads as damage. */
-  private boolean isOtherVersion(ByteBuffer header) {
+  void refuseOtherVersion(Path path, ByteBuffer header) throws IOException {
     int storedVersion = header.getInt(MAGIC_BYTES);
-    return header.getInt(0) == encodeHeader().getInt(0)
+    if (header.getInt(0) == encodeHeader().getInt(0)
         && storedVersion > 0
         && storedVersion <= MAX_VERSION
-        && Integer.bitCount(storedVersion ^ version) > 1;
+        && Integer.bitCount(storedVersion ^ version) > 1) {
+      throw new IOException(
+          "%s is in format %s version %d of another release; this release reads version %d"
+              .formatted(path, magic, storedVersion, version));
+    }
   }
 }

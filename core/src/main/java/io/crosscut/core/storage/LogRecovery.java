@@ -79,8 +79,12 @@ final class LogRecovery {
   static long skipDamage(Disk disk, Path directory, long damagedPosition) throws IOException {
     NavigableSet<Long> basePositions = LogFormat.listBasePositions(disk, directory);
     Long basePosition = basePositions.floor(damagedPosition);
+    long unusedPosition =
+        Math.max(damagedPosition + 1, SyncedPositionFile.readPosition(disk, directory));
     if (basePosition != null) {
       try (DiskFile segment = LogFormat.openSegment(disk, directory, basePosition)) {
+        unusedPosition =
+            Math.max(unusedPosition, segment.getSize() - LogFormat.getFileOffset(basePosition, 0));
         Optional<Long> position =
             new SegmentInspector(segment, basePosition).findEntryAfter(damagedPosition);
         Long nextBasePosition = basePositions.higher(basePosition);
@@ -92,7 +96,7 @@ final class LogRecovery {
     }
     Long position = basePositions.higher(damagedPosition);
     if (position == null) {
-      position = Math.max(damagedPosition + 1, SyncedPositionFile.readPosition(disk, directory));
+      position = unusedPosition;
       LogFormat.createSegment(disk, directory, position, 0);
     }
     return position;

@@ -21,9 +21,6 @@ final class SegmentInspector {
   private static final int SECTOR_BYTES = 512;
   private static final int SEARCH_BUFFER_BYTES = 64 << 10;
 
-  /** The reflected polynomial of CRC32C. */
-  private static final int CRC_POLYNOMIAL = 0x82F63B78;
-
   /** Lengths that must be plausible in sequence before a search verifies a candidate. */
   private static final int PLAUSIBLE_LENGTH_COUNT = 4;
 
@@ -89,10 +86,9 @@ final class SegmentInspector {
     if (hasZeroSector(position, stored.body())) {
       return false;
     }
-    // A CRC is linear: syndrome is what flipping one bit, counted from the end, does to it.
-    int syndrome = 1;
+    int syndrome = CrcSyndromes.INITIAL_SYNDROME;
     for (long bit = 0; bit < (long) length * Byte.SIZE; bit++) {
-      syndrome = (syndrome >>> 1) ^ (-(syndrome & 1) & CRC_POLYNOMIAL);
+      syndrome = CrcSyndromes.computeNextSyndrome(syndrome);
       if (stored.fingerprint()
           == LogFormat.computeFingerprint(
               previousFingerprint, length, stored.bodyChecksum() ^ syndrome)) {

@@ -45,7 +45,8 @@ final class CheckpointFile {
 
   Checkpoint readCheckpoint() throws IOException {
     try {
-      return AtomicFiles.readValue(disk, path, FORMAT, Checkpoint.class).orElse(Checkpoint.EMPTY);
+      return AtomicFiles.readUndamagedValue(disk, path, FORMAT, Checkpoint.class)
+          .orElse(Checkpoint.EMPTY);
     } catch (CorruptDataException e) {
       LOGGER.error(
           "replaying the whole log, because the checkpoint is damaged: {}", e.getMessage());

@@ -71,8 +71,7 @@ final class LogImage {
 
   /**
    * Returns whether there was such a frame. It still counts as a copy, because it is the one fault
-   * that is tolerated, and the node does not know of it. Damage after the checkpoint is a torn
-   * tail, like an old disk.
+   * that is tolerated, and the node does not know of it.
    */
   boolean damageCheckpointedFrame(SimulatedDisk target, RandomGenerator random) throws IOException {
     long endPosition =
@@ -133,10 +132,18 @@ final class LogImage {
     long previousStart = startPosition;
     startPosition = RecordLog.findStartPosition(disk, directory);
     long previousEnd = scannedPosition;
-    scannedPosition =
-        reader.scanEntries(
-            Math.max(scannedPosition, startPosition),
-            entry -> addEntry(StoreEntry.decode(entry.body()), entry.position()));
+    scannedPosition = Math.max(scannedPosition, startPosition);
+    while (true) {
+      scannedPosition =
+          reader.scanEntries(
+              scannedPosition,
+              entry -> addEntry(StoreEntry.decode(entry.body()), entry.position()));
+      if (reader.findNextSegment(scannedPosition).isEmpty()) {
+        break;
+      }
+      // Only damage leaves invalid bytes before a later segment.
+      scannedPosition++;
+    }
     if (scannedPosition > previousEnd) {
       assembleDeltas(true);
     }
