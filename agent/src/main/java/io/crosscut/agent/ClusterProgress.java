@@ -1,5 +1,7 @@
 package io.crosscut.agent;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What the event loop and the source thread tell each other about shipping. */
@@ -27,6 +29,9 @@ final class ClusterProgress {
    * delay.
    */
   volatile boolean hasLongBacklog;
+
+  /** The sessions' lists that are not empty. For the event loop only. */
+  final Set<DamagedBlobs> damagedBlobs = new LinkedHashSet<>();
 
   long getSavedEpoch() {
     return savedEpoch.get();

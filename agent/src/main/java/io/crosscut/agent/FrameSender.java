@@ -50,6 +50,12 @@ final class FrameSender {
     return queueingNanos >= SATURATION_NANOS;
   }
 
+  /** Returns whether delta {@code epoch} has a frame in flight, or a blob that is damaged. */
+  boolean isPending(long epoch) {
+    return window.containsEpoch(epoch)
+        || (session != null && session.getDamagedBlobs().containsEpoch(epoch));
+  }
+
   void startSession(ShippingSession started) {
     session = started;
     pollSource();

@@ -56,13 +56,18 @@ final class Seeder implements StandbyLink.Listener {
     group.getLinks().forEach(link -> link.setListener(this));
     session =
         new ShippingSession(
-            access,
+            context,
+            base,
             reader::takeBatch,
-            new BlobReader(base, context.source()),
             sender.getWindow(),
             this::getWindowLimit,
             1,
-            failureListener);
+            () -> {
+              // Another snapshot would have the same damage.
+              if (access.getDamage().isEmpty()) {
+                failureListener.run();
+              }
+            });
     sender.startSession(session);
     reader.readAhead();
   }
@@ -75,7 +80,8 @@ final class Seeder implements StandbyLink.Listener {
   /** Returns whether every frame has reached two standbys. */
   boolean isFinished() {
     return sender.getSendingEpoch() > reader.getPartCount()
-        && sender.getWindow().getByteCount() == 0;
+        && sender.getWindow().getByteCount() == 0
+        && session.getDamagedBlobs().isEmpty();
   }
 
   /** Call this every {@link FrameSender#INTERVAL_NANOS}. */

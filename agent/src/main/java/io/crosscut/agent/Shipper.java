@@ -197,10 +197,7 @@ final class Shipper implements StandbyLink.Listener {
     }
     // Peers repair each other, so the agent resends only a delta that no node can complete.
     long epoch = findNewestCompleteEpoch() + 1;
-    boolean stuck =
-        epoch == awaitedEpoch
-            && epoch < getSendingEpoch()
-            && !sender.getWindow().containsEpoch(epoch);
+    boolean stuck = epoch == awaitedEpoch && epoch < getSendingEpoch() && !sender.isPending(epoch);
     incompleteNanos = stuck ? incompleteNanos + MAINTENANCE_INTERVAL_NANOS : 0;
     awaitedEpoch = epoch;
     if (incompleteNanos < INCOMPLETE_DELTA_TIMEOUT_NANOS) {
@@ -257,9 +254,9 @@ final class Shipper implements StandbyLink.Listener {
           if (!closed) {
             sender.startSession(
                 new ShippingSession(
-                    access,
+                    context,
+                    sequence,
                     reader::readBatch,
-                    new BlobReader(sequence, context.source()),
                     sender.getWindow(),
                     this::getWindowLimit,
                     firstEpoch,

@@ -1,6 +1,7 @@
 package io.crosscut.agent;
 
 import io.crosscut.core.frame.BlobExtent;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.frame.Transfer;
 import io.crosscut.core.frame.Transfer.BlobTransfer;
 import io.crosscut.core.frame.Transfer.FrameTransfer;
@@ -24,6 +25,7 @@ final class ShippingSession {
   private final SourceAccess access;
   private final Worker.Task<TransferBatch> recordReader;
   private final BlobReader blobReader;
+  private final DamagedBlobs damagedBlobs;
   private final SendWindow window;
   private final LongUnaryOperator windowLimit;
   private final Deque<Transfer> transfers = new ArrayDeque<>();
@@ -42,17 +44,18 @@ final class ShippingSession {
 
   /** {@code windowLimit} gives the window's size in bytes for an epoch; 0 stands for uploads. */
   ShippingSession(
-      SourceAccess access,
+      SourceContext context,
+      SequenceId sequence,
       Worker.Task<TransferBatch> recordReader,
-      BlobReader blobReader,
       SendWindow window,
       LongUnaryOperator windowLimit,
       long firstEpoch,
       Runnable failureListener) {
-    this.access = access;
+    access = context.access();
     this.recordReader = recordReader;
     this.failureListener = failureListener;
-    this.blobReader = blobReader;
+    blobReader = new BlobReader(sequence, context.source());
+    damagedBlobs = new DamagedBlobs(context, sequence);
     this.window = window;
     this.windowLimit = windowLimit;
     readingEpoch = firstEpoch;
@@ -73,6 +76,10 @@ final class ShippingSession {
     return reading;
   }
 
+  DamagedBlobs getDamagedBlobs() {
+    return damagedBlobs;
+  }
+
   /** Looks for new records, markers and uploads. */
   void pollSource() {
     recordsDue = true;
@@ -82,12 +89,13 @@ final class ShippingSession {
   }
 
   void fillWindow() {
+    damagedBlobs.runTimers(transfers::addLast);
     sentBlobs.removeIf(sent -> window.isDeltaComplete(sent.epoch()));
     while (hasWork() && window.hasCapacity(windowLimit.applyAsLong(getSendingEpoch()))) {
       Transfer next = transfers.peekFirst();
       if (next instanceof FrameTransfer(long epoch, Frame frame)) {
         // The source thread compresses the next batch while this thread encrypts and sends.
-        if (!reading && recordsDue && transfers.size() <= MAX_TRANSFERS_BEFORE_READ_AHEAD) {
+        if (!reading && areRecordsDue() && transfers.size() <= MAX_TRANSFERS_BEFORE_READ_AHEAD) {
           readRecords();
         }
         transfers.removeFirst();
@@ -97,7 +105,7 @@ final class ShippingSession {
         return;
       } else if (next instanceof BlobTransfer blob) {
         readChunks(blob);
-      } else if (recordsDue) {
+      } else if (areRecordsDue()) {
         readRecords();
       } else if (uploadsDue && window.hasCapacity(windowLimit.applyAsLong(0))) {
         readUploads();
@@ -109,6 +117,7 @@ final class ShippingSession {
 
   void close() {
     closed = true;
+    damagedBlobs.close();
   }
 
   /** A node that trims its log discards an upload's chunks until it has the delta's manifest. */
@@ -131,8 +140,13 @@ final class ShippingSession {
   }
 
   private IntStream listNeededChunks(BlobTransfer transfer) {
-    return IntStream.range(transfer.firstIndex(), transfer.blob().getChunkCount())
-        .filter(index -> window.needsFrame(transfer.epoch(), transfer.blob().getFrameSet(), index));
+    BlobExtent blob = transfer.getExtent();
+    return IntStream.range(transfer.firstIndex(), blob.getChunkCount())
+        .filter(index -> window.needsFrame(transfer.epoch(), blob.getFrameSet(), index));
+  }
+
+  private boolean areRecordsDue() {
+    return recordsDue && !damagedBlobs.isFull();
   }
 
   private boolean hasWork() {
@@ -152,7 +166,7 @@ final class ShippingSession {
 
   /** Reads the next chunks that neither an earlier session nor the upload phase has delivered. */
   private void readChunks(BlobTransfer transfer) {
-    BlobExtent blob = transfer.blob();
+    BlobExtent blob = transfer.getExtent();
     if (transfer.firstIndex() == 0) {
       window.assignEpoch(blob.getFrameSet(), transfer.epoch());
     }
@@ -160,17 +174,24 @@ final class ShippingSession {
         listNeededChunks(transfer).limit(BlobReader.MAX_CHUNKS_PER_READ).boxed().toList();
     if (indexes.isEmpty()) {
       transfers.removeFirst();
-      sentBlobs.addLast(new BlobTransfer(transfer.epoch(), blob, 0));
+      sentBlobs.addLast(transfer.moveToIndex(0));
+      damagedBlobs.removeBlob(blob.id());
       return;
     }
     submitRead(
-        () -> blobReader.readCommittedChunks(blob, indexes),
-        frames -> {
-          transfers.removeFirst();
-          transfers.addFirst(new BlobTransfer(transfer.epoch(), blob, indexes.getLast() + 1));
-          frames
-              .reversed()
-              .forEach(frame -> transfers.addFirst(new FrameTransfer(transfer.epoch(), frame)));
+        () -> blobReader.readCommittedChunks(transfer.object().blob(), indexes),
+        result -> {
+          if (result.damage() != null) {
+            transfers.removeFirst();
+            damagedBlobs.addBlob(transfer, result.damage());
+          } else if (!result.frames().isEmpty()) {
+            transfers.removeFirst();
+            transfers.addFirst(transfer.moveToIndex(indexes.getLast() + 1));
+            result
+                .frames()
+                .reversed()
+                .forEach(frame -> transfers.addFirst(new FrameTransfer(transfer.epoch(), frame)));
+          }
         });
   }
 

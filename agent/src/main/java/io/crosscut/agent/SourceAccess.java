@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
+import io.crosscut.core.source.SourceDamagedException;
 import io.crosscut.core.source.SourceDivergedException;
 import io.crosscut.core.source.SourceTrimmedException;
 import java.io.IOException;
@@ -29,6 +30,7 @@ final class SourceAccess {
   private final SnapshotReader.Threads snapshotThreads;
   private final Deque<Long> submissionTimesNanos = new ArrayDeque<>();
   private volatile @Nullable String divergence;
+  private volatile @Nullable String damage;
 
   SourceAccess(Platform platform) {
     clock = platform.clock();
@@ -43,7 +45,7 @@ final class SourceAccess {
 
   /**
    * Runs {@code task} unless the source has diverged. Calls {@code failureCallback} instead of
-   * {@code callback} if it has, or if it has discarded data that the task needs.
+   * {@code callback} if it has, or if data that the task needs is discarded or damaged.
    */
   <T> void submit(Worker.Task<T> task, Consumer<T> callback, Runnable failureCallback) {
     submitDespiteDivergence(
@@ -71,6 +73,11 @@ final class SourceAccess {
     return Optional.ofNullable(divergence);
   }
 
+  /** Returns why the last snapshot could not be read. */
+  Optional<String> getDamage() {
+    return Optional.ofNullable(damage);
+  }
+
   void requireNoDivergence() throws SourceDivergedException {
     String cause = divergence;
     if (cause != null) {
@@ -89,6 +96,7 @@ final class SourceAccess {
   /** Accepts the source's present history, of which a snapshot has been opened. */
   void clearDivergence() {
     divergence = null;
+    damage = null;
   }
 
   boolean isStalled() {
@@ -101,6 +109,11 @@ final class SourceAccess {
       return Optional.of(task.run());
     } catch (SourceTrimmedException e) {
       LOGGER.warn("{}", e.getMessage());
+    } catch (SourceDamagedException e) {
+      if (damage == null) {
+        LOGGER.error("the source cannot be seeded, so no cut is saved: {}", e.getMessage());
+      }
+      damage = String.valueOf(e.getMessage());
     } catch (SourceDivergedException e) {
       recordDivergence(String.valueOf(e.getMessage()));
     }

@@ -136,6 +136,7 @@ final class SourceStatusBuilder {
               + source
               + " has not published its log since its host booted or its control block was deleted;"
               + " start or restart it";
+      case SOURCE_DAMAGED -> "source " + source + ": " + agent.detail();
       case DISK_STALLED -> "the disk of " + source + " is slow or stalled";
       case EPOCH_NOT_ANNOUNCED ->
           source + " shows an epoch that no coordinator has announced to its agent";

@@ -4,11 +4,13 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
+import io.crosscut.core.source.BlobObject;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.RecordSink;
 import io.crosscut.core.source.Source;
 import io.crosscut.core.source.Source.Upload;
 import io.crosscut.core.source.SourceCursor;
+import io.crosscut.core.source.SourceDamagedException;
 import io.crosscut.core.source.SourceReplacedException;
 import io.crosscut.core.source.SourceRun;
 import io.crosscut.core.source.SourceSnapshot;
@@ -261,19 +263,46 @@ public final class StandinSource implements Source {
   public List<Upload> listUploads() throws IOException {
     List<Upload> uploads = new ArrayList<>();
     for (UUID blobId : blobs.listUploadIds()) {
-      blobs.findSize(blobId).ifPresent(size -> uploads.add(new Upload(blobId, size)));
+      blobs.findVerifiableSize(blobId).ifPresent(size -> uploads.add(new Upload(blobId, size)));
     }
     return uploads;
   }
 
   @Override
   public boolean readBlob(UUID blobId, long offset, ByteBuffer destination) throws IOException {
-    boolean exists = blobs.readBlobOnce(blobId, offset, destination);
+    boolean exists;
+    try {
+      exists = blobs.readBlobOnce(blobId, offset, destination);
+    } catch (IOException e) {
+      throw new SourceDamagedException(String.valueOf(e.getMessage()));
+    }
     if (!exists) {
       getLog().checkRetained(neededPosition);
       getLog().checkCurrent();
     }
     return exists;
+  }
+
+  @Override
+  public boolean verifiesChunks(UUID blobId) {
+    return blobs.findVerifiableSize(blobId).isPresent();
+  }
+
+  @Override
+  public List<UUID> listObsoleteBlobs(List<BlobObject> objects, @Nullable Marker marker)
+      throws IOException {
+    List<UUID> blobIds = new ArrayList<>();
+    try (SnapshotPin pin = SnapshotPin.create(disk, standin.dataDirectory(), clock);
+        StateReader state =
+            stateReaders.openReader(standin.dataDirectory(), pin.createDirectory())) {
+      for (BlobObject object : objects) {
+        if (state.getPosition() >= PublishedLog.getPosition(marker)
+            && !state.containsObject(object)) {
+          blobIds.add(object.blob().id());
+        }
+      }
+    }
+    return blobIds;
   }
 
   private PublishedLog getLog() {
@@ -309,7 +338,7 @@ public final class StandinSource implements Source {
     }
 
     @Override
-    public long getEstimatedBytes() {
+    public long getEstimatedBytes() throws IOException {
       return state.getEstimatedBytes();
     }
 

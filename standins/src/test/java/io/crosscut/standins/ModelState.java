@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crosscut.core.codec.ByteWriter;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.DiskFile;
+import io.crosscut.core.source.BlobObject;
 import io.crosscut.core.source.BlobReference;
 import io.crosscut.core.source.MutationWriter;
 import io.crosscut.core.source.RecordSink;
@@ -76,6 +77,12 @@ final class ModelState implements TrimmableState, LogRecord.Visitor {
           sink.acceptRecord(0, record.getArray(), 0, record.getSize());
         }
         return true;
+      }
+
+      @Override
+      public boolean containsObject(BlobObject object) {
+        return flushed.liveBlobs().values().stream()
+            .anyMatch(blob -> blob.id().equals(object.blob().id()));
       }
 
       @Override

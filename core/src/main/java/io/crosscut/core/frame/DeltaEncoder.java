@@ -5,7 +5,7 @@ import io.crosscut.core.frame.Transfer.BlobTransfer;
 import io.crosscut.core.frame.Transfer.FrameTransfer;
 import io.crosscut.core.protocol.ShippingProtocol.Compression;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
-import io.crosscut.core.source.BlobReference;
+import io.crosscut.core.source.BlobObject;
 import io.crosscut.core.source.MarkerEntry;
 import io.crosscut.core.source.RecordSink;
 import io.crosscut.core.source.SourceRun;
@@ -23,7 +23,7 @@ public final class DeltaEncoder implements RecordSink {
   private final ByteWriter frameContent = new ByteWriter();
   private final List<Transfer> transfers = new ArrayList<>();
   private final List<BlobExtent> blobs = new ArrayList<>();
-  private final Consumer<BlobReference> blobConsumer = this::addBlob;
+  private final Consumer<BlobObject> blobConsumer = this::addBlob;
   private final CommitIndex.Builder commits = new CommitIndex.Builder();
   private List<SourceRun> runs = List.of();
   private long epoch;
@@ -72,7 +72,7 @@ public final class DeltaEncoder implements RecordSink {
   public void acceptRecord(int streamIndex, byte[] bytes, int offset, int length)
       throws IOException {
     chains.addRecord(streamIndex, bytes, offset, length);
-    BlobExtent.findReferences(bytes, offset, length, blobConsumer);
+    BlobExtent.findObjects(streamIndex, bytes, offset, length, blobConsumer);
     int previousSize = frameContent.getSize();
     RecordBatch.appendRecord(frameContent, streamIndex, bytes, offset, length);
     recordBytes += frameContent.getSize() - previousSize;
@@ -143,10 +143,10 @@ public final class DeltaEncoder implements RecordSink {
     return taken;
   }
 
-  private void addBlob(BlobReference reference) {
-    BlobExtent blob = new BlobExtent(reference.id(), reference.size());
+  private void addBlob(BlobObject object) {
+    BlobExtent blob = BlobExtent.of(object.blob());
     blobs.add(blob);
     blobBytes += blob.size();
-    transfers.add(new BlobTransfer(epoch, blob, 0));
+    transfers.add(new BlobTransfer(epoch, object, 0));
   }
 }

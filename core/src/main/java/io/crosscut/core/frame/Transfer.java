@@ -1,6 +1,7 @@
 package io.crosscut.core.frame;
 
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
+import io.crosscut.core.source.BlobObject;
 
 /** One step of sending or storing a sequence, in the order in which its deltas need them. */
 public sealed interface Transfer {
@@ -11,5 +12,13 @@ public sealed interface Transfer {
   record FrameTransfer(long epoch, Frame frame) implements Transfer {}
 
   /** The chunks of a committed blob from {@code firstIndex} on, which are still on disk. */
-  record BlobTransfer(long epoch, BlobExtent blob, int firstIndex) implements Transfer {}
+  record BlobTransfer(long epoch, BlobObject object, int firstIndex) implements Transfer {
+    public BlobExtent getExtent() {
+      return BlobExtent.of(object.blob());
+    }
+
+    public BlobTransfer moveToIndex(int index) {
+      return new BlobTransfer(epoch, object, index);
+    }
+  }
 }

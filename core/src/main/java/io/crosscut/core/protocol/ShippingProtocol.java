@@ -154,6 +154,8 @@ public sealed interface ShippingProtocol extends Message {
      * The process is a copy of the source's writer, or its configuration contradicts the topology.
      */
     REFUSED,
+    /** Data that the next cut needs fails the service's own checksums, or is missing. */
+    SOURCE_DAMAGED,
     /** The source's history differs from the backup's. */
     DIVERGED
   }
@@ -161,7 +163,7 @@ public sealed interface ShippingProtocol extends Message {
   /**
    * From an agent to every standby, periodically.
    *
-   * @param detail the cause of a divergence or a refusal, otherwise empty
+   * @param detail the cause of a divergence, a refusal or the damage, otherwise empty
    * @param markerEpoch the newest durable marker
    * @param sendingEpoch the oldest delta that is not completely sent
    * @param unopenedEpoch the last epoch that the source showed before it was opened, or 0

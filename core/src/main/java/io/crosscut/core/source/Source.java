@@ -126,13 +126,32 @@ public interface Source extends Closeable {
    */
   boolean isSealedAt(Marker marker) throws IOException;
 
-  /** Lists uploads in progress. Written bytes of a blob never change, and no id is reused. */
+  /**
+   * Lists uploads in progress, as far as {@link #readBlob} verifies their bytes. Written bytes of a
+   * blob never change, and no id is reused.
+   */
   List<Upload> listUploads() throws IOException;
 
   /**
    * Fills {@code destination} with a blob's bytes from {@code offset}.
    *
    * @return false if the blob or that range does not exist, as after an abandoned upload
+   * @throws SourceDamagedException if the range is unreadable, or fails the service's checksums
    */
   boolean readBlob(UUID blobId, long offset, ByteBuffer destination) throws IOException;
+
+  /**
+   * Returns whether {@link #readBlob} checks each range of this blob against a checksum (rule 17).
+   * Otherwise the caller first reads all of the blob, to check its SHA-256.
+   */
+  boolean verifiesChunks(UUID blobId) throws IOException;
+
+  /**
+   * Returns the blob ids of those {@code objects} that were overwritten or deleted, so that no
+   * later snapshot has them.
+   *
+   * @param marker follows the records of all {@code objects}; null if they are from a snapshot
+   */
+  List<UUID> listObsoleteBlobs(List<BlobObject> objects, @Nullable Marker marker)
+      throws IOException;
 }

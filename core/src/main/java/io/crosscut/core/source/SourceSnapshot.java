@@ -15,7 +15,7 @@ public interface SourceSnapshot extends Closeable {
   Marker getMarker(long epoch);
 
   /** Returns the size as stored, which may be compressed, for progress reports. */
-  long getEstimatedBytes();
+  long getEstimatedBytes() throws IOException;
 
   /**
    * Reads the next records, stopping soon after {@code maxBytes}. Each has one mutation. Streams
@@ -24,6 +24,7 @@ public interface SourceSnapshot extends Closeable {
    * source's methods but not with {@link #close}.
    *
    * @return whether all records were read
+   * @throws SourceDamagedException if the state fails the service's checksums
    */
   boolean readRecords(int maxBytes, RecordSink sink) throws IOException;
 }

@@ -21,6 +21,8 @@ public record Generation(long firstEpoch, Cause cause, long snapshotId) {
      * abandoned.
      */
     STANDBYS_FULL,
+    /** The source has replaced a damaged object, or the standbys have no intact base. */
+    DAMAGED_DATA,
     OPERATOR_REQUEST
   }
 

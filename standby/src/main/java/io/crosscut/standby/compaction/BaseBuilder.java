@@ -137,11 +137,13 @@ final class BaseBuilder implements Closeable {
   private Optional<Frame> takeFrame(Transfer transfer, LiveStateCursor records) throws IOException {
     return switch (transfer) {
       case FrameTransfer ready -> Optional.of(ready.frame());
-      case BlobTransfer(long part, BlobExtent blob, int index) -> {
+      case BlobTransfer chunks -> {
+        BlobExtent blob = chunks.getExtent();
+        int index = chunks.firstIndex();
         if (index == blob.getChunkCount()) {
           yield Optional.empty();
         }
-        transfers.addFirst(new BlobTransfer(part, blob, index + 1));
+        transfers.addFirst(chunks.moveToIndex(index + 1));
         yield Optional.of(
             input
                 .readFrame(records.getInputIndex(), blob.getFrameSet(), index)

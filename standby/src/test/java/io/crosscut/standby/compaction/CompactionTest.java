@@ -265,7 +265,8 @@ class CompactionTest {
     for (Transfer transfer : encoder.takeTransfers()) {
       switch (transfer) {
         case FrameTransfer ready -> deltas.appendFrame(ready.frame());
-        case BlobTransfer(_, BlobExtent blob, _) -> {
+        case BlobTransfer chunks -> {
+          BlobExtent blob = chunks.getExtent();
           for (int index = 0; index < blob.getChunkCount(); index++) {
             deltas.appendFrame(
                 Frames.encode(

@@ -1,5 +1,6 @@
 package io.crosscut.standins.backlog;
 
+import io.crosscut.core.source.BlobObject;
 import io.crosscut.core.source.RecordSink;
 import java.io.Closeable;
 import java.io.IOException;
@@ -23,8 +24,11 @@ public interface StateReader extends Closeable {
   long getPosition();
 
   /** See {@link io.crosscut.core.source.SourceSnapshot#getEstimatedBytes}. */
-  long getEstimatedBytes();
+  long getEstimatedBytes() throws IOException;
 
   /** See {@link io.crosscut.core.source.SourceSnapshot#readRecords}. */
   boolean readRecords(int maxBytes, RecordSink sink) throws IOException;
+
+  /** Returns whether the key of {@code object} has its blob in this state. */
+  boolean containsObject(BlobObject object) throws IOException;
 }

@@ -104,21 +104,16 @@ public final class BlobFiles {
     return new Writer(blobId, file);
   }
 
-  /** Returns the size of the complete blocks of an upload, if they have checksums. */
-  public OptionalLong findSize(UUID blobId) throws IOException {
+  /** Returns the size of the complete blocks of a readable blob, if they have checksums. */
+  public OptionalLong findVerifiableSize(UUID blobId) {
     try (DiskFile file = disk.openForReading(getPath(blobId))) {
       return readHeader(file).equals(FORMAT.encodeHeader())
           ? OptionalLong.of(
               (file.getSize() - FileFormat.HEADER_BYTES) / STORED_BLOCK_BYTES * BLOCK_BYTES)
           : OptionalLong.empty();
-    } catch (NoSuchFileException | EOFException absent) {
+    } catch (IOException absentOrUnreadable) {
       return OptionalLong.empty();
     }
-  }
-
-  /** Returns whether the blob exists, and has the checksums that {@link #readBlob} verifies. */
-  public boolean hasChecksums(UUID blobId) throws IOException {
-    return findSize(blobId).isPresent();
   }
 
   /**

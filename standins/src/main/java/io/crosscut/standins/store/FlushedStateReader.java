@@ -3,8 +3,11 @@ package io.crosscut.standins.store;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import io.crosscut.core.codec.ByteWriter;
+import io.crosscut.core.source.BlobObject;
+import io.crosscut.core.source.BlobReference;
 import io.crosscut.core.source.MutationWriter;
 import io.crosscut.core.source.RecordSink;
+import io.crosscut.core.source.SourceDamagedException;
 import io.crosscut.standins.backlog.StateReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,6 +26,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 
 /**
  * Reads the flushed state of a store that another process may be writing. A read-only RocksDB does
@@ -48,26 +52,27 @@ public final class FlushedStateReader implements StateReader {
       new ReadOptions().setFillCache(false).setIterateUpperBound(upperBound);
   private final ByteWriter record = new ByteWriter();
   private final MutationWriter mutations = new MutationWriter(record);
-  private final long estimatedBytes;
+  private final Path blobDirectory;
+  private final long storeBytes;
   private final RocksDB database;
   private final long position;
   private final RocksIterator iterator;
 
-  private FlushedStateReader(Path directory, long blobBytes) throws IOException {
+  private FlushedStateReader(Path directory, Path blobDirectory) throws IOException {
+    this.blobDirectory = blobDirectory;
     RocksDB opened = null;
     try {
       opened = RocksDB.openReadOnly(options, directory.toString());
       position = StoreKeys.decodeLong(opened.get(LogApplier.POSITION_KEY));
       // Progress counts uncompressed bytes, and only the tables are compressed.
-      estimatedBytes =
-          blobBytes
-              + opened.getLongProperty("rocksdb.live-blob-file-size")
+      storeBytes =
+          opened.getLongProperty("rocksdb.live-blob-file-size")
               + opened.getPropertiesOfAllTables().values().stream()
                   .mapToLong(table -> table.getRawKeySize() + table.getRawValueSize())
                   .sum();
     } catch (RocksDBException e) {
       closeDatabase(opened);
-      throw StateStore.createReadError(e);
+      throw createReadError(e);
     }
     database = opened;
     iterator = database.newIterator(readOptions);
@@ -79,7 +84,7 @@ public final class FlushedStateReader implements StateReader {
     RocksDatabase.loadLibrary(temporaryDirectory);
     linkStore(dataDirectory.resolve(RocksDatabase.DIRECTORY_NAME), temporaryDirectory);
     return new FlushedStateReader(
-        temporaryDirectory, estimateBytes(dataDirectory.resolve(BlobFiles.DIRECTORY_NAME)));
+        temporaryDirectory, dataDirectory.resolve(BlobFiles.DIRECTORY_NAME));
   }
 
   @Override
@@ -88,8 +93,8 @@ public final class FlushedStateReader implements StateReader {
   }
 
   @Override
-  public long getEstimatedBytes() {
-    return estimatedBytes;
+  public long getEstimatedBytes() throws IOException {
+    return storeBytes + estimateBytes(blobDirectory);
   }
 
   @Override
@@ -108,9 +113,29 @@ public final class FlushedStateReader implements StateReader {
     try {
       iterator.status();
     } catch (RocksDBException e) {
-      throw StateStore.createReadError(e);
+      throw createReadError(e);
     }
     return true;
+  }
+
+  @Override
+  public boolean containsObject(BlobObject object) throws IOException {
+    try {
+      byte[] value =
+          database.get(
+              StoreKeys.createKey(object.streamIndex(), StoreKeys.MAP_ENTRY, object.key()));
+      return value != null
+          && StoredValue.decode(value) instanceof StoredValue.Blob(BlobReference blob)
+          && blob.id().equals(object.blob().id());
+    } catch (RocksDBException e) {
+      throw createReadError(e);
+    }
+  }
+
+  private static IOException createReadError(RocksDBException cause) {
+    return cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption
+        ? new SourceDamagedException("the state store is damaged: " + cause.getMessage())
+        : StateStore.createReadError(cause);
   }
 
   /**

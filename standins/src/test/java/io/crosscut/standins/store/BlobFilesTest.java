@@ -77,7 +77,7 @@ class BlobFilesTest {
   void offersOnlyTheCompleteBlocksOfAnUpload() throws IOException {
     try (BlobFiles.Writer writer = blobs.beginUpload(ID)) {
       writer.writeChunk(0, ByteBuffer.wrap(content, 0, BLOCK_BYTES + 10));
-      assertThat(blobs.findSize(ID)).hasValue(BLOCK_BYTES);
+      assertThat(blobs.findVerifiableSize(ID)).hasValue(BLOCK_BYTES);
     }
   }
 
@@ -88,7 +88,7 @@ class BlobFilesTest {
 
     assertThat(readRange(ID, BLOCK_BYTES - 5, 10))
         .isEqualTo(Arrays.copyOfRange(content, BLOCK_BYTES - 5, BLOCK_BYTES + 5));
-    assertThat(blobs.hasChecksums(ID)).isFalse();
+    assertThat(blobs.findVerifiableSize(ID)).isEmpty();
   }
 
   private void writeBlob(int size) throws IOException {

@@ -2,6 +2,8 @@ package io.crosscut.systemtests.simulation;
 
 import io.crosscut.core.codec.ByteWriter;
 import io.crosscut.core.platform.Disk;
+import io.crosscut.core.source.BlobObject;
+import io.crosscut.core.source.MutationWriter;
 import io.crosscut.core.source.RecordSink;
 import io.crosscut.core.storage.AtomicFiles;
 import io.crosscut.core.storage.FileFormat;
@@ -9,8 +11,10 @@ import io.crosscut.simulation.ModelState;
 import io.crosscut.standins.backlog.StateReader;
 import io.crosscut.standins.log.Checkpoint;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
 
 /**
  * A model service's state store: how many writes of its lineage it has, and where its log
@@ -32,7 +36,8 @@ record FlushedState(int writeCount, Checkpoint checkpoint) {
 
   /** The reader yields few records at a time, so that faults can interrupt seeding. */
   StateReader openReader(ExpectedSource source) throws IOException {
-    Iterator<ModelState.Element> elements = source.takeSnapshot(writeCount).iterator();
+    List<ModelState.Element> state = source.takeSnapshot(writeCount);
+    Iterator<ModelState.Element> elements = state.iterator();
     return new StateReader() {
       @Override
       public long getPosition() {
@@ -50,6 +55,14 @@ record FlushedState(int writeCount, Checkpoint checkpoint) {
         ByteWriter record = new ByteWriter().writeBytes(element.mutation());
         sink.acceptRecord(element.streamIndex(), record.getArray(), 0, record.getSize());
         return !elements.hasNext();
+      }
+
+      @Override
+      public boolean containsObject(BlobObject object) {
+        ByteWriter mutation = new ByteWriter();
+        new MutationWriter(mutation).putBlob(ByteBuffer.wrap(object.key()), object.blob());
+        return state.contains(
+            new ModelState.Element(object.streamIndex(), mutation.asByteBuffer()));
       }
 
       @Override
