@@ -104,7 +104,7 @@ public final class Standby {
             self,
             config.getTimeline(),
             this::publishHoldings);
-    budget = new DiskBudget(platform, self, writer);
+    budget = new DiskBudget(platform, self, config.getEpochInterval(), writer);
     scrubber = new Scrubber(platform, layout, writer);
     readService = new ReadService(platform, layout, writer, scrubber);
     Compactor compactor =

@@ -91,8 +91,7 @@ public final class StoreWriter {
       throws IOException {
     this.holdingsListener = holdingsListener;
     deltaStore =
-        new FrameStore(
-            platform.disk(), layout.getDeltaDirectory(), DiskBudget.getSegmentBytes(self));
+        new FrameStore(platform.disk(), layout.getDeltaDirectory(), DiskBudget.MAX_SEGMENT_BYTES);
     // A whole batch in one write, so that the device's latency does not limit the rate.
     deltaStore.bypassCache(BatchQueue.MAX_BATCH_BYTES);
     baseStores = new BaseStores(platform.disk(), layout);
@@ -121,6 +120,11 @@ public final class StoreWriter {
             MAX_QUEUED_BASE_BYTES,
             this::createBaseTask,
             this::finishBaseBatch);
+  }
+
+  /** Sets the size of the segments of the deltas' log. */
+  public void setSegmentBytes(long byteCount) {
+    deltaStore.setSegmentBytes(byteCount);
   }
 
   /** Returns what is durable. */

@@ -45,7 +45,7 @@ public final class RecordLog implements Closeable {
 
   private final Disk disk;
   private final Path directory;
-  private final long segmentBytes;
+  private volatile long segmentBytes;
   private final NavigableSet<Long> basePositions;
   private final ByteWriter unwritten = new ByteWriter();
   private final SyncedPositionFile syncedPositionFile;
@@ -327,6 +327,11 @@ public final class RecordLog implements Closeable {
   private void writeZeros() throws IOException {
     segment.write(ByteBuffer.allocate(PREALLOCATION_BYTES), getFileOffset(endPosition));
     zeroedPosition = endPosition + PREALLOCATION_BYTES;
+  }
+
+  /** Changes the size after which a new segment starts. Any thread may call it. */
+  public void setSegmentBytes(long byteCount) {
+    segmentBytes = byteCount;
   }
 
   private void startSegmentIfFull() throws IOException {

@@ -208,7 +208,7 @@ public final class Compactor {
       platform
           .loop()
           .schedule(
-              budget.getUsedBytes() > budget.getLimitBytes() * MAX_PACED_DISK_FRACTION
+              budget.estimateNeededBytes() > budget.getLimitBytes() * MAX_PACED_DISK_FRACTION
                   ? 0
                   : pacer.reserveDelayNanos(builder.getStepBytes(), previousStartNanos),
               this::runStep);

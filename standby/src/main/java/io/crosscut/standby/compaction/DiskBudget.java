@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
+import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
 import io.crosscut.core.topology.Generation;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.standby.StoreWriter;
 import io.crosscut.standby.store.Holdings;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +21,7 @@ public final class DiskBudget {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskBudget.class);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final long MIN_SEGMENT_BYTES = 16 << 10;
-  private static final long MAX_SEGMENT_BYTES = 512 << 20;
+  public static final long MAX_SEGMENT_BYTES = 512 << 20;
   private static final long SEGMENTS_PER_LIMIT = 64;
 
   /** Compaction starts when expiry would free this much, unless the bases are larger. */
@@ -39,6 +41,10 @@ public final class DiskBudget {
   private final StoreWriter writer;
 
   private final AtomicLong scratchBytes = new AtomicLong();
+  private final Clock clock;
+  private final long epochIntervalNanos;
+  private long lastSavedEpoch;
+  private long savedAtNanos;
   private long configuredLimitBytes;
   private long limitBytes;
   private boolean polling;
@@ -46,10 +52,14 @@ public final class DiskBudget {
   private boolean compacting;
   private long blockedPollCount;
 
-  public DiskBudget(Platform platform, StandbyConfig self, StoreWriter writer) {
+  public DiskBudget(
+      Platform platform, StandbyConfig self, Duration epochInterval, StoreWriter writer) {
+    clock = platform.clock();
+    epochIntervalNanos = epochInterval.toNanos();
+    savedAtNanos = clock.getMonotonicNanos();
     this.writer = writer;
     configuredLimitBytes = getConfiguredLimitBytes(self);
-    limitBytes = configuredLimitBytes;
+    setLimitBytes(configuredLimitBytes);
     Worker thread = platform.loop().createWorker("disk-budget");
     platform
         .loop()
@@ -64,12 +74,6 @@ public final class DiskBudget {
                     freeBytes -> updateLimit(usedBytes, freeBytes));
               }
             });
-  }
-
-  /** Returns the size of log segments, which are freed only as a whole. */
-  public static long getSegmentBytes(StandbyConfig self) {
-    return Math.clamp(
-        getConfiguredLimitBytes(self) / SEGMENTS_PER_LIMIT, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
   }
 
   /** Applies an edited {@code disk_limit_bytes} from the next poll on. */
@@ -89,9 +93,27 @@ public final class DiskBudget {
 
   /** Returns whether only compaction may write. It needs space for sorted runs and a new base. */
   public boolean isFull() {
-    long reservedBytes =
-        Math.min(2 * (getBatchBytes() + writer.getHoldings().getBaseBytes()), limitBytes / 4);
-    return getUsedBytes() - scratchBytes.get() >= limitBytes - reservedBytes;
+    Holdings holdings = writer.getHoldings();
+    long reservedBytes = Math.min(2 * (getBatchBytes() + holdings.getBaseBytes()), limitBytes / 4);
+    long excessBytes = getUsedBytes() - scratchBytes.get() - (limitBytes - reservedBytes);
+    return isExhausted()
+        || (excessBytes >= 0 && excessBytes >= new ExpiryRules(holdings).computeTransientBytes());
+  }
+
+  /**
+   * Returns the used bytes plus an estimate of the sources' backlog. After an outage that arrives
+   * faster than compaction can free space, so compaction must run during the outage.
+   */
+  long estimateNeededBytes() {
+    Holdings holdings = writer.getHoldings();
+    long savedEpoch = holdings.getWatermark().epoch();
+    long storedEpochCount = Math.max(1, savedEpoch - holdings.getRetention().floorEpoch());
+    long unsavedEpochCount =
+        savedEpoch == lastSavedEpoch
+            ? (clock.getMonotonicNanos() - savedAtNanos) / epochIntervalNanos
+            : 0;
+    double bytesPerEpoch = (double) writer.getDeltaBytesThrough(savedEpoch) / storedEpochCount;
+    return (long) (getUsedBytes() + bytesPerEpoch * unsavedEpochCount);
   }
 
   /**
@@ -164,9 +186,9 @@ public final class DiskBudget {
         && rules.listExpiredDeltas().isEmpty();
   }
 
-  /** Returns whether over half of the limit is used. */
+  /** Returns whether over half of the limit is needed. */
   boolean isShortOfSpace() {
-    return getUsedBytes() > limitBytes / 2;
+    return estimateNeededBytes() > limitBytes / 2;
   }
 
   public boolean isExhausted() {
@@ -213,7 +235,11 @@ public final class DiskBudget {
 
   private void updateLimit(long usedBytes, long freeBytes) {
     polling = false;
-    limitBytes = usedBytes + Math.min(freeBytes, configuredLimitBytes - usedBytes);
+    setLimitBytes(usedBytes + Math.min(freeBytes, configuredLimitBytes - usedBytes));
+    if (writer.getHoldings().getWatermark().epoch() != lastSavedEpoch) {
+      lastSavedEpoch = writer.getHoldings().getWatermark().epoch();
+      savedAtNanos = clock.getMonotonicNanos();
+    }
     if (isFull() && !wasFull) {
       LOGGER.error(
           "this node stores no new data, because it uses {} of {} bytes and reserves the rest for"
@@ -224,6 +250,13 @@ public final class DiskBudget {
     }
     wasFull = isFull();
     blockedPollCount = isBlockedByUnsavedData() ? blockedPollCount + 1 : 0;
+  }
+
+  /** Segments are freed only as a whole, so their size follows the limit. */
+  private void setLimitBytes(long byteCount) {
+    limitBytes = byteCount;
+    writer.setSegmentBytes(
+        Math.clamp(limitBytes / SEGMENTS_PER_LIMIT, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));
   }
 
   private static long getConfiguredLimitBytes(StandbyConfig self) {

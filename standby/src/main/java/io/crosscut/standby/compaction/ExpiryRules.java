@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Derives from the committed floor which data a standby must build, fetch or delete (rule 14). */
 public final class ExpiryRules {
@@ -76,6 +77,13 @@ public final class ExpiryRules {
   private long getBaseBytes(SequenceId base) {
     StoreSnapshot store = holdings.bases().get(base);
     return store == null ? 0 : store.byteCount();
+  }
+
+  /** Returns the size of the bases that compaction is building or has replaced. */
+  long computeTransientBytes() {
+    return Stream.concat(listBuildableBases().stream(), listObsoleteBases().stream())
+        .mapToLong(this::getBaseBytes)
+        .sum();
   }
 
   List<SequenceId> listObsoleteBases() {

@@ -211,6 +211,11 @@ public final class FrameStore implements Closeable {
     index.retainFiles(sequences);
   }
 
+  /** See {@link RecordLog#setSegmentBytes}. */
+  public void setSegmentBytes(long byteCount) {
+    log.setSegmentBytes(byteCount);
+  }
+
   /** See {@link RecordLog#bypassCache(int)}. */
   public void bypassCache(int bufferBytes) {
     log.bypassCache(bufferBytes);

@@ -60,8 +60,7 @@ final class SyntheticBackup {
                       DataDirectory.lock(
                           disk, standby.dataDirectory(), config.getIdentity(standby));
                   FrameStore store =
-                      new FrameStore(
-                          disk, standby.dataDirectory(), DiskBudget.getSegmentBytes(standby))) {
+                      new FrameStore(disk, standby.dataDirectory(), DiskBudget.MAX_SEGMENT_BYTES)) {
                 writeCuts(store, Topology.fromConfig(config), cutCount, startMicros);
                 return standby;
               }
