@@ -4,6 +4,7 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
+import io.crosscut.core.protocol.EpochKey;
 import io.crosscut.core.source.BlobObject;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.RecordSink;
@@ -137,6 +138,11 @@ public final class StandinSource implements Source {
 
   private boolean hasMovedDirectory() {
     return !config.getStandin(name).dataDirectory().equals(standin.dataDirectory());
+  }
+
+  @Override
+  public boolean installEpochKey(EpochKey key) {
+    return getLog().installEpochKey(key);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.crosscut.core.source;
 
+import io.crosscut.core.protocol.EpochKey;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -52,6 +53,16 @@ public interface Source extends Closeable {
    * streamCount} entries, or more if the service already accepts writes on more streams.
    */
   void admitStreams(int streamCount, long firstEpoch) throws IOException;
+
+  /**
+   * Gives the service the key with which it authenticates the epochs of tokens. Idempotent. A
+   * service that takes no tokens needs none.
+   *
+   * @return whether the service uses the key, and will still have it after a reboot
+   */
+  default boolean installEpochKey(EpochKey key) throws IOException {
+    return true;
+  }
 
   /** Returns whether the log does not reproduce the state, or is too long to ship as one delta. */
   boolean needsSnapshot() throws IOException;
