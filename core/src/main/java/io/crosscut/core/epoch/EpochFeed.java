@@ -189,7 +189,7 @@ public final class EpochFeed {
   /** A follower that lags can send the same secret without its enforcement. */
   private void acceptKey(EpochKey key) {
     EpochKey stored = state.epochKey;
-    if (stored == null || !stored.hasSecretOf(key) || (key.isEnforced() && !stored.isEnforced())) {
+    if (stored == null || key.supersedes(stored)) {
       storeState(
           new StoredState(
               state.promisedIncarnation, state.acceptedIncarnation, state.topology, key),
