@@ -27,6 +27,7 @@ final class FaultInjector {
   private static final long MAX_RESEED_INTERVAL_NANOS = MILLISECONDS.toNanos(600);
   private static final double MIN_DURATION_NANOS = 2e6;
   private static final double MAX_DURATION_NANOS = 4e9;
+  private static final long MIN_BYTES_PER_SECOND = 8000;
   private static final Duration NORMAL_SYNC_LATENCY = Duration.ofNanos(300_000);
 
   private final SimulatedSystem system;
@@ -180,6 +181,12 @@ final class FaultInjector {
             List<String> hosts = selectHosts();
             network.resetConnections(hosts, hostNames);
             yield new Fault(hosts.toString(), () -> {});
+          }
+          case BANDWIDTH_LIMIT -> {
+            long bytesPerSecond = MIN_BYTES_PER_SECOND << random.nextInt(8);
+            yield new Fault(
+                host.getName() + " at " + bytesPerSecond + " bytes/s",
+                network.limitHostBandwidth(host.getName(), hostNames, bytesPerSecond));
           }
           case SLOW_DISK -> {
             host.getDisk().setSyncLatency(Duration.ofMillis(random.nextInt(5, 400)));
