@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.client.CausalContext;
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.net.HostAddresses;
 import io.crosscut.standinclient.StandinException.Code;
 import io.crosscut.standinclient.wire.FrameChannel;
 import io.crosscut.standinclient.wire.FrameReader;
@@ -403,7 +404,9 @@ final class ServerSession implements Closeable {
 
   private void completeHandshake(Socket socket) throws IOException {
     socket.connect(
-        new InetSocketAddress(address.getHostString(), address.getPort()), CONNECT_TIMEOUT_MS);
+        new InetSocketAddress(
+            HostAddresses.SYSTEM.awaitAddress(address.getHostString()), address.getPort()),
+        CONNECT_TIMEOUT_MS);
     socket.setSoTimeout(READ_TIMEOUT_MS);
     ServiceDirectory directory = streams.getDirectory();
     long position =

@@ -2,16 +2,23 @@ package io.crosscut.client.wait;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.crosscut.client.net.HostAddresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
  * Returns only responses of standbys that the current content of a trust file accepts. Pooled
@@ -23,6 +30,7 @@ final class StandbyHttpClient {
   private final Path trustFile;
   private String trustText;
   private HttpClient client;
+  private boolean isClientOutdated;
 
   StandbyHttpClient(UUID clusterId, Path trustFile) throws IOException {
     this.clusterId = clusterId;
@@ -31,30 +39,58 @@ final class StandbyHttpClient {
     client = createClient(trustText);
   }
 
+  /** The JDK would resolve the host for each request, even one on a pooled connection. */
   CompletableFuture<HttpResponse<String>> sendRequest(HttpRequest request) {
+    return HostAddresses.SYSTEM
+        .resolveHost(request.uri().getHost())
+        // Asynchronous, because reading trustFile must not block the JDK's timer thread.
+        .thenComposeAsync(address -> sendResolvedRequest(replaceHost(request, address)));
+  }
+
+  private static HttpRequest replaceHost(HttpRequest request, InetAddress address) {
+    URI uri = request.uri();
+    String literal = address.getHostAddress();
+    String host = literal.contains(":") ? "[" + literal + "]" : literal;
+    return HttpRequest.newBuilder(request, (name, value) -> true)
+        .uri(
+            URI.create(
+                uri.toString().replaceFirst(Pattern.quote("//" + uri.getHost()), "//" + host)))
+        .build();
+  }
+
+  private CompletableFuture<HttpResponse<String>> sendResolvedRequest(HttpRequest request) {
+    HttpClient sender = getCurrentClient();
+    return sender
+        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .thenApply(
+            response -> {
+              if (!sender.equals(getCurrentClient())) {
+                throw new IllegalStateException(
+                    "trustFile " + trustFile + " changed during the request");
+              }
+              requireUnexpiredCertificate(response);
+              return response;
+            });
+  }
+
+  /** A certificate can expire after its handshake. A new client then makes a new handshake. */
+  private synchronized void requireUnexpiredCertificate(HttpResponse<String> response) {
     try {
-      HttpClient sender = getCurrentClient();
-      return sender
-          .sendAsync(request, HttpResponse.BodyHandlers.ofString())
-          .thenApply(
-              response -> {
-                if (!sender.equals(getCurrentClient())) {
-                  throw new IllegalStateException(
-                      "trustFile " + trustFile + " changed during the request");
-                }
-                return response;
-              });
-    } catch (UncheckedIOException e) {
-      return CompletableFuture.failedFuture(e);
+      ((X509Certificate) response.sslSession().orElseThrow().getPeerCertificates()[0])
+          .checkValidity();
+    } catch (CertificateException | SSLPeerUnverifiedException e) {
+      isClientOutdated = true;
+      throw new IllegalStateException("the standby's certificate is invalid: " + e.getMessage(), e);
     }
   }
 
   private synchronized HttpClient getCurrentClient() {
     try {
       String currentText = Files.readString(trustFile, ISO_8859_1);
-      if (!currentText.equals(trustText)) {
+      if (isClientOutdated || !currentText.equals(trustText)) {
         client = createClient(currentText);
         trustText = currentText;
+        isClientOutdated = false;
       }
       return client;
     } catch (IOException e) {
