@@ -5,6 +5,7 @@ import io.crosscut.core.config.ConfigWatcher;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.monitor.NodeMonitor;
+import io.crosscut.standins.DamagedLogStart;
 import io.crosscut.standins.StandinServer;
 import io.crosscut.standins.log.ControlBlockDirectory;
 import io.crosscut.standins.log.MappedControlBlockDirectory;
@@ -20,6 +21,14 @@ import picocli.CommandLine.Option;
     name = "standin",
     description = "Runs one server of the stand-in database, queue or object store.")
 final class StandinCommand extends NodeCommand {
+  @Option(
+      names = DamagedLogStart.OPTION,
+      paramLabel = "POSITION",
+      description =
+          "Gives up the acknowledged writes from this log position on, if the server has refused to"
+              + " start because of damage there.")
+  @Nullable Long discardedPosition;
+
   /** Set by {@code bench}, which measures how long writes wait on backup. */
   @Option(names = TimedControlBlocks.OPTION, hidden = true)
   @Nullable Path accessTimesDirectory;
@@ -31,7 +40,8 @@ final class StandinCommand extends NodeCommand {
     if (accessTimesDirectory != null) {
       blocks = new TimedControlBlocks(blocks, accessTimesDirectory);
     }
-    StandinServer server = StandinServer.start(config, name, clock, disk, blocks);
+    StandinServer server =
+        DamagedLogStart.startServer(config, name, clock, disk, blocks, discardedPosition);
     monitor.observeStandin(server::getBacklogBytes);
     try (ConfigWatcher _ =
         new ConfigWatcher(

@@ -227,6 +227,10 @@ class StrandedWritesTest {
     byte[] content = Files.readAllBytes(segment);
 
     Files.write(segment, Arrays.copyOf(content, 2600));
+    assertIncomplete("its log is truncated");
+
+    // Only a write that was never synced can be torn.
+    Files.delete(segment.resolveSibling("synced"));
     assertThat(writeListing("torn").formatText())
         .contains("not completely written", "The list is complete");
     assertThat(formatFields(readLines("torn"), "/key")).containsExactly("first");

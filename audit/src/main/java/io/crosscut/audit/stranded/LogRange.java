@@ -107,11 +107,19 @@ record LogRange(
                 + log.retainedPosition()
                 + "; compare 'crosscut dump' of it with a restore of the final cut");
       }
+      // Read first, because a running service raises both.
+      long syncedPosition = reader.readSyncedPosition();
+      long endPosition = reader.findStoredEndPosition();
+      if (endPosition < syncedPosition) {
+        problems.add(
+            "its log is truncated: it ends at position %d, but was synced up to position %d"
+                .formatted(endPosition, syncedPosition));
+      }
       return new LogRange(
           log.retainedPosition(),
           markerPosition,
           marker == null ? null : FinalCut.formatMarker(marker),
-          reader.findStoredEndPosition(),
+          endPosition,
           PublishedLog.getPosition(lastMarker),
           log.history().map(LogHistory::runs).orElse(List.of()),
           problems);

@@ -183,6 +183,11 @@ public final class LogReader implements Closeable {
     return position;
   }
 
+  /** Returns a position up to which the log was synced, and so must be readable. */
+  public long readSyncedPosition() throws IOException {
+    return SyncedPositionFile.readPosition(disk, directory);
+  }
+
   private boolean hasEndMark(long position, long fileEndPosition) throws IOException {
     int byteCount = (int) Math.min(LogFormat.END_MARK_BYTES, fileEndPosition - position);
     ByteBuffer stored = ByteBuffer.allocate(byteCount);

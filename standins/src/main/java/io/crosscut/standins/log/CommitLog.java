@@ -12,7 +12,6 @@ import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.source.MarkerJournal;
-import io.crosscut.core.storage.DamagedLogException;
 import io.crosscut.core.storage.LogReader;
 import io.crosscut.core.storage.RecordLog;
 import io.crosscut.standins.log.ControlBlock.Field;
@@ -151,12 +150,6 @@ public final class CommitLog implements Closeable {
               + ", but the log was trimmed to position "
               + trimPosition
               + "; restore the directory from a backup");
-    }
-    try (LogReader reader = new LogReader(disk, getLogDirectory(dataDirectory))) {
-      // The size of a reused file does not show where the log ends.
-      if (checkpoint.position() > reader.findStoredEndPosition()) {
-        throw new DamagedLogException(getLogDirectory(dataDirectory), checkpoint.position());
-      }
     }
     return new RecordLog(
         disk,
