@@ -37,12 +37,18 @@ final class RawClient implements Closeable {
   Reply sendRequest(
       long sequence, Operation operation, String stream, Consumer<FrameWriter> argumentWriter)
       throws IOException {
+    writeRequest(sequence, operation, stream, argumentWriter);
+    return Reply.decode(socket.readFrame());
+  }
+
+  void writeRequest(
+      long sequence, Operation operation, String stream, Consumer<FrameWriter> argumentWriter)
+      throws IOException {
     FrameWriter writer = Request.startFrame(operation, HybridTimestamp.ZERO, stream);
     argumentWriter.accept(writer);
     ByteBuffer frame = writer.toFrame();
     Request.setSequences(frame, sequence, 0);
     socket.sendFrames(List.of(frame));
-    return Reply.decode(socket.readFrame());
   }
 
   /** Prepares the insertion of {@code key}, with shard 0 as the decision shard. */

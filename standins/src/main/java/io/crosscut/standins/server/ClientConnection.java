@@ -38,9 +38,13 @@ final class ClientConnection {
   /** A client that does not read its replies is not served beyond this. */
   private static final int MAX_UNSENT_BYTES = 8 << 20;
 
+  /** Beyond this, each further reply has the total of all connections checked. */
+  private static final int BACKLOG_BYTES = 64 << 10;
+
   private final ServerContext server;
   private final FrameChannel socket;
   private final Handshake handshake;
+  private final Runnable backlogListener;
   private final Semaphore waitingReadPermits = new Semaphore(MAX_WAITING_READS);
   private final Semaphore runningReadPermits = new Semaphore(MAX_RUNNING_READS);
 
@@ -55,7 +59,9 @@ final class ClientConnection {
   /** The position of the last {@link ProofFrame}; -1 before the first. Guarded by this. */
   private long provenPosition = -1;
 
-  ClientConnection(ServerContext server, FrameChannel socket, Handshake handshake) {
+  ClientConnection(
+      ServerContext server, FrameChannel socket, Handshake handshake, Runnable backlogListener) {
+    this.backlogListener = backlogListener;
     this.server = server;
     this.socket = socket;
     this.handshake = handshake;
@@ -205,6 +211,9 @@ final class ClientConnection {
     }
     queueReplies(replies);
     socket.flushFrames();
+    if (getUnsentBytes() > BACKLOG_BYTES) {
+      backlogListener.run();
+    }
   }
 
   /** The lock keeps another thread's reply behind the proof that it has found unchanged. */
@@ -232,6 +241,10 @@ final class ClientConnection {
                   StandinException.Code.INVALID_REQUEST, String.valueOf(cause.getMessage()));
           default -> new StandinException(StandinException.Code.STORAGE_FAILURE, cause.toString());
         });
+  }
+
+  long getUnsentBytes() {
+    return isClosed() ? 0 : socket.getUnwrittenBytes();
   }
 
   Handshake getHandshake() {

@@ -33,6 +33,7 @@ public final class ConnectionListener implements Closeable {
   /** Left to RocksDB, the log and the jar files, unless the limit is very low. */
   private static final int RESERVED_FILE_COUNT = 1024;
 
+  private static final long MAX_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
   private static final int ACCEPT_RETRY_DELAY_MS = 100;
   private static final long CLOSE_POLL_INTERVAL_NANOS = 100_000;
@@ -120,7 +121,10 @@ public final class ConnectionListener implements Closeable {
     budget.markIdentified(socket);
     ClientConnection connection =
         new ClientConnection(
-            server, new FrameChannel(server.loop(), socket.getChannel()), handshake);
+            server,
+            new FrameChannel(server.loop(), socket.getChannel()),
+            handshake,
+            this::enforceUnsentLimit);
     long sessionId = handshake.sessionId();
     ClientConnection previous = connectionsBySession.put(sessionId, connection);
     if (previous != null) {
@@ -130,6 +134,31 @@ public final class ConnectionListener implements Closeable {
       connection.serveRequests();
     } finally {
       connectionsBySession.remove(sessionId, connection);
+    }
+  }
+
+  /**
+   * Closes the connections with the most unsent bytes, whose clients then repeat their requests.
+   */
+  private void enforceUnsentLimit() {
+    while (true) {
+      long totalBytes = 0;
+      ClientConnection longest = null;
+      for (ClientConnection connection : connectionsBySession.values()) {
+        totalBytes += connection.getUnsentBytes();
+        if (longest == null || connection.getUnsentBytes() > longest.getUnsentBytes()) {
+          longest = connection;
+        }
+      }
+      if (longest == null || totalBytes <= MAX_UNSENT_BYTES) {
+        return;
+      }
+      LOGGER.warn(
+          "closing a connection with {} unsent bytes, because all clients together have left {}"
+              + " unread; check the clients and their network",
+          longest.getUnsentBytes(),
+          totalBytes);
+      longest.close();
     }
   }
 
