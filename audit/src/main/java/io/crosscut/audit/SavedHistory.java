@@ -2,42 +2,31 @@ package io.crosscut.audit;
 
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.WatermarkReader;
+import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.Watermark;
 import io.crosscut.core.topology.Topology;
 import java.io.IOException;
-import java.util.OptionalLong;
 
 /**
  * The announced cuts, and the timeline that each belongs to.
  *
  * @param topology describes at least every cut of {@code watermark}
- * @param earliestEndNanos a {@link System#nanoTime} that precedes every marker of the newest cut;
- *     empty if no standby proves that cut's age
  */
-public record SavedHistory(Watermark watermark, Topology topology, OptionalLong earliestEndNanos) {
+public record SavedHistory(Watermark watermark, Topology topology, Retention retention) {
   /** Reads the history, or throws an {@link IOException} unless two standbys confirm it. */
   public static SavedHistory readFrom(CatalogClient catalog) throws IOException {
-    long startNanos = System.nanoTime();
     WatermarkReader.Reading reading = catalog.readWatermark();
     if (!reading.confirmed()) {
       throw new IOException("only one standby answers, and a cut counts only if two confirm it");
     }
-    OptionalLong earliestEndNanos =
-        reading.computeProvenAgeNanos(reading.requestedAtNanos()).stream()
-            .map(ageNanos -> startNanos - ageNanos)
-            .findFirst();
     // Read second: two nodes have a cut's topology before any watermark contains that cut.
-    return new SavedHistory(reading.watermark(), catalog.getTopology(), earliestEndNanos);
+    return new SavedHistory(
+        reading.watermark(), catalog.getTopology(reading), reading.getRetention());
   }
 
-  /**
-   * Returns whether cut {@code epoch} is proven to have ended after the {@link System#nanoTime}
-   * {@code timeNanos}.
-   */
-  public boolean provesCutAfter(long epoch, long timeNanos) {
-    return epoch == watermark.epoch()
-        && earliestEndNanos.isPresent()
-        && earliestEndNanos.getAsLong() - timeNanos >= 0;
+  /** Returns whether the saved cut {@code epoch} has expired. */
+  public boolean hasExpired(long epoch) {
+    return !retention.selectRestorable(watermark.savedEpochs()).contains(epoch);
   }
 
   /** Returns whether a committed promotion has ended {@code timeline}. */

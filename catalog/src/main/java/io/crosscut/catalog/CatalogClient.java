@@ -270,7 +270,7 @@ public final class CatalogClient implements Closeable {
   }
 
   /** Fetches the topology if a report shows a newer one than the cached one. */
-  private synchronized Topology getTopology(Reading reading) throws IOException {
+  public synchronized Topology getTopology(Reading reading) throws IOException {
     for (NodeReport report : reading.reports()) {
       TopologyVersion reported =
           new TopologyVersion(
@@ -288,6 +288,12 @@ public final class CatalogClient implements Closeable {
       }
     }
     return topology;
+  }
+
+  /** Returns a reader that shares this client's connections. */
+  public ProofReader getProofReader() {
+    return new ProofReader(
+        group -> listStandbys(group).isEmpty() ? List.of() : getReader(group).getNodes());
   }
 
   /**

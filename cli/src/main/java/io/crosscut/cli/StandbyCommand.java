@@ -8,6 +8,7 @@ import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.monitor.NodeMonitor;
 import io.crosscut.standby.Standby;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 
 /** {@code crosscut standby}. */
@@ -32,7 +33,7 @@ final class StandbyCommand extends NodeCommand {
         monitor,
         platform -> {
           Standby standby = Standby.start(platform, config, name);
-          WaitServer.startIfConfigured(config, name);
+          Consumer<ClusterConfig> waitServer = WaitServer.startIfConfigured(config, name);
           monitor.observeStandby(platform.loop(), standby::createReport);
           new ConfigWatcher(
               configOption.file,
@@ -40,6 +41,7 @@ final class StandbyCommand extends NodeCommand {
               edited -> {
                 StandbyConfig self = edited.getStandby(name);
                 monitor.updateConfig(edited);
+                waitServer.accept(edited);
                 platform.loop().execute(() -> standby.updateConfig(edited, self));
               });
         });

@@ -21,8 +21,8 @@ import picocli.CommandLine.Option;
     exitCodeList = {
       "0:The token is saved.",
       "1:It is not confirmed yet. A later attempt may succeed.",
-      "2:It is corrupt, or of another cluster or a restored copy; or the usage is wrong.",
-      "3:It will never be confirmed, because of a failover or a service that lost writes."
+      "2:It is corrupt, empty, or of another cluster or a restored copy; or the usage is wrong.",
+      "3:It will never be confirmed, because its writes are lost or cannot be proven."
     },
     footerHeading = "%nExample:%n",
     footer = "  crosscut wait --config crosscut.toml --token \"$TOKEN\" --timeout 5s")
@@ -51,7 +51,7 @@ final class WaitCommand implements Callable<Integer> {
     ClusterConfig config = configOption.readConfig();
     WaitResult result;
     try (TokenWaiter waiter = new TokenWaiter(new CatalogClient(config), config.clusterId())) {
-      result = Futures.awaitResult(waiter.awaitToken(token.strip(), Duration.ZERO, timeout));
+      result = Futures.awaitResult(waiter.awaitToken(token.strip(), timeout));
     }
     int exitCode =
         switch (result.state()) {

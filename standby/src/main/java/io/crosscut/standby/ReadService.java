@@ -11,6 +11,7 @@ import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
 import io.crosscut.core.protocol.CatalogProtocol.Answer;
+import io.crosscut.core.protocol.CatalogProtocol.CheckProofs;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
 import io.crosscut.core.protocol.CatalogProtocol.Deltas;
 import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
@@ -19,6 +20,7 @@ import io.crosscut.core.protocol.CatalogProtocol.ReadStart;
 import io.crosscut.core.protocol.CatalogProtocol.Reply;
 import io.crosscut.core.protocol.CatalogProtocol.StoredFrames;
 import io.crosscut.core.protocol.CatalogProtocol.StoredStart;
+import io.crosscut.core.protocol.CatalogProtocol.Verdicts;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairReply;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
 import io.crosscut.core.protocol.ShippingProtocol.Frame;
@@ -36,6 +38,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Reads stored data for restores, agents and peers. Damaged data is reported as absent, so that the
@@ -49,6 +52,7 @@ public final class ReadService {
   private static final int MAX_REPAIR_REPLY_BYTES = 3 << 20;
 
   private static final int MAX_REPLY_ITEMS = 512;
+  private static final int MAX_QUEUED_PROOF_CHECKS = 1024;
 
   /** A restore that began before a compaction ended keeps its input by reading it this often. */
   private static final long READ_GRACE_NANOS = SECONDS.toNanos(5);
@@ -97,6 +101,10 @@ public final class ReadService {
   private final StoreWriter writer;
   private final Scrubber scrubber;
   private final List<ReaderThread> threads;
+
+  /** Is separate, so that no wait is delayed by a restore. */
+  private final ReaderThread proofThread;
+
   private final ReplyScheduler replies;
   private long graceEndNanos;
 
@@ -114,6 +122,9 @@ public final class ReadService {
                         platform.loop().createWorker("store-reader-" + index),
                         new StoreReader(platform.disk(), layout)))
             .toList();
+    proofThread =
+        new ReaderThread(
+            platform.loop().createWorker("proof-reader"), new StoreReader(platform.disk(), layout));
   }
 
   /** Returns whether a restore is reading data that a base at the floor replaces. */
@@ -123,7 +134,7 @@ public final class ReadService {
 
   /** Closes the readers' files, so that the space of deleted ones is freed. */
   public void releaseFiles() {
-    for (ReaderThread thread : threads) {
+    for (ReaderThread thread : Stream.concat(threads.stream(), Stream.of(proofThread)).toList()) {
       thread.worker.submit(
           () -> {
             thread.reader.close();
@@ -179,14 +190,37 @@ public final class ReadService {
         listEpochs(query.firstEpoch(), MAX_REPLY_ITEMS)
             .takeWhile(epoch -> content.isStored(epoch) || baseEpochs.contains(epoch)),
         (reader, epoch, reply) -> {
-          Delta delta =
-              content.isStored(epoch)
-                  ? reader.readDelta(sequence, epoch)
-                  : readCompactedDelta(reader, holdings, sequence.getBaseAt(epoch));
+          Delta delta = readDelta(reader, holdings, sequence, epoch);
           reply.addItem(
               delta, 64L * (delta.manifest().blobs().size() + delta.manifest().chains().length));
         },
         deltas -> callback.accept(new Deltas(deltas)));
+  }
+
+  /** Answers with no verdict unless this node holds the source's share of the cut. */
+  void checkProofs(CheckProofs query, Consumer<Answer> callback) {
+    Holdings holdings = writer.getHoldings();
+    SequenceId sequence = query.sequence();
+    SequenceSnapshot content = holdings.getSequence(sequence);
+    Verdicts noVerdicts = new Verdicts(0, List.of());
+    if (query.epoch() < sequence.generation()
+        || holdings.findStartEpoch(sequence, query.epoch()).isEmpty()
+        || proofThread.taskCount >= MAX_QUEUED_PROOF_CHECKS) {
+      callback.accept(noVerdicts);
+      return;
+    }
+    this.<Verdicts>submitRead(
+        proofThread,
+        sequence,
+        new ReplyBuilder<>(MAX_REPLY_BYTES, 1),
+        LongStream.of(query.epoch()),
+        (reader, epoch, reply) -> {
+          Delta delta = readDelta(reader, holdings, sequence, epoch);
+          ProofChecker checker = new ProofChecker(reader, sequence, content, delta.manifest());
+          reply.addItem(
+              new Verdicts(delta.manifest().getChain(), checker.checkProofs(query.proofs())), 0);
+        },
+        answers -> callback.accept(answers.isEmpty() ? noVerdicts : answers.getFirst()));
   }
 
   void readFrames(ReadFrames query, Consumer<Answer> callback) {
@@ -236,8 +270,13 @@ public final class ReadService {
     return LongStream.range(0, count).map(index -> firstEpoch + index);
   }
 
-  private static Delta readCompactedDelta(StoreReader reader, Holdings holdings, SequenceId base)
-      throws IOException {
+  /** Reads a stored delta, or the last one that the base at {@code epoch} has replaced. */
+  private static Delta readDelta(
+      StoreReader reader, Holdings holdings, SequenceId sequence, long epoch) throws IOException {
+    if (holdings.getSequence(sequence).isStored(epoch)) {
+      return reader.readDelta(sequence, epoch);
+    }
+    SequenceId base = sequence.getBaseAt(epoch);
     DeltaManifest lastPart =
         reader.readDelta(base, holdings.getSequence(base).partCount()).manifest();
     return requireNonNull(requireNonNull(lastPart.baseEnd()).delta());
@@ -251,6 +290,16 @@ public final class ReadService {
       Consumer<List<T>> callback) {
     ReaderThread thread =
         Collections.min(threads, Comparator.comparingInt(candidate -> candidate.taskCount));
+    submitRead(thread, sequence, emptyReply, epochs, read, callback);
+  }
+
+  private <T> void submitRead(
+      ReaderThread thread,
+      SequenceId sequence,
+      ReplyBuilder<T> emptyReply,
+      LongStream epochs,
+      DeltaRead<T> read,
+      Consumer<List<T>> callback) {
     thread.taskCount++;
     thread.worker.submit(
         () -> buildReply(thread.reader, emptyReply, epochs.iterator(), read),

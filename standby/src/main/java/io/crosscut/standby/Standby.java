@@ -13,6 +13,7 @@ import io.crosscut.core.net.RefusalException;
 import io.crosscut.core.platform.Connection;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.Answer;
+import io.crosscut.core.protocol.CatalogProtocol.CheckProofs;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
 import io.crosscut.core.protocol.CatalogProtocol.ReadFrames;
@@ -240,6 +241,7 @@ public final class Standby {
     switch (request.query()) {
       case ReadReport query -> reportService.answerQuery(query, reply);
       case ReadTopology _ -> reply.accept(new StoredTopology(writer.getHoldings().getTopology()));
+      case CheckProofs query -> readService.checkProofs(query, reply);
       case ReadStart query -> reply.accept(readService.findStart(query));
       case ReadDeltas query ->
           readService.scheduleRead(

@@ -11,9 +11,13 @@ import io.crosscut.audit.drill.DrillReport;
 import io.crosscut.audit.stranded.FinalCut;
 import io.crosscut.audit.wait.TokenWaiter;
 import io.crosscut.catalog.CatalogClient;
+import io.crosscut.client.CausalContext;
 import io.crosscut.client.CausalToken;
+import io.crosscut.client.CausalToken.Coverage;
+import io.crosscut.client.EndedTimelineException;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.InvalidTokenException;
+import io.crosscut.client.WriteProof;
 import io.crosscut.client.wait.NotSavedException;
 import io.crosscut.client.wait.NotSavedException.Reason;
 import io.crosscut.client.wait.SavedCut;
@@ -162,16 +166,17 @@ class AuditTest {
                 .required("state")
                 .asString())
         .isEqualTo("saved");
-    // Each attempt reads the catalog once, and needs the cut that it finds to be fresh.
-    waitUntil(
-        "a wait without a timeout confirms the token",
-        () -> runCommand("wait", "--timeout", "0s", "--token", exportToken()).exitCode() == 0);
+    runCommand("wait", "--timeout", "0s", "--token", exportToken()).requireSuccess();
   }
 
   @Test
-  void waitRefusesCorruptAndForeignTokens() {
+  void waitRefusesCorruptEmptyAndForeignTokens() {
     for (String token :
-        List.of("", exportToken().replaceFirst("A", "B"), createToken(UUID.randomUUID(), 1))) {
+        List.of(
+            "",
+            exportToken().replaceFirst("A", "B"),
+            createToken(UUID.randomUUID(), 1),
+            new CausalContext(config.clusterId(), 1).exportToken())) {
       assertThat(runCommand("wait", "--token", token).exitCode()).isEqualTo(2);
       assertThatThrownBy(() -> backup.awaitSaved(token, TIMEOUT))
           .isInstanceOf(InvalidTokenException.class);
@@ -336,8 +341,6 @@ class AuditTest {
   @Test
   @Order(Integer.MAX_VALUE)
   void failoverLosesExactlyTheStrandedWritesAndNeverConfirmsThem() throws Exception {
-    String earlierToken = exportToken();
-    long startNanos = System.nanoTime();
     data.writeRow(client, "saved");
     String savedToken = exportToken();
     backup.awaitSaved(savedToken, TIMEOUT);
@@ -347,11 +350,7 @@ class AuditTest {
     String lostToken = exportToken();
     assertThat(runCommand("wait", "--timeout", "0s", "--token", lostToken).exitCode()).isEqualTo(1);
 
-    // The queue's host is not heard, so it could have issued this epoch again from an old disk.
-    assertNotSaved(savedToken, SHORT_TIMEOUT, Reason.TIMEOUT);
-    assertThat(runCommand("wait", "--timeout", "0s", "--token", savedToken).output())
-        .contains("Not saved: the backup is stale");
-    assertSavedAtOnce(earlierToken, startNanos);
+    assertSavedAtOnce(savedToken);
 
     Path promoted = directory.resolve("promoted");
     long finalEpoch =
@@ -359,7 +358,7 @@ class AuditTest {
             .parseJson()
             .required("epoch")
             .asLong();
-    assertThat(assertSavedAtOnce(earlierToken, startNanos).epoch()).isEqualTo(finalEpoch);
+    assertThat(assertSavedAtOnce(savedToken).epoch()).isEqualTo(finalEpoch);
     try (CatalogClient catalog = new CatalogClient(config)) {
       assertThat(FinalCut.readFrom(catalog, 1).shippedMarkersBySource())
           .containsKey(getSourceName("database"));
@@ -376,12 +375,12 @@ class AuditTest {
 
     String promotedToken =
         backUpPromotedServices(promoted, CausalToken.parse(lostToken).timestamp().epoch());
-    assertUnproven(savedToken, finalEpoch);
+    assertThat(backup.awaitSaved(savedToken, TIMEOUT).epoch()).isEqualTo(finalEpoch);
     assertNotSaved(lostToken, TIMEOUT, Reason.LOST);
     assertThat(runCommand("wait", "--token", lostToken).exitCode()).isEqualTo(3);
 
     cluster.killNodes(cluster.listNodes(Role.STANDBY).subList(0, 1));
-    assertUnproven(savedToken, finalEpoch);
+    assertThat(backup.awaitSaved(savedToken, TIMEOUT).epoch()).isEqualTo(finalEpoch);
     assertThat(backup.awaitSaved(promotedToken, TIMEOUT).epoch()).isGreaterThan(finalEpoch);
     cluster.killNodes(cluster.listNodes(Role.STANDBY).subList(1, 2));
     assertThat(runCommand("wait", "--timeout", "0s", "--token", savedToken).output())
@@ -417,13 +416,14 @@ class AuditTest {
       assertThat(promotedClient.getDatabase().get("saved").join()).isPresent();
       assertThat(promotedClient.getDatabase().get("stranded-0").join()).isEmpty();
       data.writeRow(promotedClient, "before-the-backup");
+      assertThatThrownBy(() -> promotedClient.getCausalContext().importToken(exportToken()))
+          .isInstanceOf(EndedTimelineException.class);
       String token = promotedClient.getCausalContext().exportToken();
       assertNotSaved(token, SHORT_TIMEOUT, Reason.TIMEOUT);
       LocalClusterControl.startCluster(promoted, null);
       backup.awaitSaved(token, TIMEOUT);
     }
-    String token =
-        new CausalToken(config.clusterId(), 2, new HybridTimestamp(epoch, 0, 0)).encode();
+    String token = createToken(config.clusterId(), 2, epoch);
     backup.awaitSaved(token, TIMEOUT);
     return token;
   }
@@ -469,23 +469,12 @@ class AuditTest {
     }
   }
 
-  /** Asks once about a token that has existed since {@code startNanos}. */
-  private WaitResult assertSavedAtOnce(String token, long startNanos) throws Exception {
+  private WaitResult assertSavedAtOnce(String token) throws Exception {
     try (TokenWaiter waiter = new TokenWaiter(new CatalogClient(config), config.clusterId())) {
-      WaitResult result =
-          waiter
-              .awaitToken(token, Duration.ofNanos(System.nanoTime() - startNanos), Duration.ZERO)
-              .get();
+      WaitResult result = waiter.awaitToken(token, Duration.ZERO).get();
       assertThat(result.state()).as(result.detail()).isEqualTo(WaitResult.State.SAVED);
       return result;
     }
-  }
-
-  private void assertUnproven(String token, long finalEpoch) {
-    assertNotSaved(token, TIMEOUT, Reason.UNPROVEN);
-    Result result = runCommand("wait", "--token", token);
-    assertThat(result.exitCode()).isEqualTo(3);
-    assertThat(result.output()).contains("Not proven: timeline 1 ended at cut " + finalEpoch + ",");
   }
 
   private void assertNotSaved(String token, Duration timeout, Reason expectedReason) {
@@ -495,7 +484,7 @@ class AuditTest {
             failure -> assertThat(failure.getReason()).isEqualTo(expectedReason));
   }
 
-  private static void awaitRefusal(SavedCutClient waitClient, UUID clusterId, String expectedCause)
+  private void awaitRefusal(SavedCutClient waitClient, UUID clusterId, String expectedCause)
       throws Exception {
     waitUntil(
         "the client reports: " + expectedCause,
@@ -517,8 +506,19 @@ class AuditTest {
         new TlsDirectory(trusted.getTlsDirectory()).getTrustFile());
   }
 
-  private static String createToken(UUID clusterId, long epoch) {
-    return new CausalToken(clusterId, 1, new HybridTimestamp(epoch, 0, 0)).encode();
+  private String createToken(UUID clusterId, long epoch) {
+    return createToken(clusterId, 1, epoch);
+  }
+
+  /** Returns a token that names only the start of the database's log. */
+  private String createToken(UUID clusterId, int timeline, long epoch) {
+    return new CausalToken(
+            clusterId,
+            timeline,
+            new HybridTimestamp(epoch, 0, 0),
+            Coverage.EXACT,
+            List.of(new WriteProof(getSourceName("database"), 0, 0, 0, epoch, 0)))
+        .encode();
   }
 
   private String exportToken() {

@@ -2,125 +2,202 @@ package io.crosscut.audit.wait;
 
 import io.crosscut.audit.SavedHistory;
 import io.crosscut.client.CausalToken;
+import io.crosscut.client.CausalToken.Coverage;
+import io.crosscut.client.WriteProof;
 import io.crosscut.client.wait.WaitResult;
 import io.crosscut.client.wait.WaitResult.State;
+import io.crosscut.core.protocol.CatalogProtocol.Verdict;
+import io.crosscut.core.protocol.CutFlags;
 import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.core.topology.SourceHistory;
-import io.crosscut.core.topology.Topology;
-import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
- * Decides whether a token is saved. Every reply that reveals a write which cut {@code e} lacks
- * carries an epoch above {@code e}. So each cut from the token's epoch on, also one after a gap,
- * contains every write that the token covers, unless production itself has lost writes.
+ * Decides whether a token is saved (rule 19). Every reply that reveals a write which cut {@code e}
+ * lacks carries an epoch above {@code e}. So each cut from the token's epoch on, also one after a
+ * gap, has every write that the token names, unless production has lost it. The token's proofs tell
+ * these two cases apart, whether or not anybody has noticed the loss.
  */
-public final class TokenRules {
-  /**
-   * A host that reboots with an old disk issues epochs that are already saved, and no further cut
-   * is saved until its agent reports that. A reboot takes over twice this time, so a token that
-   * existed this soon after a cut's markers is not from such a host.
-   */
-  static final Duration MAX_CUT_AGE = Duration.ofSeconds(1);
+final class TokenRules {
+  private static final String REMEDY =
+      "read or repeat those writes in a new scope, and wait for its token";
 
-  private TokenRules() {}
+  private final CausalToken token;
+  private final SavedHistory history;
+  private final long savedEpoch;
 
-  /**
-   * Returns the verdict on a token that existed at the {@link System#nanoTime} {@code startNanos}.
-   */
-  public static WaitResult evaluateToken(CausalToken token, long startNanos, SavedHistory history) {
+  TokenRules(CausalToken token, SavedHistory history) {
+    this.token = token;
+    this.history = history;
+    savedEpoch = history.findNewestEpoch(token.timeline());
+  }
+
+  CausalToken getToken() {
+    return token;
+  }
+
+  /** Returns empty if the result depends on whether the newest cut has the token's proofs. */
+  Optional<WaitResult> findResultWithoutProofs() {
     int timeline = token.timeline();
     long epoch = token.timestamp().epoch();
     if (history.startsAfter(timeline)) {
-      return new WaitResult(
-          State.INVALID,
-          "the token belongs to timeline "
-              + timeline
-              + ", which these standbys never backed up; ask the standbys of that timeline");
-    }
-    long savedEpoch = history.findNewestEpoch(timeline);
-    boolean isCovered = savedEpoch >= Math.max(1, epoch);
-    boolean isFlagged = !history.topology().listBreaksBefore(savedEpoch).isEmpty();
-    if (!isCovered && history.hasEnded(timeline)) {
-      return new WaitResult(
-          State.LOST,
-          savedEpoch,
-          isFlagged,
-          "a promotion ended timeline "
-              + timeline
-              + (savedEpoch == 0 ? " before its first cut" : " at cut " + savedEpoch)
-              + ", so the token's epoch "
-              + epoch
-              + " will never be saved; 'crosscut stranded' lists the lost writes");
-    }
-    Optional<HistoryBreak> historyBreak = findBreakAffecting(token, history.topology());
-    if (historyBreak.isPresent()) {
-      return new WaitResult(
-          State.HISTORY_BREAK,
-          savedEpoch,
-          isFlagged,
-          "source '"
-              + historyBreak.get().source()
-              + "' has lost acknowledged writes, possibly some that the token covers; after"
-              + " 'crosscut reseed', read or repeat those writes and wait for a new token");
-    }
-    if (isCovered && !history.provesCutAfter(savedEpoch, startNanos - MAX_CUT_AGE.toNanos())) {
-      return history.hasEnded(timeline)
-          ? new WaitResult(
-              State.UNPROVEN,
-              savedEpoch,
-              isFlagged,
-              "timeline "
+      return Optional.of(
+          new WaitResult(
+              State.INVALID,
+              "the token belongs to timeline "
                   + timeline
-                  + " ended at cut "
-                  + savedEpoch
-                  + ", which has the token's epoch "
-                  + epoch
-                  + ", but a service with an old disk could have issued the token after that cut;"
-                  + " read its writes from the promoted services")
-          : new WaitResult(
-              State.PENDING,
-              savedEpoch,
-              isFlagged,
-              "the backup is stale at cut "
-                  + savedEpoch
-                  + ", so a service with an old disk could have issued the token since; see"
-                  + " 'crosscut status'");
+                  + ", which these standbys never backed up; ask the standbys of that timeline"));
     }
-    return isCovered
-        ? new WaitResult(
-            State.SAVED, savedEpoch, isFlagged, "the token is in saved cut " + savedEpoch)
-        : new WaitResult(
-            State.PENDING,
-            savedEpoch,
-            isFlagged,
-            "timeline "
-                + timeline
-                + " has no saved cut from epoch "
-                + epoch
-                + " on yet; see 'crosscut status'");
+    boolean isCovered = savedEpoch >= Math.max(1, epoch);
+    if (!isCovered && history.hasEnded(timeline)) {
+      return Optional.of(createLostResult("the token's epoch " + epoch + " will never be saved"));
+    }
+    for (SourceHistory source : history.topology().sources()) {
+      if (source.timeline() >= timeline && precedesReseeding(source, epoch)) {
+        return Optional.of(createBreakResult(source.getName()));
+      }
+    }
+    if (token.coverage() == Coverage.INCOMPLETE) {
+      return Optional.of(
+          createResult(
+              State.UNPROVEN,
+              "the token does not name all writes of its context, which has seen a service or a"
+                  + " token of release 1.0.0 or more than "
+                  + CausalToken.MAX_PROOF_COUNT
+                  + " histories; "
+                  + REMEDY));
+    }
+    if (!isCovered) {
+      return Optional.of(
+          createPendingResult(
+              "timeline " + timeline + " has no saved cut from epoch " + epoch + " on yet"));
+    }
+    if (history.hasExpired(savedEpoch)) {
+      return Optional.of(
+          createResult(
+              State.UNPROVEN,
+              "cut "
+                  + savedEpoch
+                  + ", the last of timeline "
+                  + timeline
+                  + ", has expired; "
+                  + REMEDY));
+    }
+    return token.proofs().stream()
+        .map(WriteProof::source)
+        .filter(name -> findSavedSource(name).isEmpty())
+        .findFirst()
+        .map(
+            name ->
+                history.hasEnded(timeline)
+                    ? createLostResult("source '" + name + "' will never be saved")
+                    : createPendingResult("source '" + name + "' is in no saved cut yet"));
+  }
+
+  /** Returns the result, given the newest cut's verdict on each of the token's proofs. */
+  WaitResult evaluateVerdicts(List<Verdict> verdicts) {
+    WaitResult result = createResult(State.SAVED, "the token is in saved cut " + savedEpoch);
+    for (int index = 0; index < verdicts.size(); index++) {
+      WriteProof proof = token.proofs().get(index);
+      Verdict verdict = verdicts.get(index);
+      String subject = "position " + proof.position() + " of source '" + proof.source() + "'";
+      if (verdict == Verdict.ABSENT) {
+        return createResult(
+            State.HISTORY_BREAK,
+            "saved cut "
+                + savedEpoch
+                + " lacks the token's writes at "
+                + subject
+                + ", so that service was rolled back or cloned; "
+                + REMEDY);
+      }
+      if (verdict != Verdict.MATCHES && mayBeFromLostCopy(proof)) {
+        return createBreakResult(proof.source());
+      }
+      if (verdict == Verdict.UNKNOWN
+          || (verdict == Verdict.IN_RUN && token.coverage() == Coverage.EXACT)) {
+        result =
+            createResult(
+                State.UNPROVEN,
+                "the standbys have no fingerprint of "
+                    + subject
+                    + ", because it was compacted, seeded or part of a very long epoch; "
+                    + REMEDY);
+      }
+    }
+    return result;
+  }
+
+  WaitResult createPendingResult(String cause) {
+    return createResult(State.PENDING, cause + "; see 'crosscut status'");
+  }
+
+  private Optional<SourceHistory> findSavedSource(String name) {
+    return history
+        .topology()
+        .findSource(token.timeline(), name)
+        .filter(source -> source.getFirstEpoch() <= savedEpoch);
+  }
+
+  /** A memory snapshot continues its run, so a run proves no write near a known loss. */
+  private boolean mayBeFromLostCopy(WriteProof proof) {
+    SourceHistory source = findSavedSource(proof.source()).orElseThrow();
+    return precedesReseeding(source, proof.epoch())
+        || source.breaks().stream()
+            .anyMatch(
+                loss ->
+                    loss.isFromCopy()
+                        && loss.lastClosedEpoch() <= proof.epoch()
+                        && proof.epoch() <= loss.getReportEpoch());
   }
 
   /**
-   * A break affects every token from before its source was reseeded, even one in an unflagged cut:
-   * later cuts lack the lost writes, and a service with an old disk issues old epochs again.
+   * Returns whether {@code source} has a break, and was not reseeded by the token's timeline at
+   * {@code epoch}. Such a token can depend on a lost write that it does not name, and even a write
+   * that the newest cut has may be missing from the cuts after the reseeding.
    */
-  private static Optional<HistoryBreak> findBreakAffecting(CausalToken token, Topology topology) {
-    for (SourceHistory source : topology.sources()) {
-      if (!source.breaks().isEmpty() && source.timeline() >= token.timeline()) {
-        HistoryBreak lastBreak = source.breaks().getLast();
-        boolean followsReseeding =
-            source.timeline() == token.timeline()
-                && source.generations().stream()
-                    .anyMatch(
-                        generation ->
-                            generation.firstEpoch() > lastBreak.generation()
-                                && generation.firstEpoch() <= token.timestamp().epoch());
-        if (!followsReseeding) {
-          return Optional.of(lastBreak);
-        }
-      }
+  private boolean precedesReseeding(SourceHistory source, long epoch) {
+    List<HistoryBreak> breaks =
+        source.breaks().stream().filter(loss -> !loss.isFromCopy()).toList();
+    if (breaks.isEmpty()) {
+      return false;
     }
-    return Optional.empty();
+    HistoryBreak lastBreak = breaks.getLast();
+    return source.timeline() != token.timeline()
+        || source.generations().stream()
+            .noneMatch(
+                generation ->
+                    generation.firstEpoch() > lastBreak.generation()
+                        && generation.firstEpoch() <= epoch);
+  }
+
+  private WaitResult createLostResult(String consequence) {
+    return createResult(
+        State.LOST,
+        "a promotion ended timeline "
+            + token.timeline()
+            + (savedEpoch == 0 ? " before its first cut" : " at cut " + savedEpoch)
+            + ", so "
+            + consequence
+            + "; 'crosscut stranded' lists the lost writes");
+  }
+
+  private WaitResult createBreakResult(String source) {
+    return createResult(
+        State.HISTORY_BREAK,
+        "source '"
+            + source
+            + "' has lost acknowledged writes, possibly some that the token covers; after"
+            + " 'crosscut reseed', "
+            + REMEDY);
+  }
+
+  private WaitResult createResult(State state, String detail) {
+    return new WaitResult(
+        state,
+        savedEpoch,
+        !CutFlags.create(history.topology(), history.retention()).listBreaks(savedEpoch).isEmpty(),
+        detail);
   }
 }

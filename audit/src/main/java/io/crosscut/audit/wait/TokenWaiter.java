@@ -6,17 +6,18 @@ import io.crosscut.client.CausalToken;
 import io.crosscut.client.InvalidTokenException;
 import io.crosscut.client.wait.WaitResult;
 import io.crosscut.client.wait.WaitResult.State;
-import io.crosscut.core.protocol.ClockReading;
+import io.crosscut.core.config.ClusterConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +26,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TokenWaiter implements Closeable {
   private record Wait(
-      CausalToken token,
-      long startNanos,
-      long deadlineNanos,
-      CompletableFuture<WaitResult> result) {}
+      List<CausalToken> tokens, long deadlineNanos, CompletableFuture<List<WaitResult>> result) {
+    void offerResults(List<WaitResult> results) {
+      if (results.stream().anyMatch(offered -> offered.state() != State.PENDING)
+          || System.nanoTime() - deadlineNanos >= 0) {
+        result.complete(results);
+      }
+    }
+  }
 
   /** Bounds how late a timeout, a promotion or a break is noticed. A new cut is noticed at once. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -48,32 +53,41 @@ public final class TokenWaiter implements Closeable {
     thread = Thread.ofPlatform().name("token-waiter").daemon().start(this::serveWaits);
   }
 
+  /** Also asks the replica groups that {@code edited} adds. */
+  void updateConfig(ClusterConfig edited) {
+    catalog.updateConfig(edited);
+  }
+
   /**
    * Returns the verdict on {@code encodedToken}. It is {@link State#PENDING} only after {@code
    * timeout} and one attempt to read the catalog.
-   *
-   * @param tokenAge a time for which the caller has certainly had the token; zero is always safe
    */
-  public CompletableFuture<WaitResult> awaitToken(
-      String encodedToken, Duration tokenAge, Duration timeout) {
-    long startNanos = System.nanoTime() - ClockReading.subtractDriftMargin(tokenAge.toNanos());
-    CausalToken token;
-    try {
-      token = CausalToken.parse(encodedToken).requireCluster(clusterId);
-    } catch (InvalidTokenException e) {
-      return CompletableFuture.completedFuture(
-          new WaitResult(State.INVALID, String.valueOf(e.getMessage())));
+  public CompletableFuture<WaitResult> awaitToken(String encodedToken, Duration timeout) {
+    return awaitTokens(List.of(encodedToken), timeout).thenApply(List::getFirst);
+  }
+
+  /** Acts like {@link #awaitToken}, and returns as soon as any token is not pending. */
+  CompletableFuture<List<WaitResult>> awaitTokens(List<String> encodedTokens, Duration timeout) {
+    List<CausalToken> tokens = new ArrayList<>();
+    List<WaitResult> refusals = new ArrayList<>();
+    for (String encodedToken : encodedTokens) {
+      try {
+        tokens.add(CausalToken.parse(encodedToken).requireCluster(clusterId).requireWrites());
+        refusals.add(new WaitResult(State.PENDING, "another token of the request is invalid"));
+      } catch (InvalidTokenException e) {
+        refusals.add(new WaitResult(State.INVALID, String.valueOf(e.getMessage())));
+      }
     }
-    SavedHistory history = currentHistory;
-    WaitResult known =
-        history == null ? null : TokenRules.evaluateToken(token, startNanos, history);
-    if (known != null && known.state() != State.PENDING) {
-      return CompletableFuture.completedFuture(known);
+    if (tokens.isEmpty() || tokens.size() < encodedTokens.size()) {
+      return CompletableFuture.completedFuture(refusals);
     }
-    Wait wait =
-        new Wait(
-            token, startNanos, System.nanoTime() + timeout.toNanos(), new CompletableFuture<>());
+    Wait wait = new Wait(tokens, System.nanoTime() + timeout.toNanos(), new CompletableFuture<>());
     arrivals.add(wait);
+    // If this is null, the thread has yet to drain the arrivals for its next history.
+    SavedHistory history = currentHistory;
+    if (history != null) {
+      evaluateWaits(List.of(wait), history);
+    }
     return wait.result();
   }
 
@@ -81,18 +95,20 @@ public final class TokenWaiter implements Closeable {
     List<Wait> waits = new ArrayList<>();
     try {
       while (true) {
+        waits.removeIf(wait -> wait.result().isDone());
         if (waits.isEmpty()) {
           waits.add(arrivals.take());
         }
-        arrivals.drainTo(waits);
         try {
           pollCatalog(waits);
         } catch (IOException e) {
-          completeWaits(waits, _ -> new WaitResult(State.PENDING, String.valueOf(e.getMessage())));
+          arrivals.drainTo(waits);
+          WaitResult pending = new WaitResult(State.PENDING, String.valueOf(e.getMessage()));
+          waits.forEach(
+              wait -> wait.offerResults(Collections.nCopies(wait.tokens().size(), pending)));
           Thread.sleep(POLL_INTERVAL);
         } catch (RuntimeException e) {
           waits.forEach(wait -> wait.result().completeExceptionally(e));
-          waits.clear();
         }
       }
     } catch (InterruptedException _) {
@@ -102,27 +118,37 @@ public final class TokenWaiter implements Closeable {
 
   private void pollCatalog(List<Wait> waits) throws IOException {
     SavedHistory history = SavedHistory.readFrom(catalog);
-    completeWaits(
-        waits, wait -> TokenRules.evaluateToken(wait.token(), wait.startNanos(), history));
-    if (!waits.isEmpty()) {
-      currentHistory = history;
-      try {
-        var _ = catalog.awaitSavedEpochAbove(history.watermark().epoch(), POLL_INTERVAL);
-      } finally {
-        currentHistory = null;
-      }
+    currentHistory = history;
+    try {
+      arrivals.drainTo(waits);
+      waits.removeIf(wait -> wait.result().isDone());
+      evaluateWaits(waits, history);
+      var _ = catalog.awaitSavedEpochAbove(history.watermark().epoch(), POLL_INTERVAL);
+    } finally {
+      currentHistory = null;
     }
   }
 
-  private static void completeWaits(List<Wait> waits, Function<Wait, WaitResult> evaluator) {
-    long nowNanos = System.nanoTime();
+  private void evaluateWaits(List<Wait> waits, SavedHistory history) {
+    Iterator<CompletableFuture<WaitResult>> evaluations =
+        TokenEvaluator.evaluateTokens(
+                waits.stream().flatMap(wait -> wait.tokens().stream()).toList(),
+                history,
+                catalog.getProofReader())
+            .iterator();
     for (Wait wait : waits) {
-      WaitResult result = evaluator.apply(wait);
-      if (result.state() != State.PENDING || nowNanos - wait.deadlineNanos() >= 0) {
-        wait.result().complete(result);
-      }
+      List<CompletableFuture<WaitResult>> results =
+          wait.tokens().stream().map(_ -> evaluations.next()).toList();
+      var _ =
+          CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+              .thenRun(
+                  () -> wait.offerResults(results.stream().map(CompletableFuture::join).toList()))
+              .exceptionally(
+                  failure -> {
+                    wait.result().completeExceptionally(failure);
+                    return null;
+                  });
     }
-    waits.removeIf(wait -> wait.result().isDone());
   }
 
   /** Stops the thread. Unfinished waits are never completed. */

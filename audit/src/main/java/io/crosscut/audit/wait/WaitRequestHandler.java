@@ -1,7 +1,7 @@
 package io.crosscut.audit.wait;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
 
 import io.crosscut.client.wait.WaitResult;
 import io.netty.buffer.ByteBuf;
@@ -10,14 +10,14 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,15 +25,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers the requests of one connection to a {@link WaitServer}, one at a time. */
-final class WaitRequestHandler extends SimpleChannelInboundHandler<HttpRequest> {
+final class WaitRequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOGGER = LoggerFactory.getLogger(WaitRequestHandler.class);
 
+  /** Release 1.0.0 asked callers for {@code token_age_ms}, on which no verdict depends now. */
   private static final Pattern TARGET =
       Pattern.compile(
-          Pattern.quote(WaitResult.TARGET_PREFIX)
-              + "([^&]*)(?:"
-              + WaitResult.TOKEN_AGE_PREFIX
-              + "(\\d{1,12}))?");
+          Pattern.quote(WaitResult.PATH + WaitResult.TOKEN_QUERY)
+              + "([^&]*)(?:&token_age_ms=\\d+)?");
+
+  /** No token is shorter. It bounds the number of lines, and so the response. */
+  private static final int MIN_LINE_BYTES = 60;
 
   private final TokenWaiter waiter;
   private boolean hasOpenRequest;
@@ -43,7 +45,7 @@ final class WaitRequestHandler extends SimpleChannelInboundHandler<HttpRequest> 
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
     // The answer to a pipelined request could overtake another, and confirm the wrong token.
     if (hasOpenRequest || request.decoderResult().isFailure()) {
       var _ = context.close();
@@ -53,6 +55,12 @@ final class WaitRequestHandler extends SimpleChannelInboundHandler<HttpRequest> 
     boolean keepsAlive = HttpUtil.isKeepAlive(request);
     var _ =
         answerRequest(request)
+            .exceptionally(
+                failure -> {
+                  LOGGER.error("cannot evaluate a causal token", failure);
+                  return createResponse(
+                      HttpResponseStatus.INTERNAL_SERVER_ERROR, "see the standby's log");
+                })
             .thenAcceptAsync(
                 response -> {
                   hasOpenRequest = false;
@@ -74,28 +82,29 @@ final class WaitRequestHandler extends SimpleChannelInboundHandler<HttpRequest> 
     var _ = context.close();
   }
 
-  private CompletableFuture<HttpResponse> answerRequest(HttpRequest request) {
+  private CompletableFuture<HttpResponse> answerRequest(FullHttpRequest request) {
     Matcher target = TARGET.matcher(request.uri());
-    if (!request.method().equals(HttpMethod.GET) || !target.matches()) {
-      return CompletableFuture.completedFuture(
-          createResponse(
-              HttpResponseStatus.BAD_REQUEST,
-              "send GET "
-                  + WaitResult.TARGET_PREFIX
-                  + "TOKEN["
-                  + WaitResult.TOKEN_AGE_PREFIX
-                  + "NUMBER]"));
+    if (request.method().equals(HttpMethod.GET) && target.matches()) {
+      return waiter
+          .awaitToken(target.group(1), WaitResult.POLL_DURATION)
+          .thenApply(WaitRequestHandler::encodeResult);
     }
-    Duration tokenAge = Duration.ofMillis(Long.parseLong(requireNonNullElse(target.group(2), "0")));
-    return waiter
-        .awaitToken(target.group(1), tokenAge, WaitResult.POLL_DURATION)
-        .thenApply(WaitRequestHandler::encodeResult)
-        .exceptionally(
-            failure -> {
-              LOGGER.error("cannot evaluate a causal token", failure);
-              return createResponse(
-                  HttpResponseStatus.INTERNAL_SERVER_ERROR, "see the standby's log");
-            });
+    if (request.method().equals(HttpMethod.POST) && request.uri().equals(WaitResult.PATH)) {
+      List<String> tokens = request.content().toString(UTF_8).lines().toList();
+      if (!tokens.isEmpty() && tokens.size() <= WaitResult.MAX_BATCH_BYTES / MIN_LINE_BYTES) {
+        return waiter
+            .awaitTokens(tokens, WaitResult.POLL_DURATION)
+            .thenApply(
+                results ->
+                    createResponse(
+                        HttpResponseStatus.OK,
+                        results.stream().map(WaitResult::formatLine).collect(joining("\n"))));
+      }
+    }
+    return CompletableFuture.completedFuture(
+        createResponse(
+            HttpResponseStatus.BAD_REQUEST,
+            "send GET " + WaitResult.PATH + WaitResult.TOKEN_QUERY + "TOKEN"));
   }
 
   private static HttpResponse encodeResult(WaitResult result) {

@@ -1,6 +1,8 @@
 package io.crosscut.audit.wait;
 
 import io.crosscut.catalog.CatalogClient;
+import io.crosscut.client.CausalToken;
+import io.crosscut.client.wait.WaitResult;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.Address;
@@ -10,29 +12,34 @@ import io.crosscut.core.tls.Credentials;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A standby's HTTPS endpoint at its {@code wait_address}. It presents the standby's certificate,
- * because a forged answer could release a payout. Callers need none: they learn only epoch numbers.
+ * because a forged answer could release a payout. Callers need none: they learn only whether the
+ * writes of their tokens are saved.
  */
 public final class WaitServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(WaitServer.class);
   private static final int MAX_CONNECTION_COUNT = 2048;
   private static final int IDLE_TIMEOUT_S = 300;
+  private static final int MAX_REQUEST_LINE_BYTES = CausalToken.MAX_ENCODED_LENGTH + 256;
 
   private final EventLoopGroup loop = NettyTransport.createEventLoopGroup("wait-server", 1);
-  private final ClusterConfig config;
   private final String name;
 
   /** Created for the first caller, so that an unused endpoint connects to no peer. */
   private @Nullable TokenWaiter waiter;
 
+  private ClusterConfig config;
   private Credentials credentials;
 
   private WaitServer(ClusterConfig config, String name, Address address) {
@@ -60,12 +67,22 @@ public final class WaitServer {
 
   /**
    * Serves the {@code wait_address} of the standby {@code name}, if any, until the process ends.
+   *
+   * @return the receiver of edited configurations, which can add replica groups
    */
-  public static void startIfConfigured(ClusterConfig config, String name) {
+  public static Consumer<ClusterConfig> startIfConfigured(ClusterConfig config, String name) {
     Address address = config.getStandby(name).waitAddress();
-    if (address != null) {
-      var _ = new WaitServer(config, name, address);
-    }
+    return address == null ? _ -> {} : new WaitServer(config, name, address)::updateConfig;
+  }
+
+  private void updateConfig(ClusterConfig edited) {
+    loop.execute(
+        () -> {
+          config = edited;
+          if (waiter != null) {
+            waiter.updateConfig(edited);
+          }
+        });
   }
 
   private void acceptConnection(Channel channel) {
@@ -84,7 +101,9 @@ public final class WaitServer {
         .pipeline()
         .addLast(
             tls,
-            new HttpServerCodec(),
+            new HttpServerCodec(
+                new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
+            new HttpObjectAggregator(WaitResult.MAX_BATCH_BYTES),
             new ReadTimeoutHandler(IDLE_TIMEOUT_S),
             new WaitRequestHandler(waiter));
   }

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.audit.SavedHistory;
 import io.crosscut.client.CausalToken;
+import io.crosscut.client.CausalToken.Coverage;
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.WriteProof;
 import io.crosscut.client.wait.WaitResult;
 import io.crosscut.client.wait.WaitResult.State;
 import io.crosscut.core.config.SourceTopology;
 import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.protocol.CatalogProtocol.Verdict;
+import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.Watermark;
 import io.crosscut.core.topology.Generation;
 import io.crosscut.core.topology.HistoryBreak;
@@ -17,10 +21,11 @@ import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TokenRulesTest {
   private static final SourceTopology SOURCE =
@@ -28,42 +33,80 @@ class TokenRulesTest {
 
   private final List<SourceHistory> sources = new ArrayList<>();
   private Watermark watermark = Watermark.NONE;
-  private OptionalLong cutEndNanos = OptionalLong.of(0);
-  private long waitStartNanos;
+  private Retention retention = Retention.NONE;
+  private Coverage coverage = Coverage.EXACT;
+  private Verdict verdict = Verdict.MATCHES;
+  private String proofSource = "db";
+  private long maxProofEpoch = Long.MAX_VALUE;
 
-  @Test
-  void staleCutConfirmsNoTokenBecauseAnOldDiskCanReissueItsEpoch() {
+  @ParameterizedTest
+  @CsvSource({
+    "EXACT, MATCHES, SAVED",
+    "EXACT, IN_RUN, UNPROVEN",
+    "EXACT, UNKNOWN, UNPROVEN",
+    "EXACT, ABSENT, HISTORY_BREAK",
+    "BY_RUN, MATCHES, SAVED",
+    "BY_RUN, IN_RUN, SAVED",
+    "BY_RUN, UNKNOWN, UNPROVEN",
+    "BY_RUN, ABSENT, HISTORY_BREAK",
+    "INCOMPLETE, MATCHES, UNPROVEN"
+  })
+  void savedEpochConfirmsOnlyProvenWrites(
+      Coverage tokenCoverage, Verdict cutVerdict, State expectedState) {
+    coverage = tokenCoverage;
+    verdict = cutVerdict;
     addTimeline(1, List.of(1L), List.of());
     saveCuts(1, 1, 10);
-    waitStartNanos = TokenRules.MAX_CUT_AGE.toNanos();
-    assertThat(listStates(1, 5)).containsOnly(State.SAVED);
+    assertThat(listStates(1, 5, 10)).containsOnly(expectedState);
 
-    waitStartNanos++;
-    assertThat(listStates(1, 5, 10)).containsOnly(State.PENDING);
-
-    cutEndNanos = OptionalLong.of(1);
-    assertThat(listStates(1, 5)).as("a later cut").containsOnly(State.SAVED);
-
-    cutEndNanos = OptionalLong.empty();
-    assertThat(listStates(1, 5)).as("no proven age").containsOnly(State.PENDING);
+    saveCuts(2, 1, 10);
+    assertThat(listStates(1, 5, 11)).as("a final cut").containsExactly(expectedState, State.LOST);
   }
 
   @Test
-  void finalCutConfirmsOnlyATokenThatIsProvenToPrecedeIt() {
+  void expiredFinalCutProvesNothing() {
     addTimeline(1, List.of(1L), List.of());
-    saveCuts(2, 1, 10);
-    waitStartNanos = TokenRules.MAX_CUT_AGE.toNanos();
-    assertThat(listStates(1, 5, 11)).containsExactly(State.SAVED, State.LOST);
-
-    waitStartNanos++;
-    assertThat(listStates(1, 5, 11)).containsExactly(State.UNPROVEN, State.LOST);
-
     addTimeline(2, List.of(12L), List.of());
+    saveCuts(2, 1, 10);
     saveCuts(2, 12, 20);
-    cutEndNanos = OptionalLong.of(waitStartNanos);
-    assertThat(listStates(1, 5))
-        .as("a fresh cut of the next timeline")
-        .containsOnly(State.UNPROVEN);
+    retention = new Retention(1, 15, List.of(), List.of());
+
+    assertThat(listStates(1, 5)).containsOnly(State.UNPROVEN);
+  }
+
+  @Test
+  void neverConfirmsAWriteOfASourceThatTheCutLacks() {
+    proofSource = "queue";
+    addTimeline(1, List.of(1L), List.of());
+    saveCuts(1, 1, 10);
+    assertThat(listStates(1, 5)).containsOnly(State.PENDING);
+
+    saveCuts(2, 1, 10);
+    assertThat(listStates(1, 5)).containsOnly(State.LOST);
+  }
+
+  @Test
+  void runProvesNoWriteFromBeforeABreakBecauseAMemorySnapshotContinuesIt() {
+    addTimeline(1, List.of(1L, 50L), List.of(new HistoryBreak("db", 1, 28, "snapshot")));
+    saveCuts(1, 50, 60);
+    coverage = Coverage.BY_RUN;
+    verdict = Verdict.IN_RUN;
+    assertThat(listStates(1, 55)).containsOnly(State.SAVED);
+
+    maxProofEpoch = 49;
+    assertThat(listStates(1, 55)).containsOnly(State.HISTORY_BREAK);
+  }
+
+  @Test
+  void refusedCopyAffectsOnlyWritesWithoutAFingerprint() {
+    addTimeline(1, List.of(1L), List.of(new HistoryBreak("db", -30, 20, "clone")));
+    saveCuts(1, 1, 60);
+    coverage = Coverage.BY_RUN;
+    assertThat(listStates(1, 19, 25, 31)).containsOnly(State.SAVED);
+
+    verdict = Verdict.IN_RUN;
+    assertThat(listStates(1, 19, 25, 31))
+        .containsExactly(State.SAVED, State.HISTORY_BREAK, State.SAVED);
   }
 
   @Test
@@ -100,7 +143,7 @@ class TokenRulesTest {
     saveCuts(2, 13, 100);
     assertThat(listStates(1, 11, 13, 100, 101)).containsOnly(State.LOST);
     assertThat(evaluateToken(1, 10))
-        .returns(State.UNPROVEN, WaitResult::state)
+        .returns(State.SAVED, WaitResult::state)
         .returns(10L, WaitResult::epoch);
   }
 
@@ -187,9 +230,18 @@ class TokenRulesTest {
   private WaitResult evaluateToken(int timeline, long epoch) {
     Topology topology =
         sources.isEmpty() ? Topology.NONE : new Topology(sources.getLast().timeline(), 1, sources);
-    return TokenRules.evaluateToken(
-        new CausalToken(new UUID(0, 0), timeline, new HybridTimestamp(epoch, 0, 0)),
-        waitStartNanos,
-        new SavedHistory(watermark, topology, cutEndNanos));
+    WriteProof proof = new WriteProof(proofSource, 1, 100, 1, Math.min(epoch, maxProofEpoch), 1);
+    TokenRules rules =
+        new TokenRules(
+            new CausalToken(
+                new UUID(0, 0),
+                timeline,
+                new HybridTimestamp(epoch, 0, 0),
+                coverage,
+                List.of(proof)),
+            new SavedHistory(watermark, topology, retention));
+    return rules
+        .findResultWithoutProofs()
+        .orElseGet(() -> rules.evaluateVerdicts(List.of(verdict)));
   }
 }

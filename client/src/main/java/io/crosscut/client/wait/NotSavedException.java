@@ -9,8 +9,8 @@ public final class NotSavedException extends Exception {
     /** A promotion ended the token's timeline before the token's epoch. This is final. */
     LOST,
     /**
-     * A promotion ended the token's timeline, and the token is not proven to precede the final cut.
-     * The writes may have survived: read them from the promoted services.
+     * The token does not name all its writes, or the standbys no longer have their fingerprints.
+     * They may be saved: read them in a new scope, and wait for its token.
      */
     UNPROVEN,
     /** A service lost acknowledged writes, possibly some that the token covers. This is final. */

@@ -2,49 +2,35 @@ package io.crosscut.client.wait;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.crosscut.client.CausalToken;
 import io.crosscut.client.InvalidTokenException;
 import io.crosscut.client.wait.NotSavedException.Reason;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 
 /**
  * Waits until the writes that a causal token covers are in an announced cut, so that they survive
  * the loss of the primary region. Call it before an irreversible action, such as a payout.
  *
  * <p>It asks all given standbys over HTTPS, takes the first verdict, and needs no secret. It is
- * thread-safe. Share one instance: concurrent waits for one epoch then share their requests.
+ * thread-safe. Share one instance: concurrent waits then share their requests.
  */
 public final class SavedCutClient {
-  /** A verdict depends on when a wait started, and on no other part of a token. */
-  private record PollKey(URI standby, int timeline, long epoch, long startIntervalIndex) {}
-
-  /** Waits share requests only if they start in one such interval, which is far below a reboot. */
-  private static final long SHARING_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
-
-  private static final Duration REQUEST_TIMEOUT = WaitResult.POLL_DURATION.plusSeconds(8);
   private static final Executor RETRY_EXECUTOR =
       CompletableFuture.delayedExecutor(200, MILLISECONDS);
 
   private final UUID clusterId;
-  private final List<URI> standbys;
-  private final StandbyHttpClient http;
-  private final Map<PollKey, CompletableFuture<WaitResult>> openPolls = new ConcurrentHashMap<>();
+  private final List<StandbyPoller> standbys;
 
   /**
    * Creates a client, which connects on first use.
@@ -62,8 +48,9 @@ public final class SavedCutClient {
           "waitAddresses is empty; pass each standby's wait_address");
     }
     this.clusterId = clusterId;
-    standbys = waitAddresses.stream().map(SavedCutClient::parseAddress).toList();
-    http = new StandbyHttpClient(clusterId, trustFile);
+    List<URI> uris = waitAddresses.stream().map(SavedCutClient::parseAddress).toList();
+    StandbyHttpClient http = new StandbyHttpClient(clusterId, trustFile);
+    standbys = uris.stream().map(uri -> new StandbyPoller(uri, http)).toList();
   }
 
   /**
@@ -73,7 +60,8 @@ public final class SavedCutClient {
    * @param timeout the longest wait
    * @return that cut
    * @throws NotSavedException if the writes are not confirmed; do not act on them then
-   * @throws InvalidTokenException if the token is corrupt, or of another cluster or a restored copy
+   * @throws InvalidTokenException if the token is corrupt, names no write, or is of another cluster
+   *     or a restored copy
    * @throws InterruptedException if the thread is interrupted
    */
   public SavedCut awaitSaved(String token, Duration timeout)
@@ -97,13 +85,15 @@ public final class SavedCutClient {
    * @param token a token that was exported right after the writes
    * @param timeout the longest wait
    * @return the cut, or a failure with {@link NotSavedException} or {@link InvalidTokenException}
-   * @throws InvalidTokenException if the token is corrupt, or of another cluster or a restored copy
+   * @throws InvalidTokenException if the token is corrupt, names no write, or is of another cluster
+   *     or a restored copy
    */
   public CompletableFuture<SavedCut> awaitSavedAsync(String token, Duration timeout) {
     if (timeout.isNegative() || timeout.isZero()) {
       throw new IllegalArgumentException("timeout is " + timeout + "; it must be positive");
     }
-    return new Wait(CausalToken.parse(token).requireCluster(clusterId)).startPolling(timeout);
+    return new Wait(CausalToken.parse(token).requireCluster(clusterId).requireWrites(), token)
+        .startPolling(timeout);
   }
 
   private static URI parseAddress(String address) {
@@ -114,51 +104,16 @@ public final class SavedCutClient {
     return uri;
   }
 
-  /** Returns the answer to an open request for the token's epoch, or to a new one. */
-  private CompletableFuture<WaitResult> sharePoll(URI standby, CausalToken token, long startNanos) {
-    PollKey key =
-        new PollKey(
-            standby,
-            token.timeline(),
-            token.timestamp().epoch(),
-            Math.floorDiv(startNanos, SHARING_INTERVAL_NANOS));
-    CompletableFuture<WaitResult> poll =
-        openPolls.computeIfAbsent(key, absentKey -> sendRequest(standby, token, startNanos));
-    return poll.whenComplete((result, failure) -> openPolls.remove(key, poll));
-  }
-
-  private CompletableFuture<WaitResult> sendRequest(
-      URI standby, CausalToken token, long startNanos) {
-    long tokenAgeMs = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    URI uri =
-        standby.resolve(
-            WaitResult.TARGET_PREFIX + token.encode() + WaitResult.TOKEN_AGE_PREFIX + tokenAgeMs);
-    return http.sendRequest(HttpRequest.newBuilder(uri).timeout(REQUEST_TIMEOUT).build())
-        .thenApply(SavedCutClient::decodeResponse);
-  }
-
-  private static WaitResult decodeResponse(HttpResponse<String> response) {
-    return new WaitResult(
-        Stream.of(WaitResult.State.values())
-            .filter(state -> state.getHttpStatus() == response.statusCode())
-            .findFirst()
-            .orElseThrow(
-                () -> new IllegalStateException("unexpected HTTP status " + response.statusCode())),
-        response.headers().firstValueAsLong(WaitResult.EPOCH_HEADER).orElseThrow(),
-        Boolean.parseBoolean(
-            response.headers().firstValue(WaitResult.FLAGGED_HEADER).orElseThrow()),
-        response.body().strip());
-  }
-
   /** One caller's wait. */
   private final class Wait {
     private final CausalToken token;
-    private final long startNanos = System.nanoTime();
+    private final String encodedToken;
     private final CompletableFuture<WaitResult> verdict = new CompletableFuture<>();
     private final Map<String, String> detailsByAddress = new ConcurrentSkipListMap<>();
 
-    Wait(CausalToken token) {
+    Wait(CausalToken token, String encodedToken) {
       this.token = token;
+      this.encodedToken = encodedToken;
     }
 
     CompletableFuture<SavedCut> startPolling(Duration timeout) {
@@ -183,21 +138,22 @@ public final class SavedCutClient {
       return result;
     }
 
-    private void pollStandby(URI standby) {
+    private void pollStandby(StandbyPoller standby) {
       if (verdict.isDone()) {
         return;
       }
       CompletableFuture<WaitResult> unused =
-          sharePoll(standby, token, startNanos)
+          standby
+              .pollToken(token, encodedToken, verdict)
               .whenComplete(
                   (result, failure) -> {
                     if (failure != null) {
                       detailsByAddress.put(
-                          standby.getAuthority(),
+                          standby.getAddress(),
                           requireNonNullElse(failure.getCause(), failure).toString());
                       RETRY_EXECUTOR.execute(() -> pollStandby(standby));
                     } else if (result.state() == WaitResult.State.PENDING) {
-                      detailsByAddress.put(standby.getAuthority(), result.detail());
+                      detailsByAddress.put(standby.getAddress(), result.detail());
                       pollStandby(standby);
                     } else {
                       verdict.complete(result);

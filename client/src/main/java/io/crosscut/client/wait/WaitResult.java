@@ -13,11 +13,17 @@ import java.util.Locale;
  * @param detail the cause and the remedy, which is also the response body
  */
 public record WaitResult(State state, long epoch, boolean flagged, String detail) {
-  /** The target of the GET request, up to the encoded token, which needs no escaping. */
-  public static final String TARGET_PREFIX = "/v1/wait?token=";
+  /**
+   * Takes a GET with {@link #TOKEN_QUERY}, or a POST with one token on each line. The response to a
+   * POST has a {@linkplain #formatLine line} for each token.
+   */
+  public static final String PATH = "/v1/wait";
 
-  /** May follow the token, with the milliseconds for which the caller has had that token. */
-  public static final String TOKEN_AGE_PREFIX = "&token_age_ms=";
+  /** Precedes the encoded token of a GET, which needs no escaping. */
+  public static final String TOKEN_QUERY = "?token=";
+
+  /** The largest body of a POST. */
+  public static final int MAX_BATCH_BYTES = 256 << 10;
 
   /** The response header with {@link #epoch}. */
   public static final String EPOCH_HEADER = "Crosscut-Epoch";
@@ -40,7 +46,7 @@ public record WaitResult(State state, long epoch, boolean flagged, String detail
     UNPROVEN(412),
     /** See {@link NotSavedException.Reason#HISTORY_BREAK}. */
     HISTORY_BREAK(409),
-    /** The token is corrupt, or this backup does not cover its cluster or timeline. */
+    /** The token is corrupt or empty, or this backup does not cover its cluster or timeline. */
     INVALID(422);
 
     private final int httpStatus;
@@ -68,5 +74,19 @@ public record WaitResult(State state, long epoch, boolean flagged, String detail
    */
   public WaitResult(State state, String detail) {
     this(state, 0, false, detail);
+  }
+
+  /** {@return the state, the epoch, the flag and the detail, separated by spaces} */
+  public String formatLine() {
+    return state + " " + epoch + " " + flagged + " " + detail.replaceAll("\\R", " ");
+  }
+
+  static WaitResult parseLine(String line) {
+    String[] fields = line.split(" ", 4);
+    return new WaitResult(
+        State.valueOf(fields[0].toUpperCase(Locale.ROOT)),
+        Long.parseLong(fields[1]),
+        Boolean.parseBoolean(fields[2]),
+        fields[3]);
   }
 }

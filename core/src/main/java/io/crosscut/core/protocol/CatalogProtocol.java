@@ -72,6 +72,35 @@ public sealed interface CatalogProtocol extends Message {
   record ReadFrames(SequenceId sequence, long epoch, FrameSetId set, int firstIndex, int count)
       implements Query {}
 
+  /** Answered by {@link Verdicts}, for cut {@code epoch} of a generation. */
+  record CheckProofs(SequenceId sequence, long epoch, List<Proof> proofs) implements Query {}
+
+  /** Names the writes of a source up to {@code position}, as a causal token does. */
+  record Proof(long runId, long position, long fingerprint) {}
+
+  /** Whether a cut has the writes of a {@link Proof}; the most conclusive first. */
+  enum Verdict {
+    /** The cut's history has another fingerprint or run there, or ends before. */
+    ABSENT,
+    /** The cut's history has the fingerprint. */
+    MATCHES,
+    /** The fingerprint is gone, but the proof's run wrote that position of the cut's history. */
+    IN_RUN,
+    UNKNOWN;
+
+    public Verdict getStronger(Verdict other) {
+      return compareTo(other) <= 0 ? this : other;
+    }
+  }
+
+  /**
+   * The answer to {@link CheckProofs}.
+   *
+   * @param chain the hash of the node's history of the source up to the cut
+   * @param verdicts one for each proof; none if the node does not hold the cut
+   */
+  record Verdicts(long chain, List<Verdict> verdicts) implements Answer {}
+
   /**
    * One standby's view of the cluster.
    *

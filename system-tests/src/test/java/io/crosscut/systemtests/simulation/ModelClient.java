@@ -37,6 +37,7 @@ final class ModelClient {
   private final CausalContext context;
   private final Map<Lineage, Write> newestSeenWrites = new LinkedHashMap<>();
   private long requestCount;
+  private boolean sawBreak;
 
   /** {@code services} returns the latest run of the service with a name. */
   ModelClient(
@@ -136,7 +137,16 @@ final class ModelClient {
     HybridTimestamp token = context.getTimestamp();
     simulation.schedule(
         random.nextLong(MAX_LATENCY_NANOS),
-        () -> service.submitWrite(write, token, createCallback(continuation)));
+        () ->
+            service.submitWrite(
+                write,
+                token,
+                createCallback(
+                    () -> {
+                      write.clientToken = context.exportToken();
+                      write.clientSawBreak = sawBreak;
+                      continuation.run();
+                    })));
   }
 
   private Consumer<ModelService.Response> createCallback(Runnable continuation) {
@@ -144,7 +154,9 @@ final class ModelClient {
         simulation.schedule(
             random.nextLong(MAX_LATENCY_NANOS),
             () -> {
-              context.observeTimestamp(response.clock());
+              context.observeRuns(response.proof().source(), response.runs());
+              context.observeReply(response.clock(), response.proof());
+              sawBreak |= response.followsBreak();
               if (response.write() != null) {
                 newestSeenWrites.merge(
                     response.write().lineage, response.write(), ModelClient::selectNewerWrite);

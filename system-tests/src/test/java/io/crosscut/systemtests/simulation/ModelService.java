@@ -1,8 +1,8 @@
 package io.crosscut.systemtests.simulation;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.LogRun;
+import io.crosscut.client.WriteProof;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.platform.Platform;
@@ -31,15 +31,17 @@ import java.util.function.Consumer;
  */
 final class ModelService {
   /** A write's acknowledgement or a read's result; {@code write} is null for an empty stream. */
-  record Response(Write write, HybridTimestamp clock) {}
+  record Response(
+      Write write,
+      WriteProof proof,
+      HybridTimestamp clock,
+      List<LogRun> runs,
+      boolean followsBreak) {}
 
   private record PendingWrite(Write write, Consumer<Response> callback) {}
 
-  /** What docs/guarantees.md assumes. Simulated hosts return sooner, so only waits are delayed. */
-  private static final long MIN_DISK_REPLACEMENT_NANOS = SECONDS.toNanos(2);
-
   private final Simulation simulation;
-  private final long earliestWaitNanos;
+  private final long connectionIdBase;
   private final Platform platform;
   private final ExpectedSource history;
   private final Worker commitThread;
@@ -64,8 +66,7 @@ final class ModelService {
     this.simulation = simulation;
     this.platform = platform;
     this.history = history;
-    earliestWaitNanos =
-        simulation.getNowNanos() + (history.mayHaveBreak() ? MIN_DISK_REPLACEMENT_NANOS : 0);
+    connectionIdBase = simulation.getRandom().nextLong();
     commitThread = platform.loop().createWorker("commit");
     standin = config.getStandin(history.name);
     blobs = new BlobFiles(platform.disk(), standin.dataDirectory());
@@ -99,7 +100,7 @@ final class ModelService {
 
   /** Drops the request if the service has stopped or is recovering. */
   void readStream(int streamIndex, Consumer<Response> callback) {
-    runIfReady(() -> callback.accept(new Response(newestWrites.get(streamIndex), log.readClock())));
+    runIfReady(() -> callback.accept(createResponse(newestWrites.get(streamIndex))));
   }
 
   /** Drops the request if the service has stopped or is recovering. */
@@ -211,13 +212,32 @@ final class ModelService {
           for (PendingWrite pending : committed) {
             Write write = pending.write();
             write.acknowledgedAtNanos = simulation.getNowNanos();
-            write.waitStartNanos = Math.max(write.acknowledgedAtNanos, earliestWaitNanos);
-            write.replyClock = log.readClock();
-            pending.callback().accept(new Response(write, write.replyClock));
+            Response response = createResponse(write);
+            write.replyProof = response.proof();
+            write.replyClock = response.clock();
+            pending.callback().accept(response);
           }
           committing = false;
           commitWrites();
         });
+  }
+
+  private Response createResponse(Write write) {
+    WriteProof proof = log.readProof();
+    HybridTimestamp clock = log.readClock();
+    // Clients reconnect every few epochs, so that their contexts have to merge proofs.
+    return new Response(
+        write,
+        new WriteProof(
+            proof.source(),
+            proof.runId(),
+            proof.position(),
+            proof.fingerprint(),
+            clock.epoch(),
+            connectionIdBase + clock.epoch() / 4),
+        clock,
+        log.listRuns(),
+        history.mayHaveBreak());
   }
 
   private void revealWrite(Write write) {

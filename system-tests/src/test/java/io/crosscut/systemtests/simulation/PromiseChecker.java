@@ -29,6 +29,8 @@ final class PromiseChecker {
   final BreakChecker breaks = new BreakChecker(expected);
   final SavedCuts savedCuts;
 
+  final Map<Integer, List<StandbyConfig>> standbysByGroup = new TreeMap<>();
+
   /** The cuts whose hold the catalog has confirmed, and whose release nobody has requested. */
   final Set<Long> heldEpochs = new TreeSet<>();
 
@@ -57,6 +59,7 @@ final class PromiseChecker {
   void addGroup(List<StandbyConfig> standbys) {
     GroupImage group = new GroupImage(simulation, standbys, expected);
     groups.put(standbys.getFirst().getGroup(), group);
+    standbysByGroup.put(standbys.getFirst().getGroup(), standbys);
     standbys.forEach(
         standby ->
             simulation
@@ -153,7 +156,6 @@ final class PromiseChecker {
           watermark.savedEpochs().subtract(saved.savedEpochs()).isEmpty(),
           "rule 16: cut %d was announced, but a promotion has dropped it",
           watermark.epoch());
-      new TokenChecker(simulation, expected, savedCuts).checkReading(reading, readerNanos);
       maxLossWindowNanos = getMaxLossWindowNanos();
       announced = announced.getMaximum(watermark);
     }

@@ -1,56 +1,195 @@
 package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.audit.SavedHistory;
-import io.crosscut.audit.wait.TokenRules;
+import io.crosscut.audit.wait.TokenEvaluator;
+import io.crosscut.catalog.ProofReader;
+import io.crosscut.catalog.StandbyClient;
 import io.crosscut.catalog.WatermarkReader;
 import io.crosscut.client.CausalToken;
+import io.crosscut.client.CausalToken.Coverage;
+import io.crosscut.client.WriteProof;
 import io.crosscut.client.wait.WaitResult;
+import io.crosscut.client.wait.WaitResult.State;
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.topology.Topology;
-import io.crosscut.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
-/** Checks that the rules of {@code crosscut wait} confirm no write that the saved cuts lack. */
-record TokenChecker(Simulation simulation, ExpectedBackup expected, SavedCuts savedCuts) {
-  /** Evaluates the oldest missing write of each lineage against a confirmed {@code reading}. */
-  void checkReading(WatermarkReader.Reading reading, long readerNanos) {
+/**
+ * Evaluates tokens as {@code crosscut wait} does, against the running standbys. No token is
+ * confirmed by a cut that lacks one of its writes, and without a loss none is reported as broken.
+ */
+final class TokenChecker {
+  /**
+   * A token, and the writes that it names.
+   *
+   * @param isTwin the token also names a write that a memory snapshot made in the same run
+   */
+  private record Sample(CausalToken token, List<Write> writes, boolean isTwin) {}
+
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+  private final Platform platform;
+  private final PromiseChecker checker;
+  private final ClusterConfig config;
+  private final Map<Integer, List<StandbyClient>> nodesByGroup = new HashMap<>();
+  private final ProofReader reader = new ProofReader(this::getNodes);
+  private long nextCheckNanos;
+
+  TokenChecker(Platform platform, PromiseChecker checker, ClusterConfig config) {
+    this.platform = platform;
+    this.checker = checker;
+    this.config = config;
+    nextCheckNanos = platform.clock().getMonotonicNanos();
+  }
+
+  void checkReading(WatermarkReader.Reading reading) {
+    if (!reading.confirmed() || platform.clock().getMonotonicNanos() - nextCheckNanos < 0) {
+      return;
+    }
+    nextCheckNanos = platform.clock().getMonotonicNanos() + INTERVAL_NANOS;
     SavedHistory history =
         new SavedHistory(
             reading.watermark(),
             reading.reports().stream()
                 .map(
                     report ->
-                        expected.getTopology(
+                        checker.expected.getTopology(
                             report.storage().topologyTimeline(), report.storage().topologyEpoch()))
                 .reduce(Topology.NONE, Topology::getNewest),
-            reading.computeProvenAgeNanos(readerNanos).stream()
-                .map(ageNanos -> simulation.getNowNanos() - ageNanos)
-                .findFirst());
-    for (ExpectedSource source : expected.getSources()) {
+            reading.getRetention());
+    List<Sample> samples = listSamples(history);
+    List<CompletableFuture<WaitResult>> results =
+        TokenEvaluator.evaluateTokens(
+            samples.stream().map(Sample::token).toList(), history, reader);
+    for (int index = 0; index < samples.size(); index++) {
+      Sample sample = samples.get(index);
+      CompletableFuture<WaitResult> result = results.get(index);
+      // The check runs in a task of its own, because the future would swallow its exception.
+      var _ =
+          result.whenComplete(
+              (_, _) -> platform.loop().execute(() -> checkResult(sample, result.join())));
+    }
+  }
+
+  /**
+   * Returns the oldest and the newest missing write of each lineage, and one random write with the
+   * writes of clones that it depends on.
+   */
+  private List<Sample> listSamples(SavedHistory history) {
+    List<Sample> samples = new ArrayList<>();
+    List<ExpectedSource> sources = List.copyOf(checker.expected.getSources());
+    for (ExpectedSource source : sources) {
       Lineage.Prefix saved =
-          savedCuts.getContent(history.findNewestEpoch(source.timeline)).get(source);
+          checker.savedCuts.getContent(history.findNewestEpoch(source.timeline)).get(source);
       for (Lineage lineage = source.firstLineage;
           saved != null && lineage != null;
           lineage = lineage.successor) {
         saved
             .findOldestMissingWrite(lineage)
-            .ifPresent(write -> checkWrite(source, write, history));
+            .ifPresent(write -> addSamples(samples, source, write));
+        if (!lineage.writes.isEmpty() && !saved.contains(lineage.writes.getLast())) {
+          addSamples(samples, source, lineage.writes.getLast());
+        }
       }
+    }
+    ExpectedSource source = sources.get(platform.random().nextInt(sources.size()));
+    List<Write> writes = source.getLineage().writes;
+    if (!writes.isEmpty()) {
+      int range = platform.random().nextBoolean() ? writes.size() : Math.min(writes.size(), 100);
+      Write write = writes.get(writes.size() - 1 - platform.random().nextInt(range));
+      addSamples(samples, source, write);
+      for (Write dependency : write.dependencies) {
+        ExpectedSource other = checker.expected.getSource(source.timeline, dependency.source);
+        if (write.logIndex >= source.firstLineage.restoredCount
+            && other.isWrittenByClone(dependency)) {
+          addSamples(samples, other, dependency);
+        }
+      }
+    }
+    return samples;
+  }
+
+  private static void addSamples(List<Sample> samples, ExpectedSource source, Write write) {
+    WriteProof proof = write.replyProof;
+    if (proof == null || write.logIndex < source.firstLineage.restoredCount) {
+      return;
+    }
+    WriteProof twin =
+        new WriteProof(
+            proof.source(),
+            proof.runId(),
+            proof.position(),
+            proof.fingerprint() ^ 1,
+            proof.epoch(),
+            proof.connectionId() + 1);
+    samples.add(createSample(source, write, Coverage.EXACT, List.of(proof)));
+    samples.add(createSample(source, write, Coverage.BY_RUN, List.of(proof)));
+    samples.add(createSample(source, write, Coverage.EXACT, List.of(proof, twin)));
+    if (write.clientToken != null) {
+      samples.add(
+          new Sample(
+              CausalToken.parse(write.clientToken),
+              Stream.concat(Stream.of(write), write.dependencies.stream()).toList(),
+              false));
     }
   }
 
-  private static void checkWrite(ExpectedSource source, Write missing, SavedHistory history) {
-    WaitResult result =
-        TokenRules.evaluateToken(
-            new CausalToken(new UUID(0, 0), source.timeline, missing.replyClock),
-            missing.waitStartNanos,
-            history);
-    requireTrue(
-        result.state() != WaitResult.State.SAVED,
-        "wait: cut %d lacks %s, but confirms its token of epoch %d",
-        result.epoch(),
-        missing,
-        missing.replyClock.epoch());
+  private static Sample createSample(
+      ExpectedSource source, Write write, Coverage coverage, List<WriteProof> proofs) {
+    return new Sample(
+        new CausalToken(new UUID(0, 0), source.timeline, write.replyClock, coverage, proofs),
+        List.of(write),
+        proofs.size() > 1);
+  }
+
+  private void checkResult(Sample sample, WaitResult result) {
+    int timeline = sample.token().timeline();
+    if (result.state() == State.SAVED) {
+      requireTrue(!sample.isTwin(), "wait: cut %d confirms another fingerprint", result.epoch());
+      for (Write write : sample.writes()) {
+        requireTrue(
+            checker
+                .savedCuts
+                .getContent(result.epoch())
+                .get(checker.expected.getSource(timeline, write.source))
+                .contains(write),
+            "wait: cut %d lacks %s, but confirms its token of epoch %d",
+            result.epoch(),
+            write,
+            sample.token().timestamp().epoch());
+      }
+    } else if (!sample.isTwin()
+        && !sample.writes().getFirst().clientSawBreak
+        && sample.writes().getFirst().lineage.breakCount == 0
+        && checker.expected.getSources().stream().noneMatch(ExpectedSource::mayHaveBreak)) {
+      requireTrue(
+          result.state() != State.HISTORY_BREAK
+              && (result.state() != State.UNPROVEN
+                  || sample.token().coverage() == Coverage.EXACT
+                  || checker.expected.getRetention().floorEpoch() >= result.epoch()),
+          "wait: no write is lost, but the token of %s is refused: %s",
+          sample.writes().getFirst(),
+          result.detail());
+    }
+  }
+
+  private List<StandbyClient> getNodes(int group) {
+    return nodesByGroup.computeIfAbsent(
+        group,
+        _ ->
+            new WatermarkReader(
+                    platform, Hello.createOperator(config), checker.standbysByGroup.get(group))
+                .getNodes());
   }
 }

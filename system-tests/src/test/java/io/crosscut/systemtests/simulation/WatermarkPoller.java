@@ -18,6 +18,7 @@ final class WatermarkPoller {
   private final Platform platform;
   private final PromiseChecker checker;
   private final WatermarkReader reader;
+  private final TokenChecker tokenChecker;
   private final Consumer<WatermarkReader.Reading> listener;
 
   WatermarkPoller(
@@ -29,6 +30,7 @@ final class WatermarkPoller {
     this.checker = checker;
     this.listener = listener;
     reader = new WatermarkReader(platform, config);
+    tokenChecker = new TokenChecker(platform, checker, config);
   }
 
   void readWatermark() {
@@ -47,6 +49,7 @@ final class WatermarkPoller {
                               if (reading != null) {
                                 checker.checkReading(
                                     reading, announced, platform.clock().getMonotonicNanos());
+                                tokenChecker.checkReading(reading);
                                 listener.accept(reading);
                               } else if (!(failure.getCause() instanceof IOException)) {
                                 throw new AssertionError("the reader failed: " + failure, failure);

@@ -1,6 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.WriteProof;
 import java.util.Arrays;
 import java.util.List;
 
@@ -29,8 +30,13 @@ final class Write {
    */
   HybridTimestamp replyClock;
 
-  /** The earliest time at which a client can wait for {@link #replyClock}. */
-  long waitStartNanos;
+  WriteProof replyProof;
+
+  /** What the client's context exported after the reply; null if that has not arrived. */
+  String clientToken;
+
+  /** Whether that context had a reply of a clone, or of a service that had lost writes. */
+  boolean clientSawBreak;
 
   Write(String source, int streamIndex, byte[] mutations, List<Write> dependencies) {
     this.source = source;

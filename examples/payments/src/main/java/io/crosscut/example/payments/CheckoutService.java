@@ -22,29 +22,27 @@ final class CheckoutService implements PaymentService {
   private static final Duration PAYOUT_TIMEOUT = Duration.ofMinutes(2);
 
   private final HttpClient http = HttpClient.newHttpClient();
-  private final StandinClient services;
   private final URI payoutUri;
 
-  CheckoutService(StandinClient services, URI payoutUri) {
-    this.services = services;
+  CheckoutService(URI payoutUri) {
     this.payoutUri = payoutUri;
   }
 
   @Override
-  public Response processPayment(Payment payment) throws IOException, InterruptedException {
+  public Response processPayment(Payment payment, StandinClient services)
+      throws IOException, InterruptedException {
     // Waiting for the acknowledgement is what orders the receipt before the rows in every cut.
     services.getObjectStore().put(payment.formatReceiptKey(), payment.toJson()).join();
-    if (!insertLedgerRows(payment).equals(payment)) {
+    if (!insertLedgerRows(payment, services.getDatabase()).equals(payment)) {
       return new Response(HTTP_CONFLICT, "id " + payment.id() + " belongs to a different payment");
     }
-    return requestPayout(payment);
+    return requestPayout(payment, services.getCausalContext());
   }
 
   /**
    * Returns the payment that the ledger has under this id, which may be from an earlier request.
    */
-  private Payment insertLedgerRows(Payment payment) {
-    DatabaseClient database = services.getDatabase();
+  private static Payment insertLedgerRows(Payment payment, DatabaseClient database) {
     List<Row> rows =
         Stream.of("debit/" + payment.id(), "credit/" + payment.id())
             .map(key -> new Row(database.getShard(key), key, payment.toJson()))
@@ -62,8 +60,8 @@ final class CheckoutService implements PaymentService {
   }
 
   /** The client side of an HTTP hop: exports the causal token, and imports the one in the reply. */
-  private Response requestPayout(Payment payment) throws IOException, InterruptedException {
-    CausalContext context = services.getCausalContext();
+  private Response requestPayout(Payment payment, CausalContext context)
+      throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(payoutUri)
             .header(PaymentEndpoint.TOKEN_HEADER, context.exportToken())

@@ -39,12 +39,12 @@ public final class PaymentApplication {
     StandinClient services = cluster.createServiceClient();
     PaymentService service =
         isPayout
-            ? new PayoutService(services, cluster.createSavedCutClient())
-            : new CheckoutService(services, URI.create(arguments[3]));
+            ? new PayoutService(cluster.createSavedCutClient())
+            : new CheckoutService(URI.create(arguments[3]));
     int port = Integer.parseInt(arguments[2]);
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
-    server.createContext("/", new PaymentEndpoint(services.getCausalContext(), service));
+    server.createContext("/", new PaymentEndpoint(services, service));
     server.setExecutor(Executors.newFixedThreadPool(THREAD_COUNT));
     server.start();
     return server;

@@ -3,45 +3,49 @@ package io.crosscut.example.payments;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.net.HttpURLConnection.HTTP_GONE;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
-import io.crosscut.client.CausalContext;
+import io.crosscut.client.EndedTimelineException;
+import io.crosscut.standinclient.StandinClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import tools.jackson.core.JacksonException;
 
 /**
- * The server side of an HTTP hop: imports the request's causal token, and exports one in the reply.
+ * The server side of an HTTP hop: imports the request's causal token into a new scope, and exports
+ * the scope's token in the reply.
  */
 final class PaymentEndpoint implements HttpHandler {
   static final String TOKEN_HEADER = "Crosscut-Token";
   private static final int MAX_BODY_BYTES = 4096;
 
-  private final CausalContext context;
+  private final StandinClient services;
   private final PaymentService service;
 
-  PaymentEndpoint(CausalContext context, PaymentService service) {
-    this.context = context;
+  PaymentEndpoint(StandinClient services, PaymentService service) {
+    this.services = services;
     this.service = service;
   }
 
   @Override
   public void handle(HttpExchange exchange) throws IOException {
     try (exchange) {
-      Response response = processRequest(exchange);
+      StandinClient scope = services.createScope();
+      Response response = processRequest(exchange, scope);
       byte[] body = (response.message() + "\n").getBytes(UTF_8);
       // A failure carries the token too, because it can reveal a write.
-      exchange.getResponseHeaders().set(TOKEN_HEADER, context.exportToken());
+      exchange.getResponseHeaders().set(TOKEN_HEADER, scope.getCausalContext().exportToken());
       exchange.sendResponseHeaders(response.statusCode(), body.length);
       exchange.getResponseBody().write(body);
     }
   }
 
-  private Response processRequest(HttpExchange exchange) throws IOException {
+  private Response processRequest(HttpExchange exchange, StandinClient scope) throws IOException {
     if (!exchange.getRequestMethod().equals("POST")) {
       return new Response(HTTP_BAD_METHOD, "use POST");
     }
@@ -49,12 +53,15 @@ final class PaymentEndpoint implements HttpHandler {
     if (body.length > MAX_BODY_BYTES) {
       return new Response(HTTP_ENTITY_TOO_LARGE, "the body exceeds " + MAX_BODY_BYTES + " bytes");
     }
+    List<String> tokens = exchange.getRequestHeaders().getOrDefault(TOKEN_HEADER, List.of());
+    if (tokens.isEmpty() && service.requiresToken()) {
+      return new Response(HTTP_BAD_REQUEST, "send the causal token in " + TOKEN_HEADER);
+    }
     try {
-      exchange
-          .getRequestHeaders()
-          .getOrDefault(TOKEN_HEADER, List.of())
-          .forEach(context::importToken);
-      return service.processPayment(Payment.parseJson(body));
+      tokens.forEach(scope.getCausalContext()::importToken);
+      return service.processPayment(Payment.parseJson(body), scope);
+    } catch (EndedTimelineException e) {
+      return new Response(HTTP_GONE, "this request did nothing: " + e.getMessage());
     } catch (JacksonException | IllegalArgumentException e) {
       return new Response(HTTP_BAD_REQUEST, "invalid request: " + e.getMessage());
     } catch (CompletionException | IOException e) {

@@ -16,21 +16,25 @@ import java.time.Duration;
 final class PayoutService implements PaymentService {
   private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(30);
 
-  private final StandinClient services;
   private final SavedCutClient backup;
   private final SimulatedBank bank = new SimulatedBank();
 
-  PayoutService(StandinClient services, SavedCutClient backup) {
-    this.services = services;
+  PayoutService(SavedCutClient backup) {
     this.backup = backup;
   }
 
   @Override
-  public Response processPayment(Payment payment) throws InterruptedException {
+  public boolean requiresToken() {
+    return true;
+  }
+
+  @Override
+  public Response processPayment(Payment payment, StandinClient services)
+      throws InterruptedException {
     // A retry publishes again, so consumers deduplicate by the payment's id.
     services.getQueue().publish("settlement", payment.merchant(), payment.toJson()).join();
     try {
-      // The token covers the message and, through the imported token, the receipt and the rows.
+      // The token names the message and, through the imported token, the receipt and the rows.
       SavedCut cut = backup.awaitSaved(services.getCausalContext().exportToken(), SAVE_TIMEOUT);
       bank.transferMoney(payment);
       return new Response(HTTP_OK, payment.id() + " is paid out, and saved in cut " + cut.epoch());

@@ -1,0 +1,178 @@
+package io.crosscut.systemtests;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosscut.client.CausalToken;
+import io.crosscut.client.CausalToken.Coverage;
+import io.crosscut.client.wait.NotSavedException;
+import io.crosscut.client.wait.NotSavedException.Reason;
+import io.crosscut.client.wait.SavedCut;
+import io.crosscut.client.wait.SavedCutClient;
+import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.config.NodeConfig.StandinConfig;
+import io.crosscut.core.system.SystemDisk;
+import io.crosscut.core.tls.TlsDirectory;
+import io.crosscut.standinclient.StandinClient;
+import io.crosscut.standins.ServiceDirectories;
+import io.crosscut.supervisor.ClusterReadiness;
+import io.crosscut.supervisor.LocalNode;
+import io.crosscut.testkit.local.LocalCluster;
+import io.crosscut.testkit.local.Workspace;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Waits for tokens on real processes, while the database loses writes and nobody notices. */
+@Timeout(value = 10, unit = MINUTES)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class WaitTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  private Path directory;
+  private Workspace workspace;
+  private LocalCluster cluster;
+  private ClusterConfig config;
+  private StandinConfig database;
+  private SavedCutClient backup;
+
+  @BeforeAll
+  void startCluster(@TempDir Path temporaryDirectory) throws Exception {
+    directory = temporaryDirectory;
+    workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
+    cluster = workspace.createCluster(SampleData.PLAN, true);
+    config = cluster.getConfig();
+    database =
+        config.standins().stream()
+            .filter(standin -> standin.service().equals("database"))
+            .findFirst()
+            .orElseThrow();
+    ClusterReadiness.startAndAwait(cluster, listNodes().toList());
+    backup =
+        new SavedCutClient(
+            config.clusterId(),
+            config.standbys().stream()
+                .map(standby -> String.valueOf(standby.waitAddress()))
+                .toList(),
+            new TlsDirectory(config.getTlsDirectory()).getTrustFile());
+  }
+
+  @AfterAll
+  void stopCluster() throws Exception {
+    workspace.close();
+  }
+
+  @Test
+  void confirmsNoTokenThatNamesAWriteOfAnUnnoticedRollback() throws Exception {
+    try (StandinClient writer = createClient();
+        StandinClient reader = createClient();
+        StandinClient importer = createClient()) {
+      String savedToken = writeRow(writer.createScope(), "saved", 1);
+      backup.awaitSaved(savedToken, TIMEOUT);
+
+      // Without its agent, no evidence of the lost write leaves the host.
+      List<LocalNode> agent =
+          listNodesNamed(config.findAgentOf(database.name()).orElseThrow().name());
+      List<LocalNode> service = listNodesNamed(database.name());
+      cluster.killNodes(agent);
+      cluster.killNodes(service);
+      Path oldDisk = directory.resolve("old-disk");
+      copyDirectory(database.dataDirectory(), oldDisk);
+      cluster.startNodes(service);
+      String lostToken = writeRow(writer, "lost", 1);
+      assertThat(reader.getDatabase().get("lost").join()).isPresent();
+      cluster.killNodes(service);
+      new SystemDisk().deleteRecursively(database.dataDirectory());
+      Files.move(oldDisk, database.dataDirectory());
+      deleteControlBlock();
+      cluster.startNodes(service);
+      String laterToken = writeRow(writer, "at-a-higher-position", 10_000);
+      importer.getCausalContext().importToken(lostToken);
+      String importerToken = writeRow(importer, "after-the-import", 1);
+      cluster.startNodes(agent);
+
+      assertThat(backup.awaitSaved(writeRow(writer.createScope(), "new", 1), TIMEOUT).flagged())
+          .isFalse();
+      backup.awaitSaved(savedToken, TIMEOUT);
+      for (String token :
+          List.of(lostToken, laterToken, importerToken, reader.getCausalContext().exportToken())) {
+        assertThatThrownBy(() -> backup.awaitSaved(token, TIMEOUT))
+            .isInstanceOfSatisfying(
+                NotSavedException.class,
+                failure -> assertThat(failure.getReason()).isEqualTo(Reason.HISTORY_BREAK))
+            .hasMessageContaining("lacks the token's writes");
+      }
+    }
+  }
+
+  @Test
+  void confirmsManyConcurrentScopesWithOneProofEach() {
+    try (StandinClient client = createClient()) {
+      List<CompletableFuture<SavedCut>> waits =
+          IntStream.range(0, 3_000)
+              .mapToObj(index -> startPayment(client.createScope(), index))
+              .toList();
+
+      waits.forEach(CompletableFuture::join);
+    }
+  }
+
+  private CompletableFuture<SavedCut> startPayment(StandinClient scope, int index) {
+    return scope
+        .getDatabase()
+        .put("payment-" + index, new byte[1])
+        .thenCompose(
+            _ -> {
+              String token = scope.getCausalContext().exportToken();
+              assertThat(CausalToken.parse(token).coverage()).isEqualTo(Coverage.EXACT);
+              assertThat(CausalToken.parse(token).proofs()).hasSize(1);
+              return backup.awaitSavedAsync(token, TIMEOUT);
+            });
+  }
+
+  private StandinClient createClient() {
+    return new StandinClient(ServiceDirectories.fromConfig(config), TIMEOUT);
+  }
+
+  private static String writeRow(StandinClient client, String key, int byteCount) {
+    client.getDatabase().put(key, new byte[byteCount]).join();
+    return client.getCausalContext().exportToken();
+  }
+
+  private Stream<LocalNode> listNodes() {
+    return cluster.listNodes().stream().filter(node -> node.instance() == 0);
+  }
+
+  private List<LocalNode> listNodesNamed(String name) {
+    return listNodes().filter(node -> node.name().equals(name)).toList();
+  }
+
+  /** A reboot does that. */
+  private void deleteControlBlock() throws IOException {
+    for (String name : new SystemDisk().listNames(config.getControlDirectory())) {
+      if (name.startsWith(database.name() + ".")) {
+        Files.delete(config.getControlDirectory().resolve(name));
+      }
+    }
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+}
