@@ -1,30 +1,35 @@
 package io.crosscut.agent;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.core.PrivateFiles;
 import io.crosscut.core.config.ClusterConfig;
-import io.crosscut.core.platform.EventLoop;
+import io.crosscut.core.platform.Clock;
+import io.crosscut.core.platform.Disk;
+import io.crosscut.core.platform.Platform;
+import io.crosscut.core.storage.AtomicFiles;
+import io.crosscut.core.storage.FileFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Lets a spare end an active agent process that hangs, so that its lock is released. The active
- * process counts heartbeats in a shared file. Killing is the only safe fence: a paused process
- * could otherwise resume in the middle of appending to the marker journal.
+ * process counts heartbeats in a file of the control directory, and names itself and that file in
+ * its data directory, which outlasts the deletion of the other. Killing is the only safe fence: a
+ * paused process could otherwise resume in the middle of appending to the marker journal.
  */
 public final class AgentWatchdog {
   private static final Logger LOGGER = LoggerFactory.getLogger(AgentWatchdog.class);
@@ -44,60 +49,96 @@ public final class AgentWatchdog {
 
   private static final int STATE_FIELD_INDEX = 0;
   private static final int START_TICKS_FIELD_INDEX = 19;
-  private static final VarHandle FIELD = JAVA_LONG.varHandle();
-  private static final long HEARTBEAT_OFFSET = 0;
-  private static final long PID_OFFSET = Long.BYTES;
-  private static final long START_TIME_OFFSET = 2L * Long.BYTES;
-  private static final long FILE_BYTES = 3L * Long.BYTES;
+  private static final FileFormat FORMAT = new FileFormat("XACT", 1);
+  private static final String FILE_NAME = "active-process";
 
-  private final MemorySegment fields;
+  /** The boot id and the start time tell the agent from a later process with the same id. */
+  record ActiveProcess(UUID bootId, long pid, long startTicks, String heartbeatFile) {
+    Optional<ProcessHandle> findProcess() {
+      return ProcessHandle.of(pid)
+          .filter(_ -> readStartTicks(pid).equals(OptionalLong.of(startTicks)));
+    }
+  }
 
-  private boolean identityPublished;
+  private final Platform platform;
+  private final Path dataDirectory;
+  private final Path ownHeartbeatFile;
+
+  /** Differs from {@link #ownHeartbeatFile} after an edit of {@code control_directory}. */
+  private Path watchedHeartbeatFile;
+
+  private long sentHeartbeatCount;
   private long lastHeartbeat;
   private int missedHeartbeatCount;
   private int blockedCount;
 
-  public AgentWatchdog(ClusterConfig config, String agentName) throws IOException {
-    fields = mapFile(config, agentName);
+  public AgentWatchdog(Platform platform, ClusterConfig config, String agentName) {
+    this.platform = platform;
+    dataDirectory = config.getAgent(agentName).dataDirectory();
+    ownHeartbeatFile =
+        config.getControlDirectory().resolve(agentName + ".heartbeat").toAbsolutePath();
+    watchedHeartbeatFile = ownHeartbeatFile;
   }
 
-  /**
-   * Sends heartbeats from {@code loop} while {@code agent} is active, and watches them until then.
-   */
-  public void start(EventLoop loop, Agent agent) {
-    loop.scheduleRepeatedly(INTERVAL_NANOS, () -> runInterval(agent.isActive()));
+  /** Sends heartbeats while {@code agent} is active, and watches them until then. */
+  public void start(Agent agent) {
+    platform
+        .loop()
+        .scheduleRepeatedly(
+            INTERVAL_NANOS,
+            () -> {
+              if (agent.isActive()) {
+                sendHeartbeat();
+              } else {
+                watchHeartbeat();
+              }
+            });
   }
 
   /** Returns the process that is running the agent as the active one, if there is one. */
-  public static Optional<ProcessHandle> findActiveProcess(ClusterConfig config, String agentName)
-      throws IOException {
-    return findProcess(mapFile(config, agentName));
+  public static Optional<ProcessHandle> findActiveProcess(
+      Disk disk, Clock clock, Path dataDirectory) {
+    return readActiveProcess(disk, clock, dataDirectory).flatMap(ActiveProcess::findProcess);
   }
 
-  private static MemorySegment mapFile(ClusterConfig config, String agentName) throws IOException {
-    Path file =
-        PrivateFiles.createDirectories(config.getControlDirectory())
-            .resolve(agentName + ".heartbeat");
-    try (FileChannel channel =
-        FileChannel.open(
-            file, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.CREATE)) {
-      return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, Arena.ofAuto());
+  private static Optional<ActiveProcess> readActiveProcess(
+      Disk disk, Clock clock, Path dataDirectory) {
+    try {
+      return AtomicFiles.readValue(
+              disk, dataDirectory.resolve(FILE_NAME), FORMAT, ActiveProcess.class)
+          .filter(active -> active.bootId.equals(clock.getBootId()));
+    } catch (IOException damaged) {
+      return Optional.empty();
     }
   }
 
-  private void runInterval(boolean active) {
-    if (active) {
-      sendHeartbeat();
-      return;
-    }
-    long heartbeat = (long) FIELD.getVolatile(fields, HEARTBEAT_OFFSET);
+  private void watchHeartbeat() {
+    long heartbeat = readHeartbeat();
     missedHeartbeatCount = heartbeat == lastHeartbeat ? missedHeartbeatCount + 1 : 0;
     lastHeartbeat = heartbeat;
     if (missedHeartbeatCount > MAX_MISSED_HEARTBEATS - MIN_BLOCKED_COUNT) {
-      findProcess(fields).ifPresentOrElse(this::killIfHung, () -> missedHeartbeatCount = 0);
+      Optional<ActiveProcess> active =
+          readActiveProcess(platform.disk(), platform.clock(), dataDirectory);
+      active.ifPresent(process -> watchedHeartbeatFile = Path.of(process.heartbeatFile));
+      active
+          .flatMap(ActiveProcess::findProcess)
+          .ifPresentOrElse(this::killIfHung, () -> missedHeartbeatCount = 0);
     } else {
       blockedCount = 0;
     }
+  }
+
+  /** Returns 0 if the file is absent, as it stays if it is deleted while the process hangs. */
+  private long readHeartbeat() {
+    ByteBuffer heartbeat = ByteBuffer.allocate(Long.BYTES);
+    try (FileChannel channel = FileChannel.open(watchedHeartbeatFile)) {
+      channel.read(heartbeat, 0);
+    } catch (NoSuchFileException absent) {
+      return 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return heartbeat.getLong(0);
   }
 
   private void killIfHung(ProcessHandle process) {
@@ -110,22 +151,36 @@ public final class AgentWatchdog {
     }
   }
 
+  /** Opens the file by name each time, so that it returns after a deletion. */
   private void sendHeartbeat() {
-    if (!identityPublished) {
-      identityPublished = true;
-      FIELD.setVolatile(
-          fields, START_TIME_OFFSET, readStartTicks(ProcessHandle.current().pid()).orElseThrow());
-      FIELD.setVolatile(fields, PID_OFFSET, ProcessHandle.current().pid());
+    if (sentHeartbeatCount++ == 0) {
+      platform.loop().createWorker("watchdog").submit(this::writeActiveProcess, _ -> {});
     }
-    long _ = (long) FIELD.getAndAdd(fields, HEARTBEAT_OFFSET, 1L);
+    try {
+      if (!Files.exists(ownHeartbeatFile)) {
+        PrivateFiles.createDirectories(requireNonNull(ownHeartbeatFile.getParent()));
+      }
+      try (FileChannel channel =
+          FileChannel.open(ownHeartbeatFile, StandardOpenOption.WRITE, StandardOpenOption.CREATE)) {
+        channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, sentHeartbeatCount), 0);
+      }
+    } catch (NoSuchFileException deletedConcurrently) {
+      // The next heartbeat creates the directory again.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  /** The start time tells the agent from a later process with the same id. */
-  private static Optional<ProcessHandle> findProcess(MemorySegment fields) {
-    long pid = (long) FIELD.getVolatile(fields, PID_OFFSET);
-    long startTicks = (long) FIELD.getVolatile(fields, START_TIME_OFFSET);
-    return ProcessHandle.of(pid)
-        .filter(_ -> readStartTicks(pid).equals(OptionalLong.of(startTicks)));
+  private ActiveProcess writeActiveProcess() throws IOException {
+    long pid = ProcessHandle.current().pid();
+    ActiveProcess self =
+        new ActiveProcess(
+            platform.clock().getBootId(),
+            pid,
+            readStartTicks(pid).orElseThrow(),
+            ownHeartbeatFile.toString());
+    AtomicFiles.writeValue(platform.disk(), dataDirectory.resolve(FILE_NAME), FORMAT, self);
+    return self;
   }
 
   /**

@@ -25,14 +25,13 @@ final class AgentCommand extends NodeCommand {
     StandinSource source = StandinSource.open(config, config.getAgent(name).source(), clock, disk);
     // InetAddress would wait for DNS.
     String hostName = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
-    AgentWatchdog watchdog = new AgentWatchdog(config, name);
     return runEventLoop(
         clock,
         disk,
         monitor,
         platform -> {
           Agent agent = Agent.start(platform, config, name, hostName, source);
-          watchdog.start(platform.loop(), agent);
+          new AgentWatchdog(platform, config, name).start(agent);
           SpareWarmUp.scheduleWarmUp(platform.loop(), agent);
           monitor.observeAgent(platform.loop(), agent::createReport);
           new ConfigWatcher(

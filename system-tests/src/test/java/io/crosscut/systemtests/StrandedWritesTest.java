@@ -318,6 +318,7 @@ class StrandedWritesTest {
     Files.write(getFirstSegment(), oldLog);
     // With the newer synced position, the old segment would be a truncated one.
     Files.delete(getFirstSegment().resolveSibling("synced"));
+    Files.deleteIfExists(directory.resolve("data/db-0/placed-epoch"));
     Directories.deleteRecursively(directory.resolve("data/db-0/state"));
     servers.add(
         StandinServer.start(

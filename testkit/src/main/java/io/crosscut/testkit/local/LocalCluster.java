@@ -8,6 +8,7 @@ import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.config.Role;
 import io.crosscut.core.system.PortReservation;
+import io.crosscut.core.system.SystemClock;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.tls.CertificateAuthority;
 import io.crosscut.supervisor.Launcher;
@@ -17,7 +18,6 @@ import io.crosscut.testkit.emulation.EmulatedHost;
 import io.crosscut.testkit.stall.TimedControlBlocks;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -199,15 +199,12 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
     if (runningInstances.size() < 2) {
       return !runningInstances.isEmpty() && !runningInstances.contains(node);
     }
-    try {
-      Optional<ProcessHandle> activeProcess =
-          AgentWatchdog.findActiveProcess(getConfig(), node.name());
-      return activeProcess.isPresent()
-          ? !activeProcess.equals(findProcess(node))
-          : node.instance() > 0;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    Optional<ProcessHandle> activeProcess =
+        AgentWatchdog.findActiveProcess(
+            new SystemDisk(), new SystemClock(), getConfig().getAgent(node.name()).dataDirectory());
+    return activeProcess.isPresent()
+        ? !activeProcess.equals(findProcess(node))
+        : node.instance() > 0;
   }
 
   @Override
