@@ -229,6 +229,8 @@ final class FaultInjector {
                   : null;
           case HOLD -> operator.holdCut();
           case LEASE -> operator.leaseCut();
+          case RETENTION_EDIT -> operator.editRetention();
+          case BREAK_ACKNOWLEDGEMENT -> operator.acknowledgeBreaks();
           case OPERATOR_RESEED -> operator.reseedSource(source);
           case REPEATED_RESEED -> {
             simulation.schedule(
