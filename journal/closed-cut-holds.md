@@ -22,7 +22,8 @@ provisional hold fails on the second seed.
 | Derive a closed cut from the age evidence | Not built. The announcement samples are a 256th of the retention apart, and the cut could still be flagged |
 | Hold that cut provisionally when the floor passes it | Chosen |
 
-Each node computes the least `savedEpoch` in its sources' newest manifests, and other groups send theirs in `GroupProgress`.
+Each node computes the least `savedEpoch` in its sources' newest manifests, and other groups send theirs in `GroupProgress`,
+of which the second highest counts.
 A new leader that has no such value holds the preceding floor, which needed no hold and is therefore closed.
 
 The price is one more copy of the live data during an outage that outlasts the retention. Standbys that were sized without it can

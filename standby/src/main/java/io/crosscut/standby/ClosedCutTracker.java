@@ -1,13 +1,17 @@
 package io.crosscut.standby;
 
+import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.protocol.GroupProtocol.GroupProgress;
 import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.topology.Topology;
 import io.crosscut.standby.store.Holdings;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * On a catalog node, finds a lower bound on {@link HistoryBreak#lastClosedEpoch} of every break
@@ -34,13 +38,20 @@ final class ClosedCutTracker {
         || holdings.getWatermark().topologyVersion().isNewerThan(topology.getVersion())) {
       return closedEpoch;
     }
-    Map<Integer, Long> epochsByGroup = new HashMap<>();
+    Map<Integer, Long> epochsByGroup =
+        reports.stream()
+            .filter(
+                report ->
+                    report.timeline() == topology.timeline()
+                        && report.topologyEpoch() == topology.epoch())
+            .collect(
+                Collectors.groupingBy(
+                    GroupProgress::group,
+                    HashMap::new,
+                    Collectors.collectingAndThen(
+                        Collectors.toList(), ClosedCutTracker::findQuorumEpoch)));
+    // A leader that can commit is connected to a peer, to which it forwards each manifest.
     epochsByGroup.put(holdings.view().getGroup(), findClosedEpoch(holdings));
-    for (GroupProgress report : reports) {
-      if (report.timeline() == topology.timeline() && report.topologyEpoch() == topology.epoch()) {
-        epochsByGroup.merge(report.group(), report.closedEpoch(), Math::max);
-      }
-    }
     long leastEpoch =
         topology.sources().stream()
             .filter(source -> source.timeline() == topology.timeline())
@@ -49,6 +60,16 @@ final class ClosedCutTracker {
             .orElse(0);
     closedEpoch = Math.max(closedEpoch, leastEpoch);
     return closedEpoch;
+  }
+
+  /** An agent asks any two nodes of its group, so only what two nodes have counts. */
+  private static long findQuorumEpoch(List<GroupProgress> reports) {
+    return reports.stream()
+        .map(GroupProgress::closedEpoch)
+        .sorted(Comparator.reverseOrder())
+        .skip(ClusterConfig.QUORUM - 1)
+        .findFirst()
+        .orElse(0L);
   }
 
   /** Ignores a generation that the topology lacks, because a break may precede it. */
