@@ -37,6 +37,11 @@ public final class LeaseRenewer {
     grant = new LeaseGrant(grant.id(), epoch, Math.max(grant.floorLimit(), epoch), grant.purpose());
   }
 
+  /** Returns the epoch beyond which the lease keeps the floor from moving. */
+  public long getFloorLimit() {
+    return grant.floorLimit();
+  }
+
   /** Returns whether data that the lease covered has expired. Safe to call from any thread. */
   public boolean isLapsed() {
     return lapsed;

@@ -71,7 +71,7 @@ final class SimulatedOperator {
   Runnable holdCut(long epoch) {
     return keepCut(
         epoch,
-        system.checker.heldEpochs,
+        _ -> system.checker.heldEpochs,
         () -> getDecisions().holdCut(epoch),
         _ -> {
           system.checker.breaks.releasedEpochs.add(epoch);
@@ -97,7 +97,9 @@ final class SimulatedOperator {
   Runnable leaseCut(long epoch) {
     return keepCut(
         epoch,
-        system.checker.leasedEpochs,
+        // An automatic hold lets a lease start below the floor. Its cut must stay restorable.
+        lease ->
+            lease.getFloorLimit() > epoch ? system.checker.heldEpochs : system.checker.leasedEpochs,
         () -> getDecisions().acquireLease(epoch, "simulation"),
         LeaseRenewer::releaseLease);
   }
@@ -247,14 +249,14 @@ final class SimulatedOperator {
   /** Has {@code epoch} in {@code keptEpochs} from the grant until the request to release it. */
   private <T, R> Runnable keepCut(
       long epoch,
-      Set<Long> keptEpochs,
+      Function<T, Set<Long>> keptEpochs,
       Supplier<CompletableFuture<T>> acquisition,
       Function<T, CompletableFuture<R>> release) {
     CompletableFuture<T> granted = new CompletableFuture<>();
     sendRequest(
         acquisition,
         grant -> {
-          keptEpochs.add(epoch);
+          keptEpochs.apply(grant).add(epoch);
           granted.complete(grant);
         },
         () -> {});
@@ -262,7 +264,7 @@ final class SimulatedOperator {
       var _ =
           granted.thenAccept(
               grant -> {
-                keptEpochs.remove(epoch);
+                keptEpochs.apply(grant).remove(epoch);
                 repeatUntilSuccess(() -> release.apply(grant));
               });
     };
