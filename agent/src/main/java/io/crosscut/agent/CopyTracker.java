@@ -6,14 +6,17 @@ import io.crosscut.agent.SourceInspection.ComparedRival;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.protocol.ShippingProtocol.RefusedCopy;
 import io.crosscut.core.protocol.WriterProtocol.Candidate;
+import io.crosscut.core.protocol.WriterProtocol.Priority;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.topology.TopologyChange.ReportCopy;
+import io.crosscut.core.topology.TopologyChange.WithdrawBreak;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -32,12 +35,12 @@ final class CopyTracker {
   }
 
   private static final class Copy {
-    final long firstPosition;
-
-    /** The end of this source's log when the copy was first seen. */
-    final long ownPosition;
-
     long lastClosedEpoch;
+
+    /** It has lacked part of the backup's history. */
+    boolean outdated;
+
+    boolean ranBesideWriter;
 
     /** The greatest tail that this source lacks; negative if there is none. */
     long foreignPosition = -1;
@@ -46,34 +49,26 @@ final class CopyTracker {
 
     /** The {@link HistoryBreak#getReportEpoch} that the needed report replaces, or 0. */
     long replacedEpoch;
-
-    Copy(long firstPosition, long ownPosition) {
-      this.firstPosition = firstPosition;
-      this.ownPosition = ownPosition;
-    }
   }
 
   private final Clock clock;
-  private final long processId;
+
   private final Map<CopyId, Copy> copies = new LinkedHashMap<>();
   private long nextRepetitionAtNanos;
 
-  CopyTracker(Clock clock, long processId) {
+  CopyTracker(Clock clock) {
     this.clock = clock;
-    this.processId = processId;
+
     nextRepetitionAtNanos = clock.getMonotonicNanos();
   }
 
-  /** Takes a comparison with the log of the writer, which ends at {@code ownTail}. */
-  void recordRival(ComparedRival compared, Marker ownTail, SourceHistory history) {
+  /** Takes a comparison with the log of the writer. */
+  void recordRival(ComparedRival compared, SourceHistory history) {
     Candidate candidate = compared.rival().candidate();
     long position = compared.tail().positions()[0];
-    Copy copy =
-        copies.computeIfAbsent(
-            CopyId.fromCandidate(candidate), _ -> new Copy(position, ownTail.positions()[0]));
-    // A trimmed position is compared by less than its fingerprint. A log that grows there is
-    // another one, because a rival that has heard this writer would read at least ownPosition.
-    boolean growsInPast = position != copy.firstPosition && position < copy.ownPosition;
+    Copy copy = copies.computeIfAbsent(CopyId.fromCandidate(candidate), _ -> new Copy());
+    copy.outdated |= candidate.priority().compareTo(Priority.OUTDATED) <= 0;
+    copy.ranBesideWriter |= candidate.ranBesideWriter();
     Marker start = candidate.startMarker();
     // Rule 6: every write after a marker is acknowledged with a later epoch.
     long unwrittenEpoch =
@@ -83,10 +78,10 @@ final class CopyTracker {
     if (copy.foreignPosition < 0) {
       copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, unwrittenEpoch);
     }
-    if (compared.containsTail() && !growsInPast) {
+    // A source may be unable to tell a trimmed position from that of a clone of its memory.
+    if (compared.containsTail() && !candidate.hasOwnWrites()) {
       copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, candidate.savedEpoch());
-    } else if (position > copy.foreignPosition
-        && (!compared.containsTail() || candidate.refusedBy() == processId)) {
+    } else if (position > copy.foreignPosition) {
       copy.foreignPosition = position;
       copy.replacedEpoch = findReportEpoch(history, candidate.location());
       copy.needsReport |= copy.replacedEpoch == 0 || compared.rival().running();
@@ -125,10 +120,37 @@ final class CopyTracker {
     return reports;
   }
 
+  /**
+   * Returns the withdrawal of a break that an old image reported while this source was down. Call
+   * it only in a writer, which lacks nothing.
+   */
+  Optional<WithdrawBreak> findWithdrawal(SourceHistory history, String ownLocation) {
+    return history
+        .findCurrentBreak()
+        .filter(_ -> history.state() == SourceHistory.State.DIVERGED)
+        .filter(
+            loss ->
+                copies.entrySet().stream()
+                    .anyMatch(
+                        copy ->
+                            copy.getValue().outdated
+                                && loss.detail()
+                                    .endsWith(describeReporter(copy.getKey().location()))
+                                // Otherwise it can be an earlier process on the same old disk.
+                                && (copy.getValue().ranBesideWriter
+                                    || !copy.getKey().location().equals(ownLocation))))
+        .map(loss -> new WithdrawBreak(loss.source(), loss.generation(), loss.detail()));
+  }
+
+  /** Returns the end of the detail of a break that the agent on {@code location} reports. */
+  static String describeReporter(String location) {
+    return "; seen on " + location;
+  }
+
   /** Describes those of {@code runningRivals} that are known to have run beside a writer. */
   List<RefusedCopy> listRefusedCopies(List<Candidate> runningRivals) {
     return runningRivals.stream()
-        .filter(rival -> rival.refusedBy() != 0)
+        .filter(Candidate::ranBesideWriter)
         .map(CopyId::fromCandidate)
         .distinct()
         .map(

@@ -259,7 +259,7 @@ final class GenerationController implements EpochFeed.Listener {
       discardSnapshot();
       return;
     }
-    election.listCopyReports().forEach(feed::sendChange);
+    election.listChanges().forEach(feed::sendChange);
     if (sealUnknown) {
       if (!election.isElected() || (!seal.sealIfRequested() && !seal.isKnownUnrequested())) {
         return;
@@ -278,6 +278,8 @@ final class GenerationController implements EpochFeed.Listener {
     if (unreportedBreak || source.state() == SourceHistory.State.DIVERGED) {
       stopGeneration();
       discardSnapshot();
+      // The generation continues if the break is withdrawn.
+      adoptedGeneration = 0;
       if (unreportedBreak && election.isElected()) {
         reportBreak(source, divergence.orElseThrow());
       }
@@ -439,7 +441,7 @@ final class GenerationController implements EpochFeed.Listener {
               source.getName(),
               source.generations().getLast().firstEpoch(),
               Math.max(lastClosedEpoch, source.getFirstEpoch() - 1),
-              detail));
+              detail + CopyTracker.describeReporter(groups.getProcess().location)));
     }
   }
 

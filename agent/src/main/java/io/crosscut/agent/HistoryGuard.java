@@ -43,16 +43,6 @@ final class HistoryGuard {
     }
   }
 
-  /** Returns whether {@link #verifyMarker} accepts {@code marker}. */
-  boolean hasMarker(NewestMarker marker) throws IOException {
-    try {
-      verifyMarker(marker.epoch(), marker.hash());
-      return true;
-    } catch (SourceTrimmedException | SourceDivergedException lacking) {
-      return false;
-    }
-  }
-
   /** Verifies that the source has lost nothing that {@code markers} or the journal refer to. */
   void verifyNoBreak(List<NewestMarker> markers) throws IOException {
     for (NewestMarker marker : markers) {

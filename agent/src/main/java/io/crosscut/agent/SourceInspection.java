@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ record SourceInspection(
   /** A rival, and whether the log contains its tail and its start marker. */
   record ComparedRival(Rival rival, Marker tail, boolean containsTail, boolean containsStart) {}
 
-  /** Runs on the source thread, and records a divergence for a lost predecessor's tail. */
+  /** Runs on the source thread, and records any divergence that it finds. */
   static SourceInspection inspectSource(
       SourceContext context,
       SourceHistory history,
@@ -43,7 +44,7 @@ record SourceInspection(
     Source source = context.source();
     boolean lacksMarker = false;
     for (NewestMarker marker : markers) {
-      lacksMarker |= !context.createGuard().hasMarker(marker);
+      lacksMarker |= !hasMarker(context, history, marker);
     }
     List<Candidate> lostPredecessors = new ArrayList<>();
     List<ComparedRival> rivals = new ArrayList<>();
@@ -52,20 +53,23 @@ record SourceInspection(
       Candidate predecessor = vote.predecessor();
       if (predecessor != null
           && isOfCurrentGeneration(predecessor, history)
-          && !history.isCurrentGenerationBroken()
           && !containsMarker(source, predecessor.tail())) {
         lostPredecessors.add(predecessor);
-        context
-            .access()
-            .recordDivergence(
-                "its log lacks records that it had acknowledged on "
-                    + predecessor.location()
-                    + "; the host had an old or empty disk");
+        // Once the break is recorded, a reseed may already have accepted the present history.
+        if (!history.isCurrentGenerationBroken()) {
+          context
+              .access()
+              .recordDivergence(
+                  "its log lacks acknowledged records; the host had an old or empty disk");
+        }
       }
       for (Rival rival : vote.rivals()) {
         Candidate candidate = rival.candidate();
         Marker tail = candidate.tail();
-        if (tail != null && isOfCurrentGeneration(candidate, history)) {
+        // A running copy may not hear the coordinators, and so know only an older generation.
+        if (tail != null
+            && (isOfCurrentGeneration(candidate, history)
+                || (rival.running() && candidate.ranBesideWriter()))) {
           rivals.add(
               new ComparedRival(
                   rival,
@@ -85,10 +89,32 @@ record SourceInspection(
     }
   }
 
+  /** Returns whether the log has grown beyond {@code position}, if that is present. */
+  boolean isPast(OptionalLong position) {
+    return tail != null && tail.positions()[0] > position.orElse(Long.MAX_VALUE);
+  }
+
   /** A reseed accepts the loss of what the processes of earlier generations had. */
   private static boolean isOfCurrentGeneration(Candidate candidate, SourceHistory history) {
     return history.hasIdentity(candidate.sequence().timeline(), candidate.sequence().source())
         && candidate.sequence().generation() >= history.getCurrentSequence().generation();
+  }
+
+  private static boolean hasMarker(
+      SourceContext context, SourceHistory history, NewestMarker marker) throws IOException {
+    try {
+      context.createGuard().verifyMarker(marker.epoch(), marker.hash());
+      return true;
+    } catch (SourceTrimmedException journalLost) {
+      return false;
+    } catch (SourceDivergedException e) {
+      // The standby may lose its disk before this process is elected.
+      if (!history.isCurrentGenerationBroken()
+          && marker.epoch() >= history.getCurrentSequence().generation()) {
+        context.access().recordDivergence(String.valueOf(e.getMessage()));
+      }
+      return false;
+    }
   }
 
   private static boolean containsMarker(Source source, @Nullable Marker marker) throws IOException {

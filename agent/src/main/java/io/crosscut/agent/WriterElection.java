@@ -19,6 +19,7 @@ import io.crosscut.core.protocol.WriterProtocol.WriterVote;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.MarkerEntry;
 import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.core.topology.TopologyChange;
 import io.crosscut.core.topology.TopologyChange.ReportCopy;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,7 +63,11 @@ final class WriterElection {
   private @Nullable SourceInspection inspection;
   private Priority priority = Priority.CURRENT;
   private long savedEpoch;
-  private long refusedBy;
+  private boolean ranBesideWriter;
+
+  /** The end of the log when it was found to lack a writer's tail. */
+  private OptionalLong forkPosition = OptionalLong.empty();
+
   private String rivalLocation = "";
   private boolean hasBeenWriter;
   private long uncontestedSinceNanos;
@@ -80,7 +85,7 @@ final class WriterElection {
     this.listener = listener;
     clock = context.platform().clock();
     process = groups.getProcess();
-    copies = new CopyTracker(clock, process.id);
+    copies = new CopyTracker(clock);
     MarkerEntry lastEntry = context.journal().getLastEntry();
     startMarker = lastEntry == null ? null : lastEntry.marker();
     uncontestedSinceNanos = clock.getMonotonicNanos();
@@ -127,7 +132,7 @@ final class WriterElection {
                   + " part of its history; if the writer is gone for good, restart this agent")
               .formatted(process.location, rivalLocation));
     }
-    return process.elected || (refusedBy == 0 && priority == Priority.CURRENT) || !isContested()
+    return process.elected || priority == Priority.CURRENT || !isContested()
         ? Optional.empty()
         : Optional.of(
             ("the agent on %s gives way to the one on %s; stop the one that does not serve"
@@ -146,9 +151,17 @@ final class WriterElection {
         : List.of();
   }
 
-  /** Returns the reports of copies' writes that the topology does not show yet. */
-  List<ReportCopy> listCopyReports() {
-    return history == null ? List.of() : copies.listReports(history);
+  /** Returns the changes about copies of the source that the topology does not show yet. */
+  List<? extends TopologyChange> listChanges() {
+    if (history == null) {
+      return List.of();
+    }
+    List<ReportCopy> reports = copies.listReports(history);
+    // The reports come first, so that the cuts that depend on a copy's writes are flagged
+    // throughout.
+    return reports.isEmpty() && priority == Priority.WRITER
+        ? copies.findWithdrawal(history, process.location).stream().toList()
+        : reports;
   }
 
   private void renewClaims() {
@@ -216,20 +229,15 @@ final class WriterElection {
       SourceInspection result, SourceHistory source, boolean exposesOldDisk) {
     Priority previousPriority = priority;
     boolean wasElected = process.elected;
-    for (Candidate lost : result.lostPredecessors()) {
-      lastIntactEpoch = OptionalLong.of(Math.max(lost.savedEpoch(), lastIntactEpoch.orElse(0)));
-    }
-    if (result.lacksMarker() || context.access().getDivergence().isEmpty()) {
-      lastIntactEpoch = OptionalLong.empty();
-    }
-    streamVotes()
-        .filter(vote -> vote.refusedBy() != 0)
-        .forEach(vote -> refusedBy = vote.refusedBy());
+    recordLoss(result);
+    ranBesideWriter |= streamVotes().anyMatch(WriterVote::seenByWriter);
     updatePriority(
-        result.lacksMarker() || context.access().getDivergence().isPresent(), exposesOldDisk);
-    Marker tail = result.tail();
-    if (priority == Priority.WRITER && tail != null) {
-      result.rivals().forEach(rival -> copies.recordRival(rival, tail, source));
+        result.lacksMarker()
+            || !result.lostPredecessors().isEmpty()
+            || context.access().getDivergence().isPresent(),
+        exposesOldDisk);
+    if (priority == Priority.WRITER) {
+      result.rivals().forEach(rival -> copies.recordRival(rival, source));
     }
     copies.retainCopies(
         streamVotes().flatMap(vote -> vote.rivals().stream()).map(Rival::candidate).toList());
@@ -257,14 +265,30 @@ final class WriterElection {
     }
   }
 
+  private void recordLoss(SourceInspection result) {
+    Marker tail = result.tail();
+    for (Candidate lost : result.lostPredecessors()) {
+      lastIntactEpoch = OptionalLong.of(Math.max(lost.savedEpoch(), lastIntactEpoch.orElse(0)));
+      if (forkPosition.isEmpty() && tail != null) {
+        forkPosition = OptionalLong.of(tail.positions()[0]);
+      }
+    }
+    if (context.access().getDivergence().isEmpty()) {
+      forkPosition = OptionalLong.empty();
+    }
+    if (result.lacksMarker() || context.access().getDivergence().isEmpty()) {
+      lastIntactEpoch = OptionalLong.empty();
+    }
+  }
+
   private void updatePriority(boolean outdated, boolean exposesOldDisk) {
     hasBeenWriter &= !outdated;
-    if (isRefused() || (outdated && refusedBy != 0)) {
+    if (isRefused() || (outdated && ranBesideWriter)) {
       priority = Priority.REFUSED;
     } else if (outdated) {
       priority = Priority.OUTDATED;
     } else {
-      priority = refusedBy != 0 || isRelocated() ? Priority.RELOCATED : Priority.CURRENT;
+      priority = ranBesideWriter || isRelocated() ? Priority.RELOCATED : Priority.CURRENT;
     }
     listRunningRivals().max(Candidate.ORDER).ifPresent(rival -> rivalLocation = rival.location());
     long nowNanos = clock.getMonotonicNanos();
@@ -281,7 +305,7 @@ final class WriterElection {
     if (process.elected && !outdated) {
       priority = Priority.WRITER;
       hasBeenWriter = true;
-      refusedBy = 0;
+      ranBesideWriter = false;
     }
   }
 
@@ -331,7 +355,8 @@ final class WriterElection {
                 savedEpoch,
                 priority == Priority.WRITER ? null : startMarker,
                 inspection.trimmedEpoch(),
-                refusedBy));
+                inspection.isPast(forkPosition),
+                ranBesideWriter));
   }
 
   private long countVotes() {

@@ -223,7 +223,7 @@ class LifeCycleTest {
     assertThat(restoreAndVerify("latest").required("breaks")).isEmpty();
   }
 
-  /** After a reboot, nothing shows that the service has kept its own disk. */
+  /** Without its record of the markers, nothing shows that the service has kept its own disk. */
   @Test
   @Order(6)
   void savesNoCutAfterALostDiskUntilTheOperatorReseeds() throws Exception {
@@ -306,13 +306,17 @@ class LifeCycleTest {
     return cluster.listNodes().stream().filter(node -> node.name().equals(name)).toList();
   }
 
-  /** Empties the object store's agent directory, and reboots {@code services}. */
+  /**
+   * Empties the object store's agent directory, and reboots {@code services} without their record
+   * of the markers.
+   */
   private void wipeAgent(List<LocalNode> services) throws Exception {
     AgentConfig agent = cluster.getConfig().findAgentOf(objectStore.name()).orElseThrow();
     cluster.killNodes(listNodesNamed(agent.name()));
     cluster.killNodes(services);
     new SystemDisk().deleteRecursively(agent.dataDirectory());
     for (LocalNode service : services) {
+      Files.delete(service.dataDirectory().resolve("placed-epoch"));
       Files.delete(
           cluster
               .getConfig()

@@ -39,7 +39,8 @@ public sealed interface WriterProtocol extends Message {
    * @param savedEpoch a cut that was saved before {@code tail} was read
    * @param startMarker the journal's last marker when the process became active; a writer omits it
    * @param trimmedEpoch the epoch before the journal's first marker
-   * @param refusedBy the id of the last writer that has seen this process running, or 0
+   * @param hasOwnWrites its log has grown since it was found to lack a writer's tail
+   * @param ranBesideWriter a writer has seen this process running
    */
   record Candidate(
       long processId,
@@ -51,7 +52,8 @@ public sealed interface WriterProtocol extends Message {
       long savedEpoch,
       @Nullable Marker startMarker,
       long trimmedEpoch,
-      long refusedBy) {
+      boolean hasOwnWrites,
+      boolean ranBesideWriter) {
     /** The greatest candidate gets a free vote. */
     public static final Comparator<Candidate> ORDER =
         Comparator.comparing(Candidate::priority)
@@ -65,10 +67,10 @@ public sealed interface WriterProtocol extends Message {
    * @param round raising it returns the vote, after the process has stopped counting it
    * @param replacesPredecessor the process has been the writer, and its log contains the tail of
    *     this witness's {@link WriterVote#predecessor}
-   * @param refusedRivalIds from a writer, the ids of the running rivals that it has seen
+   * @param seenRivalIds from a writer, the ids of the running rivals that it has seen
    */
   record WriterClaim(
-      Candidate candidate, long round, boolean replacesPredecessor, List<Long> refusedRivalIds)
+      Candidate candidate, long round, boolean replacesPredecessor, List<Long> seenRivalIds)
       implements WriterProtocol {}
 
   /** The last claim on another connection of the same agent. */
@@ -80,7 +82,7 @@ public sealed interface WriterProtocol extends Message {
    * @param grantId identifies the grant of the vote to {@code round}; 0 if there is none
    * @param newestMarker what the witness had of the source at the grant, or else has now
    * @param predecessor the last claim of a writer, at the same time
-   * @param refusedBy the id of the writer whose claim lists this connection, or 0
+   * @param seenByWriter the claim that has the vote lists this connection
    */
   record WriterVote(
       long round,
@@ -88,6 +90,6 @@ public sealed interface WriterProtocol extends Message {
       NewestMarker newestMarker,
       @Nullable Candidate predecessor,
       List<Rival> rivals,
-      long refusedBy)
+      boolean seenByWriter)
       implements WriterProtocol {}
 }

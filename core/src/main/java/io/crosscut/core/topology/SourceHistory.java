@@ -11,11 +11,12 @@ import io.crosscut.core.topology.TopologyChange.RequestReseed;
 import io.crosscut.core.topology.TopologyChange.SourceChange;
 import io.crosscut.core.topology.TopologyChange.SourceDefinition;
 import io.crosscut.core.topology.TopologyChange.StartGeneration;
-import java.util.ArrayList;
+import io.crosscut.core.topology.TopologyChange.WithdrawBreak;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One source on one timeline.
@@ -182,6 +183,11 @@ public record SourceHistory(
                           report.lastClosedEpoch(),
                           report.detail())),
                   State.DIVERGED);
+      case WithdrawBreak withdrawal ->
+          findCurrentBreak()
+              .filter(loss -> state == State.DIVERGED && loss.detail().equals(withdrawal.detail()))
+              .map(loss -> replaceBreak(loss, List.of(), State.ACTIVE))
+              .orElse(this);
       case ReportCopy report -> addCopyBreak(report, epoch);
       case RequestReseed request ->
           isCurrentGenerationBroken() && !request.acceptsBreak()
@@ -196,22 +202,27 @@ public record SourceHistory(
     if (earlier.map(HistoryBreak::getReportEpoch).orElse(0L) != report.replacedEpoch()) {
       return this;
     }
-    List<HistoryBreak> changed = new ArrayList<>(breaks);
-    earlier.ifPresent(changed::remove);
-    changed.add(
-        new HistoryBreak(
-            getName(),
-            -epoch,
-            earlier.map(HistoryBreak::lastClosedEpoch).orElse(report.lastClosedEpoch()),
-            report.detail()));
+    return replaceBreak(
+        earlier.orElse(null),
+        List.of(
+            new HistoryBreak(
+                getName(),
+                -epoch,
+                earlier.map(HistoryBreak::lastClosedEpoch).orElse(report.lastClosedEpoch()),
+                report.detail())),
+        state);
+  }
+
+  private SourceHistory replaceBreak(
+      @Nullable HistoryBreak removed, List<HistoryBreak> added, State newState) {
     return new SourceHistory(
         timeline,
         definition,
         agent,
         streamFirstEpochs,
         generations,
-        List.copyOf(changed),
-        state,
+        concatenateLists(breaks.stream().filter(loss -> !loss.equals(removed)).toList(), added),
+        newState,
         placement);
   }
 

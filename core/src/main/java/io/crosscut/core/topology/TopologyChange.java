@@ -61,6 +61,12 @@ public sealed interface TopologyChange {
       implements SourceChange {}
 
   /**
+   * From the source's agent, which has lost nothing: an old image has reported the break with
+   * {@code detail}.
+   */
+  record WithdrawBreak(String source, long generation, String detail) implements SourceChange {}
+
+  /**
    * From the source's agent: a refused copy has accepted writes. Adds a {@link HistoryBreak} with
    * {@code detail}, or renews it.
    *

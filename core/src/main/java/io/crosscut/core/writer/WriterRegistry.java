@@ -190,9 +190,7 @@ public final class WriterRegistry {
                   .filter(other -> other.isRunning() || !other.isPredecessor)
                   .map(other -> new Rival(other.id, other.getCandidate(), other.isRunning()))
                   .toList(),
-              holder != null && holder.getClaim().refusedRivalIds().contains(id)
-                  ? holder.getCandidate().processId()
-                  : 0);
+              holder != null && holder.getClaim().seenRivalIds().contains(id));
       if (!vote.equals(sentVote) && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
         sentVote = vote;
         connection.send(vote);

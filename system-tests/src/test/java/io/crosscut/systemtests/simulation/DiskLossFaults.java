@@ -150,6 +150,11 @@ final class DiskLossFaults {
     return true;
   }
 
+  /** Returns whether a copy of a source still runs, because its writes are not yet flagged. */
+  boolean hasRunningCopy() {
+    return !copies.isIdle();
+  }
+
   /** Boots the old disk on a second host. Returns null if that does not apply. */
   Fault bootSourceImage(ExpectedSource source) {
     SimulatedDisk.Snapshot disk = snapshots.get(system.getPrimary().getHost(source).getName());

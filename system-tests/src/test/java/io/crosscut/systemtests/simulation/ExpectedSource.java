@@ -36,6 +36,7 @@ final class ExpectedSource {
   private Lineage lineage;
   private int breakCount;
   private boolean journalLost;
+  private boolean breakReportAllowed;
   private long lostJournalEpoch;
   private int acceptedBreakCount;
 
@@ -89,7 +90,11 @@ final class ExpectedSource {
    * Returns whether a break can be right. After a reboot, a lost journal looks like a lost disk.
    */
   boolean mayHaveBreak() {
-    return isBroken() || journalLost;
+    return isBroken() || journalLost || breakReportAllowed;
+  }
+
+  void allowBreakReport() {
+    breakReportAllowed = true;
   }
 
   boolean hasLostJournal() {

@@ -71,6 +71,24 @@ final class OneWriterScenarioTest extends Scenario {
     assertSourceIsUndisturbed();
   }
 
+  /** Until the source returns, the image looks like a rollback of its host. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sourceWithdrawsTheBreakThatAnImageReportedDuringItsReboot(boolean keepsHostName) {
+    SourceCopy image = bootOlderImage();
+    source.allowBreakReport();
+    host.losePower();
+    image.startAgent(keepsHostName ? host.getName() : CLONE);
+    system.runUntil(
+        "the image is diverged", () -> !system.listDivergedSources().isEmpty(), TIMEOUT);
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+    simulation.runFor(FAULT_DURATION);
+    awaitFreshCut();
+
+    assertSourceIsUndisturbed();
+    assertThat(image.isRefused()).isTrue();
+  }
+
   /** Only the coordinators hear the source, and only the image reaches the standbys. */
   @Test
   void imageDoesNotReplaceASourceThatIsCutOffFromTheStandbys() {

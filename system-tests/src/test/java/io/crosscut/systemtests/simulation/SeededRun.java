@@ -59,6 +59,8 @@ final class SeededRun {
 
   private final List<String> trace = new ArrayList<>();
 
+  private DiskLossFaults diskLosses;
+
   private SeededRun(long seed) {
     this.seed = seed;
     simulation = new Simulation(seed);
@@ -156,7 +158,7 @@ final class SeededRun {
   private void injectFaults(List<FaultType> faultTypes) {
     RandomGenerator random = simulation.getRandom();
     system.runUntilReplicated(SNAPSHOT_EPOCH, TIMEOUT);
-    DiskLossFaults diskLosses = new DiskLossFaults(system);
+    diskLosses = new DiskLossFaults(system);
     simulation.runFor(DELAY_AFTER_SNAPSHOT);
     system.runUntilReplicated(system.checker.getSavedEpoch() + 1, TIMEOUT);
     FaultInjector injector =
@@ -221,6 +223,7 @@ final class SeededRun {
                         && source.placement().assignments().getLast().firstEpoch() <= epoch)
         && system.checker.savedCuts.computeLossWindowNanos(epoch)
             < simulation.getNowNanos() - healedAtNanos
+        && !diskLosses.hasRunningCopy()
         && !system.getPrimary().hasSealedService()
         && hasThreeWorkingCoordinators()
         && isLatestReadingFresh();

@@ -20,6 +20,10 @@ final class SourceCopyFaults {
     this.system = system;
   }
 
+  boolean isIdle() {
+    return running == null;
+  }
+
   boolean hasCopyOf(ExpectedSource source) {
     return running != null && running.source.equals(source);
   }
