@@ -331,7 +331,7 @@ final class CutRulesTest {
     commitWrite(HybridTimestamp.ZERO);
     Disk disk = host.getDisk().openDirectly();
     Path logDirectory = CommitLog.getLogDirectory(config.getStandin(NAME).dataDirectory());
-    disk.delete(logDirectory.resolve(disk.listNames(logDirectory).getFirst()));
+    disk.deleteRecursively(logDirectory);
     startService();
     commitWrite(HybridTimestamp.ZERO);
     commitWrite(HybridTimestamp.ZERO);

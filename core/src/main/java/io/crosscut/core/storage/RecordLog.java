@@ -80,7 +80,6 @@ public final class RecordLog implements Closeable {
     disk.createDirectories(directory);
     basePositions = new ConcurrentSkipListSet<>(LogFormat.listBasePositions(disk, directory));
     if (basePositions.isEmpty()) {
-      new SyncedPositionFile(disk, directory, 0).close();
       LogFormat.createSegment(disk, directory, 0, 0);
       basePositions.add(0L);
     }
@@ -240,6 +239,14 @@ public final class RecordLog implements Closeable {
       segment.evictCache(getFileOffset(evictablePosition));
       evictedPosition = evictablePosition;
     }
+  }
+
+  /**
+   * Makes the {@link SyncedPositionFile} durable, so that after a power loss any damage to the
+   * entries synced so far is still recognized. It may run on a second thread.
+   */
+  public void syncPositionFile() throws IOException {
+    syncedPositionFile.sync();
   }
 
   /** Returns the position that the next entry will have. */

@@ -59,6 +59,10 @@ final class SyncedPositionFile implements Closeable {
         0);
   }
 
+  void sync() throws IOException {
+    file.sync();
+  }
+
   private static long computeChecksum(long position) {
     return Hashes.extendChain(0, position);
   }

@@ -90,6 +90,8 @@ class LogDamageTest {
     }
     Files.delete(LogFormat.getSegmentPath(directory, endPosition));
     assertThatThrownBy(this::recoverBodies).isInstanceOf(DamagedLogException.class);
+    Files.delete(segment);
+    assertThatThrownBy(this::recoverBodies).isInstanceOf(DamagedLogException.class);
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,14 +44,14 @@ final class CheckpointFile {
     path = storeDirectory.resolve("checkpoint");
   }
 
-  Checkpoint readCheckpoint() throws IOException {
+  /** Returns empty if the file is absent or damaged. */
+  Optional<Checkpoint> readCheckpoint() throws IOException {
     try {
-      return AtomicFiles.readUndamagedValue(disk, path, FORMAT, Checkpoint.class)
-          .orElse(Checkpoint.EMPTY);
+      return AtomicFiles.readUndamagedValue(disk, path, FORMAT, Checkpoint.class);
     } catch (CorruptDataException e) {
       LOGGER.error(
           "replaying the whole log, because the checkpoint is damaged: {}", e.getMessage());
-      return Checkpoint.EMPTY;
+      return Optional.empty();
     }
   }
 

@@ -163,6 +163,11 @@ final class DeltaAssembler {
     return entries.values();
   }
 
+  /** Returns whether every frame that {@code entry} locates has been added. */
+  boolean hasFramesOf(DeltaEntry entry) {
+    return entry.sets().stream().allMatch(set -> hasFrames(set.set(), set.positions().length));
+  }
+
   /** Forgets the frames that {@code entry} now locates, and other sessions' frames of its epoch. */
   void markComplete(DeltaEntry entry) {
     DeltaManifest manifest = entry.delta().manifest();

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,7 @@ public final class FrameStore implements Closeable {
 
   private static final long CHECKPOINT_INTERVAL_BYTES = 256 << 20;
   private static final long CHECKPOINT_INTERVAL_ENTRIES = 50_000;
+  private static final long POSITION_SYNC_INTERVAL_COMMITS = 128;
 
   private final Disk disk;
   private final Path directory;
@@ -59,12 +61,14 @@ public final class FrameStore implements Closeable {
   private final CheckpointFile checkpointFile;
   private final LogRegions regions;
   private final RecordLog log;
+  private final AtomicBoolean isPositionSyncPending = new AtomicBoolean();
   private byte[] entryBuffer = new byte[0];
   private NodeState state;
   private Topology topology;
   private Retention retention;
   private long checkpointPosition;
   private long entriesSinceCheckpoint;
+  private long commitsSincePositionSync;
 
   /** Opens or creates a store inside a locked data directory. */
   public FrameStore(Disk disk, Path directory, long segmentBytes) throws IOException {
@@ -72,7 +76,8 @@ public final class FrameStore implements Closeable {
     this.directory = directory;
     index = new DeltaIndex(disk, directory);
     checkpointFile = new CheckpointFile(disk, directory, index);
-    CheckpointFile.Checkpoint checkpoint = checkpointFile.readCheckpoint();
+    Optional<CheckpointFile.Checkpoint> stored = checkpointFile.readCheckpoint();
+    CheckpointFile.Checkpoint checkpoint = stored.orElse(CheckpointFile.Checkpoint.EMPTY);
     state = checkpoint.state();
     topology = checkpoint.topology();
     retention = checkpoint.retention();
@@ -82,7 +87,7 @@ public final class FrameStore implements Closeable {
     changedSequences.addAll(assemblers.keySet());
 
     regions = new LogRegions(checkpoint.regions());
-    log = recoverLog(segmentBytes, checkpoint.logPosition());
+    log = recoverLog(segmentBytes, checkpoint.logPosition(), stored.isEmpty());
     commit();
     writeCheckpoint();
   }
@@ -117,6 +122,7 @@ public final class FrameStore implements Closeable {
       appendEntry(entry);
     }
     log.sync();
+    commitsSincePositionSync++;
     changedSequences.forEach(
         sequence -> sequences.put(sequence, getAssembler(sequence).createSnapshot()));
     changedSequences.clear();
@@ -221,12 +227,25 @@ public final class FrameStore implements Closeable {
     log.bypassCache(bufferBytes);
   }
 
-  /** Returns a checkpoint if enough was written since the last. */
+  /**
+   * Returns a checkpoint if enough was written since the last, or else at times {@link
+   * RecordLog#syncPositionFile}.
+   */
   public Optional<DeferredWrite> prepareDueCheckpoint() throws IOException {
-    return log.getEndPosition() - checkpointPosition >= CHECKPOINT_INTERVAL_BYTES
-            || entriesSinceCheckpoint >= CHECKPOINT_INTERVAL_ENTRIES
-        ? Optional.of(prepareCheckpoint())
-        : Optional.empty();
+    if (log.getEndPosition() - checkpointPosition >= CHECKPOINT_INTERVAL_BYTES
+        || entriesSinceCheckpoint >= CHECKPOINT_INTERVAL_ENTRIES) {
+      return Optional.of(prepareCheckpoint());
+    }
+    if (commitsSincePositionSync < POSITION_SYNC_INTERVAL_COMMITS
+        || isPositionSyncPending.getAndSet(true)) {
+      return Optional.empty();
+    }
+    commitsSincePositionSync = 0;
+    return Optional.of(
+        () -> {
+          log.syncPositionFile();
+          isPositionSyncPending.set(false);
+        });
   }
 
   /** Lets the next start skip the log written so far. */
@@ -249,8 +268,13 @@ public final class FrameStore implements Closeable {
             regions.saveState()));
   }
 
-  /** Skips damage. The lost entries may include a watermark, so the disk then counts as old. */
-  private RecordLog recoverLog(long segmentBytes, long replayPosition) throws IOException {
+  /**
+   * Skips damage, and each delta that has lost a frame to it. The lost entries may include a
+   * watermark, so the disk then counts as old. So it does if it has neither its checkpoint nor its
+   * whole log.
+   */
+  private RecordLog recoverLog(long segmentBytes, long replayPosition, boolean lacksCheckpoint)
+      throws IOException {
     List<DamagedLogException> damage = new ArrayList<>();
     RecordLog recovered =
         RecordLog.openSkippingDamage(
@@ -258,11 +282,21 @@ public final class FrameStore implements Closeable {
             StoreLayout.getLogDirectory(directory),
             segmentBytes,
             replayPosition,
-            entry -> applyEntry(StoreEntry.decode(entry.body()), entry.position()),
+            stored -> {
+              StoreEntry entry = StoreEntry.decode(stored.body());
+              if ((damage.isEmpty() && !lacksCheckpoint)
+                  || !(entry instanceof DeltaEntry delta)
+                  || getAssembler(delta.sequence()).hasFramesOf(delta)) {
+                applyEntry(entry, stored.position());
+              }
+            },
             damage::add);
     if (!damage.isEmpty()) {
       LOGGER.error(
           "{}; the lost part will be fetched from the peers", damage.getFirst().getMessage());
+      recovered.startSegment();
+    }
+    if (!damage.isEmpty() || (lacksCheckpoint && recovered.getStartPosition() > 0)) {
       state = new NodeState(state.timeline(), state.watermark(), true, state.peerWatermarks());
     }
     return recovered;

@@ -180,6 +180,26 @@ class FrameStoreTest {
   }
 
   @Test
+  void flippedBitInTheLastSegmentLosesOneFrameAndMakesTheDiskOld() throws IOException {
+    try (FrameStore store = createStoreWithDeltas("a", 3)) {
+      store.appendMetadata(
+          new NodeState(1, Watermark.NONE, false, Map.of("peer", 3L)),
+          Topology.NONE,
+          Retention.NONE);
+      store.commit();
+    }
+    flipBit(listSegments("a").getLast(), 40);
+
+    FrameStore reopened = openStore("a");
+
+    assertThat(reopened.createSnapshot().state())
+        .isEqualTo(new NodeState(1, Watermark.NONE, true, Map.of("peer", 3L)));
+    assertThat(getContent(reopened).findUnbrokenEnd(0)).isLessThan(3);
+    assertThat(repairFrom("b", createStoreWithDeltas("b", 3), reopened)).hasSize(1);
+    assertThat(getContent(reopened).findUnbrokenEnd(0)).isEqualTo(3);
+  }
+
+  @Test
   void suppliesAFrameOfADeltaWhoseEndIsTruncated() throws IOException {
     FrameStore flipped = createStoreWithDeltas("a", 1);
     FrameStore truncated = createStoreWithDeltas("b", 1);

@@ -55,7 +55,15 @@ final class FileDamageScenarioTest extends Scenario {
 
   /** Standby 2 never saw the damaged entries, so only standby 0 can know that it has lost them. */
   @ParameterizedTest
-  @CsvSource({"1, false", "1, true", "100, false", "100, true"})
+  @CsvSource({
+    "1, false",
+    "1, true",
+    "100, false",
+    "101, true",
+    "102, false",
+    "103, true",
+    "104, true"
+  })
   void standbyWithAFlippedBitConfirmsNothingUntilItHasHeardBothPeers(
       int entryIndexFromEnd, boolean losesPower) throws IOException {
     system.getNode("standby-2").getProcess().kill();
