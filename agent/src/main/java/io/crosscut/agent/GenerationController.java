@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.crosscut.core.config.NodeConfig.AgentConfig;
 import io.crosscut.core.epoch.EpochFeed;
 import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.protocol.EpochKey;
 import io.crosscut.core.protocol.EpochRecord;
 import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
@@ -29,6 +30,7 @@ import io.crosscut.core.topology.TopologyChange.StartGeneration;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -173,6 +175,12 @@ final class GenerationController implements EpochFeed.Listener {
   @Override
   public void readSourceEpoch(LongConsumer callback) {
     access.submit(context.source()::getHighestEpoch, callback::accept, () -> callback.accept(0));
+  }
+
+  @Override
+  public void installKey(EpochKey key, Consumer<Boolean> callback) {
+    access.submitDespiteDivergence(
+        () -> context.source().installEpochKey(key), callback, () -> callback.accept(false));
   }
 
   @Override
