@@ -153,7 +153,7 @@ public final class StoreWriter {
   }
 
   /** Returns the newest known retention, which may not be durable yet. */
-  Retention getRetention() {
+  public Retention getRetention() {
     return retention;
   }
 

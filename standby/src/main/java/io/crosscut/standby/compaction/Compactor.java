@@ -106,6 +106,10 @@ public final class Compactor {
 
   /** Returns whether the previous floor is done with, and {@code floorEpoch} frees enough. */
   public boolean isWorthCompacting(long floorEpoch) {
+    if (writer.getRetention().floorEpoch() != writer.getHoldings().getRetention().floorEpoch()) {
+      // Until the committed floor is durable, the data below it would justify a second rewrite.
+      return false;
+    }
     if (budget.isFull() && !writer.getHoldings().getMissingCuts().isEmpty()) {
       // The peers save cuts without this node, so its own disk must not stop their expiry.
       return budget.hasTwiceTheRetention(floorEpoch);

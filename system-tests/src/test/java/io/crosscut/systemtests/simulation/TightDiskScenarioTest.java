@@ -1,0 +1,102 @@
+package io.crosscut.systemtests.simulation;
+
+import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.simulation.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Standbys with little more space than the live data and the retention need. */
+final class TightDiskScenarioTest extends Scenario {
+  private static final long DISK_BYTES = 4_000_000;
+
+  @Test
+  void expiresCutsOnAFileSystemThatIsSmallerThanTheLimit() {
+    startSystem(1000, 28, null);
+    editDisks(disk -> disk.setCapacityBytes(DISK_BYTES));
+
+    simulation.runFor(Duration.ofSeconds(90));
+
+    assertThat(getMaxLossWindow()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  /** The only segment is then as large as the file system, as in a store of version 1.0.0. */
+  @Test
+  void recoversWhenOtherFilesTakeTheFreeSpace() {
+    startSystem(1000, 28, null);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    editDisks(disk -> disk.setCapacityBytes(disk.getUsedBytes() * 11 / 10));
+    simulation.runFor(TIMEOUT);
+
+    awaitFreshCut();
+    assertThat(hasFullStandby()).isFalse();
+  }
+
+  /** The new base is written slowly, and takes the node above the threshold for new data. */
+  @Test
+  void storesNewDataWhileCompactionUsesItsReserve() {
+    startSystem(30_000, 1200, 3_400_000L);
+    simulation.runFor(Duration.ofSeconds(20));
+    editDisks(disk -> disk.setSyncLatency(Duration.ofMillis(100)));
+
+    assertNeverFull(Duration.ofSeconds(30));
+  }
+
+  /** The backlog fits only if the cuts from before the outage have made room for it. */
+  @Test
+  void expiresCutsDuringAnOutageToMakeRoomForTheBacklog() {
+    startSystem(30_000, 1200, 6_000_000L);
+    for (int round = 0; round < 2; round++) {
+      simulation.runFor(Duration.ofSeconds(17));
+      List<String> primaryHosts = system.getPrimary().hosts;
+      simulation.getNetwork().partition(primaryHosts, STANDBYS);
+      simulation.runFor(Duration.ofSeconds(35));
+      simulation.getNetwork().healAll();
+
+      assertNeverFull(TIMEOUT);
+    }
+  }
+
+  private void startSystem(int valueBytes, int maxThinkTimeMs, Long diskLimitBytes) {
+    startSystem(
+        new SystemParameters(
+            100,
+            2,
+            2,
+            false,
+            false,
+            2,
+            maxThinkTimeMs,
+            valueBytes,
+            1,
+            100_000_000,
+            2.0,
+            diskLimitBytes,
+            null,
+            false,
+            false),
+        ClusterLayout.ONE_GROUP,
+        2);
+  }
+
+  private void editDisks(Consumer<SimulatedDisk> editor) {
+    STANDBYS.forEach(name -> editor.accept(simulation.getHost(name).getDisk()));
+  }
+
+  private void assertNeverFull(Duration duration) {
+    long endNanos = simulation.getNowNanos() + duration.toNanos();
+    while (simulation.getNowNanos() < endNanos) {
+      simulation.runFor(Duration.ofMillis(10));
+      assertThat(hasFullStandby()).as("full at %d ns", simulation.getNowNanos()).isFalse();
+    }
+    assertThat(getLossWindow()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  private boolean hasFullStandby() {
+    return system.getLatestReading().reports().stream().anyMatch(report -> report.storage().full());
+  }
+}
