@@ -47,6 +47,16 @@ final class DiskLossFaults {
 
   /** Returns false without a change if a standby is still being repaired. */
   boolean tryLoseStandbyDisk(SimulatedHost host) {
+    if (!tryAdmitStandbyLoss(host)) {
+      return false;
+    }
+    replaceDisk(host);
+    system.checker.recordDiskLoss(host.getName());
+    return true;
+  }
+
+  /** Returns whether {@code host} may lose data now, and if so expects that it does. */
+  boolean tryAdmitStandbyLoss(SimulatedHost host) {
     // Retention must survive even a second loss of the catalog log. A promotion has no other copy.
     catalogRepairChecks.values().removeIf(BooleanSupplier::getAsBoolean);
     boolean isPromotionEndangered =
@@ -59,27 +69,23 @@ final class DiskLossFaults {
     if (SimulatedClusters.STANDBYS.contains(host.getName())) {
       catalogRepairChecks.put(host.getName(), system.createCatalogRepairCheck(host.getName()));
     }
-    replaceDisk(host);
-    system.checker.recordDiskLoss(host.getName());
     return true;
   }
 
   /** Returns false without a change if a coordinator is still being repaired. */
   boolean tryLoseCoordinatorDisk(SimulatedHost host) {
-    if (!coordinatorRepaired.getAsBoolean()) {
+    if (!tryAdmitCoordinatorLoss()) {
       return false;
     }
-    recordCoordinatorDiskLoss();
     replaceDisk(host);
     return true;
   }
 
   /** Returns false without a change if a coordinator is still being repaired. */
   boolean tryWipeAllCoordinators() {
-    if (!coordinatorRepaired.getAsBoolean()) {
+    if (!tryAdmitCoordinatorLoss()) {
       return false;
     }
-    recordCoordinatorDiskLoss();
     system
         .getPrimary()
         .coordinatorHosts
@@ -87,7 +93,11 @@ final class DiskLossFaults {
     return true;
   }
 
-  private void recordCoordinatorDiskLoss() {
+  /** Returns whether coordinators may lose data now, and if so expects that they do. */
+  boolean tryAdmitCoordinatorLoss() {
+    if (!coordinatorRepaired.getAsBoolean()) {
+      return false;
+    }
     long openEpoch = listReports().mapToLong(CoordinatorReport::openEpoch).max().orElse(0);
     coordinatorRepaired =
         () ->
@@ -95,6 +105,7 @@ final class DiskLossFaults {
                 .allMatch(
                     report ->
                         report.openEpoch() > openEpoch + 2 && !report.state().equals("recovering"));
+    return true;
   }
 
   /** Returns false without a change unless {@link #isLossDetectable}. */

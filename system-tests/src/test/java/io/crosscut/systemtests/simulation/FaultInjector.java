@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -35,6 +36,7 @@ final class FaultInjector {
   private final SimulatedNetwork network;
   private final RandomGenerator random;
   private final DiskLossFaults diskLosses;
+  private final FileDamageFaults fileDamage;
   private final OperatorActions operator;
   private final List<FaultType> types;
   private final List<Fault> activeFaults = new ArrayList<>();
@@ -54,6 +56,7 @@ final class FaultInjector {
       List<String> trace) {
     this.system = system;
     this.diskLosses = diskLosses;
+    fileDamage = new FileDamageFaults(system, diskLosses);
     this.operator = operator;
     this.trace = trace;
     this.types = types;
@@ -201,7 +204,8 @@ final class FaultInjector {
           }
           case STANDBY_DISK_LOSS ->
               diskLosses.tryLoseStandbyDisk(standby) ? createRestartFault(standby) : null;
-          case STANDBY_DISK_LOSS_WITH_STALE_PEER -> isolateStandbyUntilDiskLoss(group);
+          case STANDBY_DISK_LOSS_WITH_STALE_PEER ->
+              isolateStandbyUntilDataLoss(group, diskLosses::tryLoseStandbyDisk);
           case COORDINATOR_DISK_LOSS ->
               diskLosses.tryLoseCoordinatorDisk(coordinator)
                   ? createRestartFault(coordinator)
@@ -227,6 +231,11 @@ final class FaultInjector {
               diskLosses.tryDamageFrame(standby)
                   ? new Fault(standby.getName(), operator.getOperator()::verifyStandbys)
                   : null;
+          case FILE_DAMAGE ->
+              createDamageFault(fileDamage.damageAnyFile(standby, coordinator, source));
+          case LOG_TAIL_DAMAGE_WITH_STALE_PEER ->
+              isolateStandbyUntilDataLoss(
+                  group, victim -> fileDamage.damageLogTail(victim) != null);
           case HOLD -> operator.holdCut();
           case LEASE -> operator.leaseCut();
           case RETENTION_EDIT -> operator.editRetention();
@@ -283,10 +292,9 @@ final class FaultInjector {
   }
 
   /**
-   * Isolates one standby. When that ends, another loses its disk, and the only up-to-date one
-   * stops.
+   * Isolates one standby. When that ends, another loses data, and the only up-to-date one stops.
    */
-  private Fault isolateStandbyUntilDiskLoss(List<String> group) {
+  private Fault isolateStandbyUntilDataLoss(List<String> group, Predicate<SimulatedHost> dataLoss) {
     List<String> standbys = new ArrayList<>(group);
     Collections.shuffle(standbys, random);
     Fault isolation = partitionHosts(List.of(standbys.get(0)), system.listHosts());
@@ -295,7 +303,7 @@ final class FaultInjector {
         () -> {
           isolation.undo().run();
           SimulatedHost victim = simulation.getHost(standbys.get(1));
-          if (!stopped && diskLosses.tryLoseStandbyDisk(victim)) {
+          if (!stopped && dataLoss.test(victim)) {
             restartHost(victim);
             activateFault(FaultType.KILL, killNode(system.getNode(standbys.get(2))));
           }
@@ -370,6 +378,12 @@ final class FaultInjector {
   private Fault partitionHosts(List<String> hosts, List<String> otherHosts) {
     network.partition(hosts, otherHosts);
     return new Fault(hosts + " and " + otherHosts, () -> network.heal(hosts, otherHosts));
+  }
+
+  private Fault createDamageFault(FileDamageFaults.Damage damage) {
+    return damage == null
+        ? null
+        : new Fault(damage.description(), () -> restartHost(damage.host()));
   }
 
   private Fault createRestartFault(SimulatedHost host) {

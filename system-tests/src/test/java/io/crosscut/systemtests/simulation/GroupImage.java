@@ -37,6 +37,7 @@ final class GroupImage {
   private final Simulation simulation;
   private final ExpectedBackup expected;
   private final Map<String, Replica> replicas = new LinkedHashMap<>();
+  private boolean hasDamagedFile;
 
   GroupImage(Simulation simulation, List<StandbyConfig> standbys, ExpectedBackup expected) {
     this.simulation = simulation;
@@ -58,6 +59,11 @@ final class GroupImage {
     replica.lostCuts = replica.lostCuts.unite(replica.image.getHeldCuts());
     replica.lostWatermark = replica.lostWatermark.getMaximum(replica.image.getState().watermark());
     replica.image = new DurableImage(getDisk(replica), replica.config, expected);
+  }
+
+  /** Damage is not visible in the images, so it counts as a copy, and as unrepaired from now on. */
+  void recordFileDamage() {
+    hasDamagedFile = true;
   }
 
   /** Reads what was synced since the last call, and returns the disks' highest watermark. */
@@ -115,13 +121,14 @@ final class GroupImage {
 
   /** Returns whether every node has regained what it has lost. */
   boolean isRepaired() {
-    return replicas.values().stream()
-        .allMatch(
-            replica ->
-                replica.lostCuts.isEmpty()
-                    && replica.image.listLogs().stream().noneMatch(LogImage::isDamaged)
-                    && replica.image.getState().watermark().includes(replica.lostWatermark)
-                    && !replica.image.getState().needsBothPeers());
+    return !hasDamagedFile
+        && replicas.values().stream()
+            .allMatch(
+                replica ->
+                    replica.lostCuts.isEmpty()
+                        && replica.image.listLogs().stream().noneMatch(LogImage::isDamaged)
+                        && replica.image.getState().watermark().includes(replica.lostWatermark)
+                        && !replica.image.getState().needsBothPeers());
   }
 
   /**

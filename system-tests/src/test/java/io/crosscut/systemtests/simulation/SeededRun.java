@@ -248,7 +248,7 @@ final class SeededRun {
 
   /** A verification during the faults may not have reached the damaged node. */
   private void repairDamage() {
-    if (trace.stream().anyMatch(line -> line.contains(FaultType.STORED_DATA_DAMAGE.name()))) {
+    if (trace.stream().anyMatch(line -> line.contains("_DAMAGE"))) {
       // A verification reads only complete deltas, and the damaged frame's may still lack others.
       system.runUntilReplicated(system.checker.getSavedEpoch(), TIMEOUT);
       Set<String> unverifiedStandbys = new HashSet<>(system.getLayout().listStandbys());
