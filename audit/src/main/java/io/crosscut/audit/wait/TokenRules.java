@@ -112,11 +112,9 @@ final class TokenRules {
                 + ", so that service was rolled back or cloned; "
                 + REMEDY);
       }
-      if (verdict != Verdict.MATCHES && mayBeFromLostCopy(proof)) {
-        return createBreakResult(proof.source());
-      }
       if (verdict == Verdict.UNKNOWN
-          || (verdict == Verdict.IN_RUN && token.coverage() == Coverage.EXACT)) {
+          || (verdict == Verdict.IN_RUN
+              && (token.coverage() == Coverage.EXACT || mayBeFromLostCopy(proof)))) {
         result =
             createResult(
                 State.UNPROVEN,

@@ -94,7 +94,7 @@ class TokenRulesTest {
     assertThat(listStates(1, 55)).containsOnly(State.SAVED);
 
     maxProofEpoch = 49;
-    assertThat(listStates(1, 55)).containsOnly(State.HISTORY_BREAK);
+    assertThat(listStates(1, 55)).containsOnly(State.UNPROVEN);
   }
 
   @Test
@@ -105,8 +105,7 @@ class TokenRulesTest {
     assertThat(listStates(1, 19, 25, 31)).containsOnly(State.SAVED);
 
     verdict = Verdict.IN_RUN;
-    assertThat(listStates(1, 19, 25, 31))
-        .containsExactly(State.SAVED, State.HISTORY_BREAK, State.SAVED);
+    assertThat(listStates(1, 19, 25, 31)).containsExactly(State.SAVED, State.UNPROVEN, State.SAVED);
   }
 
   @Test

@@ -177,6 +177,8 @@ final class TokenChecker {
           result.state() != State.HISTORY_BREAK
               && (result.state() != State.UNPROVEN
                   || sample.token().coverage() == Coverage.EXACT
+                  || checker.expected.getTopology().sources().stream()
+                      .anyMatch(source -> !source.breaks().isEmpty())
                   || checker.expected.getRetention().floorEpoch() >= result.epoch()),
           "wait: no write is lost, but the token of %s is refused: %s",
           sample.writes().getFirst(),
