@@ -47,7 +47,8 @@ final class WaitRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
     // The answer to a pipelined request could overtake another, and confirm the wrong token.
-    if (hasOpenRequest || request.decoderResult().isFailure()) {
+    // Responses would also queue without limit for a caller that reads none.
+    if (hasOpenRequest || !context.channel().isWritable() || request.decoderResult().isFailure()) {
       var _ = context.close();
       return;
     }
