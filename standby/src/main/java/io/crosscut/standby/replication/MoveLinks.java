@@ -130,11 +130,6 @@ public final class MoveLinks {
       return connection.trySendRequest(request);
     }
 
-    @Override
-    public long getReplyNanos() {
-      return connection.getReplyNanos();
-    }
-
     private void handleMessage(Message message) {
       if (message instanceof SequenceList(List<SequenceEnd> sequences)) {
         repairer.updateSource(this, sequences, 0, 0);

@@ -172,14 +172,6 @@ public final class Peer implements RepairSource {
             .trySendRequest(request);
   }
 
-  @Override
-  public long getReplyNanos() {
-    return repairConnections.stream()
-        .mapToLong(RepairConnection::getReplyNanos)
-        .max()
-        .orElseThrow();
-  }
-
   private final class StateListener implements Dialer.Listener {
     @Override
     public void onConnected() {

@@ -10,7 +10,4 @@ public interface RepairSource {
 
   /** Returns false if the node is unreachable, or still owes a reply for the same stripe. */
   boolean tryRequestRepair(RepairRequest request);
-
-  /** Returns how long recent replies took, or 0. */
-  long getReplyNanos();
 }

@@ -35,8 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class Repairer {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(25);
   private static final long MIN_OVERDUE_NANOS = MILLISECONDS.toNanos(50);
-  private static final long MIN_REPLY_TIMEOUT_NANOS = SECONDS.toNanos(1);
-  private static final long MAX_REPLY_TIMEOUT_NANOS = SECONDS.toNanos(8);
+  private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long PEER_SILENCE_NANOS = MILLISECONDS.toNanos(200);
 
   /** If no cut was saved for this long, the next one may be waiting for this node's repair. */
@@ -97,12 +96,6 @@ public final class Repairer {
   private final Map<SequenceId, SequenceRepair> repairs = new LinkedHashMap<>();
   private long repairedBytes;
   private long storingBytes;
-
-  /**
-   * After this time a request also goes to another node. If all nodes answer slowly, this node's
-   * own network is the cause, and a second copy of each reply would halve the rate.
-   */
-  private long replyTimeoutNanos = MIN_REPLY_TIMEOUT_NANOS;
 
   /** The forwarding delay between the two peers, which save the cuts while this node is behind. */
   private long peerPairDelayNanos;
@@ -220,10 +213,6 @@ public final class Repairer {
         peers.values().stream().mapToLong(PeerProgress::otherDelayNanos).reduce(0, Math::max);
     long forwardingDelayNanos =
         peers.values().stream().mapToLong(peer -> peer.forwardingDelayNanos()).reduce(0, Math::max);
-    long replyNanos =
-        peers.values().stream().mapToLong(peer -> peer.peer().getReplyNanos()).min().orElse(0);
-    replyTimeoutNanos =
-        Math.clamp(2 * replyNanos, MIN_REPLY_TIMEOUT_NANOS, MAX_REPLY_TIMEOUT_NANOS);
     long overdueNanos = MIN_OVERDUE_NANOS + forwardingDelayNanos * 5 / 4;
     repairs.keySet().retainAll(newestEpochs.keySet());
     newestEpochs.forEach(
@@ -296,6 +285,6 @@ public final class Repairer {
 
   private boolean isAwaitingReply(Stripe stripe) {
     return stripe.requestedFrom != null
-        && clock.getMonotonicNanos() - stripe.requestedAtNanos < replyTimeoutNanos;
+        && clock.getMonotonicNanos() - stripe.requestedAtNanos < REPLY_TIMEOUT_NANOS;
   }
 }

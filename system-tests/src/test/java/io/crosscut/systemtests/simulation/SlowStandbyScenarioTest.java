@@ -10,6 +10,7 @@ import io.crosscut.core.protocol.ReplicationProtocol.RepairReply;
 import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.ShippingProtocol.Inventory;
+import io.crosscut.simulation.SimulatedClusters;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,6 +48,13 @@ final class SlowStandbyScenarioTest extends Scenario {
     assertThat(getMaxLossWindow()).isLessThan(MAX_LOSS_WINDOW);
     undo.run();
     awaitFreshCut();
+    simulation.runFor(Duration.ofSeconds(2));
+    // Each frame comes from one peer, so answers to repeated requests show as an excess.
+    List<String> peers = List.of("standby-0", "standby-2");
+    long linkBytes =
+        simulation.getNetwork().getSentBytes(system.getPrimary().hosts, SimulatedClusters.STANDBYS);
+    assertThat(simulation.getNetwork().getSentBytes(peers, List.of(SLOW_STANDBY)))
+        .isLessThan(2 * linkBytes);
   }
 
   @Test
