@@ -24,6 +24,7 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 | `burst.toml` and `stragglers.toml` on one virtual disk | Miss their limits [when the disk slows](burst-page-cache.md); pass on tmpfs. The stand-ins write each small object twice, which is the next traffic to remove |
 | `burst.toml` on real TCP | One of three runs reached 1.24 times the bound |
 | `burst-resets.toml` | An agent's memory grew to 515 MB, against a limit of 458 |
+| `slow-standbys.toml` | A capped standby raises the window to several seconds, against 1 s ([slow-receivers.md](slow-receivers.md)) |
 | A second standby fails during the first one's repair | No cut until the repair ends |
 | Catch-up at 95% of the link | 94.6 and 97.9% emulated; 95% on real TCP |
 | Compaction adds at most 10% to the p99 | +3% in `bounded-disk.toml`; +25 to 50% near the peak on one disk ([compaction-throughput.md](compaction-throughput.md)) |

@@ -44,5 +44,5 @@ about 11 s after the wipe, while two nodes were repairing; with the old ones for
 
 ## What is not bounded by construction
 
-Memory outside the heap was 150 to 170 MiB without faults and up to 270 MiB with them. Direct buffers may take 256 MiB, and a restore can queue about 100 MiB of replies in
-them, so several stalled restores during a fault could still pass 1 GB. A lower limit would end the process instead, so it stays.
+Memory outside the heap was 150 to 170 MiB without faults and up to 270 MiB with them. Direct buffers may take 256 MiB. Unbounded replies in them later
+ended healthy standbys; [slow-receivers.md](slow-receivers.md) bounds those.
