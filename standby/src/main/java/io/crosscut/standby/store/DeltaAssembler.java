@@ -43,7 +43,8 @@ final class DeltaAssembler {
       NewestMarker newestMarker,
       ChainLinks.SavedState links,
       long partCount,
-      @Nullable IntervalSet corruptEpochs) {}
+      @Nullable IntervalSet corruptEpochs,
+      @Nullable NewestMarker foldedMarker) {}
 
   /** Chunks that no delta has claimed after this many further deltas are an abandoned upload. */
   private static final long BLOB_EXPIRY_EPOCHS = 6000;
@@ -68,6 +69,7 @@ final class DeltaAssembler {
   private IntervalSet corruptEpochs;
   private long expiredThrough;
   private NewestMarker newestMarker;
+  private @Nullable NewestMarker foldedMarker;
   private long partCount;
 
   DeltaAssembler(SequenceId sequence) {
@@ -81,6 +83,7 @@ final class DeltaAssembler {
             NewestMarker.NONE,
             ChainLinks.SavedState.EMPTY,
             0,
+            null,
             null));
     expireThrough(sequence.getFirstNumber() - 1);
   }
@@ -90,6 +93,7 @@ final class DeltaAssembler {
     completeEpochs = state.completeEpochs();
     expiredThrough = state.expiredThrough();
     newestMarker = state.newestMarker();
+    foldedMarker = state.foldedMarker();
     links = new ChainLinks(state.links());
     partCount = state.partCount();
     corruptEpochs = requireNonNullElse(state.corruptEpochs(), IntervalSet.EMPTY);
@@ -107,7 +111,8 @@ final class DeltaAssembler {
         newestMarker,
         links.saveState(),
         partCount,
-        corruptEpochs.isEmpty() ? null : corruptEpochs);
+        corruptEpochs.isEmpty() ? null : corruptEpochs,
+        foldedMarker);
   }
 
   SequenceSnapshot createSnapshot() {
@@ -118,6 +123,7 @@ final class DeltaAssembler {
     return new SequenceSnapshot(
         new Inventory(completeEpochs, sets),
         newestMarker,
+        requireNonNullElse(foldedMarker, NewestMarker.NONE),
         expiredThrough,
         links.getBrokenEpochs(),
         corruptEpochs,
@@ -130,19 +136,24 @@ final class DeltaAssembler {
         && (set == null || !set.indexes.contains(frame.index()));
   }
 
+  private static NewestMarker describeMarker(DeltaManifest manifest) {
+    return new NewestMarker(
+        manifest.getEpoch(),
+        manifest.markerEntry().computeHash(),
+        manifest.context().topologyEpoch(),
+        manifest.context().savedEpoch());
+  }
+
   /** Notes that {@code frame} is in the log at {@code position}. */
   void addFrame(Frame frame, long position) throws CorruptDataException {
     if (frame.set().kind() == FrameSetId.Kind.MANIFEST) {
       DeltaManifest manifest = DeltaManifest.decode(frame);
       manifests.put(frame.set(), manifest);
       if (manifest.getEpoch() > newestMarker.epoch()) {
-        newestMarker =
-            newestMarker.getMaximum(
-                new NewestMarker(
-                    manifest.getEpoch(),
-                    manifest.markerEntry().computeHash(),
-                    manifest.context().topologyEpoch(),
-                    manifest.context().savedEpoch()));
+        newestMarker = newestMarker.getMaximum(describeMarker(manifest));
+      }
+      if (manifest.baseEnd() != null && manifest.baseEnd().delta() != null) {
+        foldedMarker = describeMarker(manifest.baseEnd().delta().manifest());
       }
     }
     getOrCreateSet(frame.set())

@@ -164,6 +164,12 @@ public record Holdings(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> base
         newest = newest.getMaximum(entry.getValue().newestMarker());
       }
     }
+    // A node that was rebuilt after the last delta had expired has only a base.
+    for (SequenceId base : bases.keySet()) {
+      if (source.hasIdentity(base.timeline(), base.source())) {
+        newest = newest.getMaximum(getSequence(base).foldedMarker());
+      }
+    }
     return newest;
   }
 

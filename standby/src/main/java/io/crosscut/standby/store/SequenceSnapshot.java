@@ -9,6 +9,7 @@ import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
  * The durable content of one sequence.
  *
  * @param inventory counts expired deltas as complete, because nobody needs to send them
+ * @param foldedMarker of a compacted base, the marker at which it ends
  * @param brokenEpochs the deltas that do not continue their predecessor's hash chains
  * @param corruptEpochs the complete deltas with a blob that fails the SHA-256 in its record
  * @param partCount the length of a base, once its last part is known; otherwise 0
@@ -16,6 +17,7 @@ import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 public record SequenceSnapshot(
     Inventory inventory,
     NewestMarker newestMarker,
+    NewestMarker foldedMarker,
     long expiredThrough,
     IntervalSet brokenEpochs,
     IntervalSet corruptEpochs,

@@ -65,6 +65,53 @@ final class OldSourceDiskScenarioTest extends Scenario {
     system.checker.savedCuts.checkBreaksAreFlagged();
   }
 
+  /** Every delta has expired, and each standby has been rebuilt from its peers' bases. */
+  @Test
+  void basesExposeAnOldDisk() throws IOException {
+    startSystem(
+        new SystemParameters(
+            100,
+            2,
+            1,
+            false,
+            false,
+            1,
+            20,
+            100,
+            1,
+            100_000_000,
+            0.2,
+            2_000_000L,
+            null,
+            false,
+            false),
+        ClusterLayout.ONE_GROUP,
+        5);
+    region = system.getPrimary();
+    source = getSource(0);
+    oldDisk = copyDisk(source);
+    simulation.runFor(Duration.ofSeconds(1));
+    rollBackSource(region, source, oldDisk);
+    simulation.runFor(FAULT_DURATION);
+    long savedEpoch = system.checker.getSavedEpoch();
+    system.runUntil(
+        "only the newest cut is left",
+        () -> system.checker.expected.getRetention().floorEpoch() == savedEpoch,
+        Duration.ofSeconds(60));
+    for (String standby : SimulatedClusters.STANDBYS) {
+      simulation.getHost(standby).wipeDisk();
+      system.checker.recordDiskLoss(standby);
+      system.getNode(standby).startIfStopped();
+      simulation.runFor(FAULT_DURATION);
+    }
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+
+    reseedWhenDiverged(source);
+    awaitFreshCut();
+    assertThat(getHistory(source).breaks().getFirst().lastClosedEpoch())
+        .isGreaterThan(savedEpoch - 4);
+  }
+
   /** The standbys restart, so only the catalog log knows that the promotion was planned. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})

@@ -174,6 +174,28 @@ final class OneWriterScenarioTest extends Scenario {
     assertOnlyTheOriginalIsBackedUp(clone);
   }
 
+  /** As in a clone of the host's memory, both agents draw the same process and session ids. */
+  @Test
+  void cloneWithTheSameRandomNumbersIsRefused() {
+    SimulatedNode node = getAgentNode(source);
+    node.getProcess().kill();
+    host.startProcess(
+        node.name,
+        platform ->
+            PrimaryRegion.startAgent(
+                SourceCopy.seedPlatform(platform),
+                region.config,
+                node.name,
+                host.getName(),
+                source,
+                region.getControlBlocks(source)));
+    simulation.runFor(Duration.ofSeconds(1));
+    SourceCopy clone = SourceCopy.bootClone(system, source, copyDisk(source), CLONE);
+    clone.startAgent(host.getName(), SourceCopy::seedPlatform);
+
+    assertOnlyTheOriginalIsBackedUp(clone);
+  }
+
   @Test
   void secondAgentCausesNoReseed() {
     SourceCopy second = SourceCopy.startSecondAgent(region, source, "/data/second");

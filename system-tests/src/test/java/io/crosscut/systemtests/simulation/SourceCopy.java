@@ -3,6 +3,7 @@ package io.crosscut.systemtests.simulation;
 import io.crosscut.agent.Agent;
 import io.crosscut.core.codec.Json;
 import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
@@ -10,6 +11,8 @@ import io.crosscut.simulation.SimulatedProcess;
 import io.crosscut.standins.log.ControlBlockDirectory;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -95,6 +98,10 @@ final class SourceCopy {
 
   /** Starts the agent, which sees {@code hostName} as the name of its host. */
   void startAgent(String hostName) {
+    startAgent(hostName, UnaryOperator.identity());
+  }
+
+  void startAgent(String hostName, UnaryOperator<Platform> decorator) {
     agent = null;
     agentProcess =
         host.startProcess(
@@ -102,12 +109,22 @@ final class SourceCopy {
             platform ->
                 agent =
                     PrimaryRegion.startAgent(
-                        platform,
+                        decorator.apply(platform),
                         config,
                         config.findAgentOf(source.name).orElseThrow().name(),
                         hostName,
                         history,
                         controlBlocks));
+  }
+
+  /** Returns {@code platform} with the same random numbers for every caller. */
+  static Platform seedPlatform(Platform platform) {
+    return new Platform(
+        platform.clock(),
+        platform.loop(),
+        platform.network(),
+        platform.disk(),
+        new SplittableRandom(1));
   }
 
   /** Sends half of the source's requests to the clone while {@code enabled}. */
