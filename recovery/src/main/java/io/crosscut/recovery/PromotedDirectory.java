@@ -1,6 +1,8 @@
 package io.crosscut.recovery;
 
 import io.crosscut.catalog.CatalogClient;
+import io.crosscut.catalog.DataUnavailableException;
+import io.crosscut.catalog.decision.DecisionClient;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigFiles;
@@ -78,6 +80,15 @@ final class PromotedDirectory implements Closeable {
 
   String describeLocation() throws IOException {
     return Files.readAllLines(HOST_NAME_FILE).getFirst() + ":" + directory.toRealPath();
+  }
+
+  /** See {@link FollowedDirectory#applyNewestCut}. */
+  void applyNewestCut(CatalogClient catalog, DecisionClient decisions) throws IOException {
+    try {
+      copy.applyNewestCut(catalog, decisions);
+    } catch (DataUnavailableException e) {
+      throw new IOException(e.getMessage() + ". This command has fenced nothing", e);
+    }
   }
 
   /** Applies the final cut, makes the services startable, and returns their configuration file. */

@@ -55,6 +55,9 @@ public record Promoter(
         DecisionClient decisions = new DecisionClient(config)) {
       boolean committed = checkPreconditions(catalog, decisions.readCatalog(), timeline);
       try (PromotedDirectory directory = new PromotedDirectory(outputDirectory, config, timeline)) {
+        if (!committed) {
+          directory.applyNewestCut(catalog, decisions);
+        }
         Promotion promotion =
             planned && !committed
                 ? promoteSealedSources(catalog, decisions, directory, timeline)
