@@ -259,6 +259,10 @@ public final class PublishedLog implements Closeable {
         // The first block of a later epoch may be among the trimmed ones.
         checkRetained(previousPosition);
       }
+      if (position < endPosition) {
+        // The search has read this block's epoch without its checksum.
+        var _ = reader.readEntry(position);
+      }
       return position;
     } catch (CorruptDataException e) {
       throw classifyReadError(startPosition, e);
