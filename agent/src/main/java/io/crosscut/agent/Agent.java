@@ -185,7 +185,11 @@ public final class Agent {
             List.of())
         : new AgentReport(
             generations.getState(),
-            generations.findRefusal().or(generations::findDivergence).orElse(""),
+            generations
+                .findRefusal()
+                .or(generations::findDivergence)
+                .or(generations::findDamage)
+                .orElse(""),
             generations.getMarkerEpoch(),
             generations.getSendingEpoch(),
             generations.getUnopenedEpoch(),

@@ -30,6 +30,7 @@ import io.crosscut.core.topology.TopologyChange.StartGeneration;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +127,9 @@ final class GenerationController implements EpochFeed.Listener {
     if (history == null) {
       return AgentState.NOT_IN_TOPOLOGY;
     }
+    if (findDamage().isPresent()) {
+      return AgentState.SOURCE_DAMAGED;
+    }
     if (access.isStalled()) {
       return AgentState.DISK_STALLED;
     }
@@ -154,6 +158,18 @@ final class GenerationController implements EpochFeed.Listener {
     return history != null && history.state() == SourceHistory.State.DIVERGED
         ? history.findCurrentBreak().map(HistoryBreak::detail)
         : access.getDivergence().filter(_ -> election.isElected());
+  }
+
+  Optional<String> findDamage() {
+    Set<DamagedBlobs> blobs = context.progress().damagedBlobs;
+    return history != null && !blobs.isEmpty()
+        ? Optional.of(DamagedBlobs.describeDamage(blobs, history.definition().streams()))
+        : access
+            .getDamage()
+            .map(
+                cause ->
+                    cause
+                        + "; repair the service's files or restore it, and run 'crosscut reseed'");
   }
 
   long getUnopenedEpoch() {
@@ -309,6 +325,8 @@ final class GenerationController implements EpochFeed.Listener {
       openSnapshot(source, seedCause);
     } else if (groups.isReseedRequested()) {
       openSnapshot(source, Generation.Cause.STANDBYS_FULL);
+    } else if (DamagedBlobs.needsReseed(context.progress().damagedBlobs) || groups.isBaseLost()) {
+      openSnapshot(source, Generation.Cause.DAMAGED_DATA);
     } else if (router != null) {
       Placement placement = source.placement();
       router.followPlacement(placement);

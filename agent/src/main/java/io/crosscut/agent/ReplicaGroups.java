@@ -122,6 +122,14 @@ final class ReplicaGroups {
                     >= QUORUM);
   }
 
+  /** Returns whether all nodes of the current group set {@link Acknowledgement#needsNewBase}. */
+  boolean isBaseLost() {
+    return getCurrentGroup().listAcknowledgements().stream()
+            .filter(Acknowledgement::needsNewBase)
+            .count()
+        == ClusterConfig.GROUP_SIZE;
+  }
+
   boolean isConfigured(int group) {
     return groups.containsKey(group) || standbysByGroup.containsKey(group);
   }

@@ -15,7 +15,6 @@ import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadTopology;
 import io.crosscut.core.protocol.CatalogProtocol.StoredTopology;
-import io.crosscut.core.protocol.CutFlags;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.system.SystemClock;
 import io.crosscut.core.system.SystemDisk;
@@ -212,11 +211,7 @@ public final class CatalogClient implements Closeable {
 
   public RestorableCuts readRestorableCuts() throws IOException {
     Reading reading = readWatermark();
-    return new RestorableCuts(
-        reading.watermark().savedEpochs(),
-        reading.getRetention(),
-        CutFlags.create(getTopology(reading), reading.getRetention()),
-        reading.confirmed());
+    return RestorableCuts.create(reading, getTopology(reading));
   }
 
   /**

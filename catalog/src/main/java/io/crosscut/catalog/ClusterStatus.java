@@ -157,6 +157,9 @@ public record ClusterStatus(
   public record LinkUse(
       long sentBytesPerS, @Nullable Long capacityBytesPerS, @Nullable Long backlogMs) {}
 
+  /** Saved cuts of whose {@code source} no reachable standby has an intact copy. */
+  public record LostRange(String source, long first, long last) {}
+
   /**
    * The cuts within retention, from {@code firstEpoch} to {@code lastEpoch}; both 0 if there is
    * none.
@@ -171,6 +174,7 @@ public record ClusterStatus(
       long lastEpoch,
       long spanMs,
       List<IntervalSet.Range> gaps,
+      List<LostRange> lost,
       List<Long> heldEpochs,
       @Nullable Long firstFlaggedEpoch) {}
 

@@ -1,20 +1,37 @@
 package io.crosscut.catalog;
 
+import io.crosscut.catalog.WatermarkReader.Reading;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.protocol.CutFlags;
+import io.crosscut.core.protocol.LostCuts;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.topology.HistoryBreak;
+import io.crosscut.core.topology.Topology;
 import java.util.List;
 
 /**
  * Which cuts can be restored, and why others cannot.
  *
  * @param savedEpochs every cut that was ever saved, expired or not
+ * @param lost the unexpired cuts of which no reachable standby has an intact copy
  * @param confirmed whether two nodes answered; otherwise newer cuts may exist
  */
 public record RestorableCuts(
-    IntervalSet savedEpochs, Retention retention, CutFlags flags, boolean confirmed) {
+    IntervalSet savedEpochs,
+    Retention retention,
+    CutFlags flags,
+    LostCuts lost,
+    boolean confirmed) {
+  static RestorableCuts create(Reading reading, Topology topology) {
+    Retention retention = reading.getRetention();
+    return new RestorableCuts(
+        reading.watermark().savedEpochs(),
+        retention,
+        CutFlags.create(topology, retention),
+        reading.getLostCuts(),
+        reading.confirmed());
+  }
 
   /** Returns every break, acknowledged or not. */
   public List<HistoryBreak> breaks() {
@@ -25,9 +42,11 @@ public record RestorableCuts(
     return CutCaveats.create(flags.listBreaks(epoch), !confirmed);
   }
 
-  /** Returns the saved cuts from the floor on, and the held and leased ones. */
+  /**
+   * Returns the saved cuts from the floor on, and the held and leased ones, unless they are lost.
+   */
   public IntervalSet getRestorableEpochs() {
-    return retention.selectRestorable(savedEpochs);
+    return retention.selectRestorable(savedEpochs).subtract(lost.getEpochs());
   }
 
   /** Returns the ranges of epochs from the floor on that lie between saved cuts. */
@@ -38,9 +57,27 @@ public record RestorableCuts(
         .listRanges();
   }
 
-  /** Throws a {@link UsageException} that names the cause unless {@code epoch} is restorable. */
-  public void requireRestorable(long epoch) {
+  /**
+   * Throws an exception that names the cause unless {@code epoch} is restorable: a {@link
+   * UsageException}, unless the cut is lost and a returning standby could still supply it.
+   */
+  public void requireRestorable(long epoch) throws DataUnavailableException {
     IntervalSet epochs = getRestorableEpochs();
+    if (lost.getEpochs().contains(epoch) || (epochs.isEmpty() && !savedEpochs.isEmpty())) {
+      long lostEpoch = lost.getEpochs().contains(epoch) ? epoch : savedEpochs.getLast();
+      throw new DataUnavailableException(
+          "cut "
+              + lostEpoch
+              + " is lost, because the reachable standbys have no intact copy of its source "
+              + lost.formatSourcesAt(lostEpoch)
+              + "; start any stopped standby"
+              + (epochs.isEmpty()
+                  ? ""
+                  : ", or take the newest intact cut with 'crosscut restore --cut "
+                      + epochs.getLast()
+                      + "'"),
+          null);
+    }
     if (epochs.isEmpty()) {
       throw new UsageException(
           "no cut is saved yet; run 'crosscut status' to see what the first one waits for");

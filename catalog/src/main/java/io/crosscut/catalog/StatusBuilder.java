@@ -6,6 +6,7 @@ import io.crosscut.catalog.ClusterStatus.AgeEvidence;
 import io.crosscut.catalog.ClusterStatus.BlockingStream;
 import io.crosscut.catalog.ClusterStatus.GroupStatus;
 import io.crosscut.catalog.ClusterStatus.LinkUse;
+import io.crosscut.catalog.ClusterStatus.LostRange;
 import io.crosscut.catalog.ClusterStatus.NodeStatus;
 import io.crosscut.catalog.ClusterStatus.PromotionStatus;
 import io.crosscut.catalog.ClusterStatus.RestorableRange;
@@ -19,10 +20,11 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.LinkConfig;
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.config.Role;
+import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.metrics.AgeHistory;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.SourceReport;
-import io.crosscut.core.protocol.CutFlags;
+import io.crosscut.core.protocol.LostCuts;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.topology.Topology;
@@ -144,6 +146,7 @@ final class StatusBuilder {
       return State.STALE;
     }
     return reading.confirmed()
+            && reading.getLostCuts().equals(LostCuts.NONE)
             && nodes.stream().allMatch(NodeStatus::isWorking)
             && sources.stream().allMatch(source -> source.refusedCopies().isEmpty())
         ? State.HEALTHY
@@ -234,20 +237,27 @@ final class StatusBuilder {
 
   private RestorableRange summarizeRestorableCuts() {
     Retention retention = reading.getRetention();
-    RestorableCuts cuts =
-        new RestorableCuts(
-            reading.watermark().savedEpochs(),
-            retention,
-            CutFlags.create(topology, retention),
-            reading.confirmed());
-    long firstEpoch =
-        Math.min(savedEpoch, cuts.savedEpochs().findFirstPresent(retention.floorEpoch()));
+    RestorableCuts cuts = RestorableCuts.create(reading, topology);
+    IntervalSet epochs = cuts.getRestorableEpochs();
+    long firstEpoch = Math.min(epochs.getLast(), epochs.findFirstPresent(retention.floorEpoch()));
+    List<LostRange> lost = new ArrayList<>();
+    cuts.lost()
+        .epochsBySource()
+        .forEach(
+            (source, lostEpochs) ->
+                lostEpochs
+                    .listRanges()
+                    .forEach(
+                        range -> lost.add(new LostRange(source, range.first(), range.last()))));
     return new RestorableRange(
         firstEpoch,
-        savedEpoch,
-        (savedEpoch - firstEpoch) * epochIntervalMs,
+        epochs.getLast(),
+        (epochs.getLast() - firstEpoch) * epochIntervalMs,
         cuts.listGaps(),
-        retention.heldEpochs(),
+        lost,
+        retention.heldEpochs().stream()
+            .filter(epoch -> !cuts.lost().getEpochs().contains(epoch))
+            .toList(),
         cuts.flags().listUnacknowledged().stream()
             .map(flag -> flag.historyBreak().lastClosedEpoch() + 1)
             .filter(epoch -> epoch <= savedEpoch)

@@ -9,6 +9,7 @@ import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadReport;
 import io.crosscut.core.protocol.ClockReading;
+import io.crosscut.core.protocol.LostCuts;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.Watermark;
@@ -50,12 +51,23 @@ public final class WatermarkReader {
           .orElseThrow();
     }
 
+    /** Returns the unexpired cuts of which no reachable standby has an intact copy. */
+    public LostCuts getLostCuts() {
+      LostCuts lost =
+          reports.size() < QUORUM ? reports.getFirst().storage().ownLostCuts() : LostCuts.NONE;
+      return reports.stream()
+          .map(report -> report.storage().lostCuts())
+          .reduce(lost, LostCuts::unite)
+          .retainEpochs(getRetention().selectRestorable(watermark.savedEpochs()));
+    }
+
     /**
      * Returns an upper bound on the watermark's age at {@code nowNanos}, if two nodes prove one. It
      * is the greatest of their ages, because a paused host's clock omits time.
      */
     public OptionalLong computeProvenAgeNanos(long nowNanos) {
       return provenAgesNanos.size() < QUORUM
+              || getLostCuts().getEpochs().contains(watermark.epoch())
           ? OptionalLong.empty()
           : OptionalLong.of(
               Collections.max(provenAgesNanos)

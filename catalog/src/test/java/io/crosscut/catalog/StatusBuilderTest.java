@@ -8,6 +8,7 @@ import io.crosscut.catalog.ClusterStatus.AgeEvidence;
 import io.crosscut.catalog.ClusterStatus.BlockingStream;
 import io.crosscut.catalog.ClusterStatus.GroupStatus;
 import io.crosscut.catalog.ClusterStatus.LinkUse;
+import io.crosscut.catalog.ClusterStatus.LostRange;
 import io.crosscut.catalog.ClusterStatus.NodeStatus;
 import io.crosscut.catalog.ClusterStatus.PromotionStatus;
 import io.crosscut.catalog.ClusterStatus.RestorableRange;
@@ -26,6 +27,7 @@ import io.crosscut.core.protocol.CatalogProtocol.SourceReport;
 import io.crosscut.core.protocol.CatalogProtocol.StorageReport;
 import io.crosscut.core.protocol.DecisionProtocol.Promotion;
 import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
+import io.crosscut.core.protocol.LostCuts;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
@@ -58,6 +60,7 @@ class StatusBuilderTest {
     Long provenAgeMs = 2000L;
     int timeline = 1;
     boolean full;
+    LostCuts lostCuts = LostCuts.NONE;
     AgentReport databaseAgent = SHIPPING;
     AgentReport queueAgent = SHIPPING;
     Map<String, CoordinatorReport> coordinators = Map.of();
@@ -77,7 +80,9 @@ class StatusBuilderTest {
               1,
               full,
               false,
-              false),
+              false,
+              lostCuts,
+              LostCuts.NONE),
           provenAgeMs == null ? null : MILLISECONDS.toNanos(provenAgeMs),
           5L,
           List.of(
@@ -231,7 +236,24 @@ class StatusBuilderTest {
     assertThat(status.restorable())
         .isEqualTo(
             new RestorableRange(
-                4, 10, 600, List.of(new IntervalSet.Range(6, 7)), List.of(2L), null));
+                4, 10, 600, List.of(new IntervalSet.Range(6, 7)), List.of(), List.of(2L), null));
+  }
+
+  @Test
+  void offersNoLostCutAndProvesNoAgeForOne() {
+    addReports(
+        3,
+        report ->
+            report.lostCuts = new LostCuts(Map.of("db-0", IntervalSet.ofRange(9, 10).add(2))));
+
+    ClusterStatus status = buildStatus();
+
+    assertThat(status.state()).isEqualTo(State.STALE);
+    assertThat(status.ageMs()).isNull();
+    assertThat(status.restorable().lastEpoch()).isEqualTo(8);
+    assertThat(status.restorable().heldEpochs()).isEmpty();
+    assertThat(status.restorable().lost())
+        .containsExactly(new LostRange("db-0", 2, 2), new LostRange("db-0", 9, 10));
   }
 
   private static DefineSources defineSources(int queueGroup) {

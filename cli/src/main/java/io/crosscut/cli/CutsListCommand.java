@@ -44,6 +44,7 @@ final class CutsListCommand implements Callable<Integer> {
    * The report.
    *
    * @param oldestEpoch the oldest saved cut from {@code floorEpoch} on, or 0 if none is saved
+   * @param lost the saved cuts of which no reachable standby has an intact copy
    * @param leases the cuts that a restore or a follower uses, and those in the grace period of a
    *     release
    */
@@ -54,6 +55,7 @@ final class CutsListCommand implements Callable<Integer> {
       long floorEpoch,
       List<Range> restorable,
       List<Range> gaps,
+      List<Range> lost,
       List<Long> holds,
       List<Long> leases,
       List<Flag> breaks,
@@ -123,6 +125,7 @@ final class CutsListCommand implements Callable<Integer> {
         retention.floorEpoch(),
         epochs.listRanges(),
         restorable.listGaps(),
+        restorable.lost().getEpochs().listRanges(),
         retention.heldEpochs(),
         retention.leasedEpochs(),
         restorable.flags().flags(),
@@ -149,8 +152,10 @@ final class CutsListCommand implements Callable<Integer> {
   private static String formatListing(Listing listing) {
     String caveat =
         listing.newerCutsMayExist() ? " Only one standby answered, so newer cuts may exist." : "";
+    String lost =
+        formatRanges("Lost, because no reachable standby has an intact copy", listing.lost());
     if (listing.cuts().isEmpty()) {
-      return "No cut is saved yet." + caveat;
+      return lost + (lost.isEmpty() ? "No cut is saved yet." : "No cut is restorable.") + caveat;
     }
     StringBuilder text =
         new StringBuilder(
@@ -159,13 +164,11 @@ final class CutsListCommand implements Callable<Integer> {
                 "Cuts %d to %d are restorable%s.%s%n%s%s%s%s%n%10s  %-24s %12s %14s%n",
                 listing.oldestEpoch(),
                 listing.newestEpoch(),
-                listing.gaps().isEmpty() ? "" : ", except for the gaps",
+                !lost.isEmpty()
+                    ? ", except as listed"
+                    : listing.gaps().isEmpty() ? "" : ", except for the gaps",
                 caveat,
-                formatValues(
-                    "Gaps",
-                    listing.gaps().stream()
-                        .map(gap -> IntervalSet.ofRange(gap.first(), gap.last()))
-                        .toList()),
+                formatRanges("Gaps", listing.gaps()) + lost,
                 formatValues("Held", listing.holds()),
                 formatValues("Leased by a restore or follower, or just released", listing.leases()),
                 listing.breaks().stream()
@@ -197,6 +200,12 @@ final class CutsListCommand implements Callable<Integer> {
             flag.lastFlaggedEpoch() == null
                 ? "until 'crosscut acknowledge'"
                 : "up to " + flag.lastFlaggedEpoch());
+  }
+
+  private static String formatRanges(String label, List<Range> ranges) {
+    return formatValues(
+        label,
+        ranges.stream().map(range -> IntervalSet.ofRange(range.first(), range.last())).toList());
   }
 
   private static String formatValues(String label, List<?> values) {

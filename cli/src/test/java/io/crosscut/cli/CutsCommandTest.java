@@ -7,6 +7,7 @@ import io.crosscut.catalog.RestorableCuts;
 import io.crosscut.core.codec.Json;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.protocol.CutFlags;
+import io.crosscut.core.protocol.LostCuts;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.topology.HistoryBreak;
 import java.time.Instant;
@@ -25,6 +26,7 @@ class CutsCommandTest {
               List.of(
                   new CutFlags.Flag(
                       new HistoryBreak("database-0", 1, 20, "its disk is empty"), 29, 31L))),
+          LostCuts.NONE,
           true);
 
   @ParameterizedTest

@@ -71,6 +71,10 @@ final class ClusterMetrics {
     meters.addGauge(
         "crosscut_restorable_gaps", "Gaps in the restorable range", restorable.gaps().size());
     meters.addGauge(
+        "crosscut_lost_ranges",
+        "Ranges of saved cuts of which no reachable standby has an intact copy",
+        restorable.lost().size());
+    meters.addGauge(
         "crosscut_held_cuts", "Cuts exempt from expiry", restorable.heldEpochs().size());
   }
 

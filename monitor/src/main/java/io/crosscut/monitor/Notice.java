@@ -7,6 +7,7 @@ import io.crosscut.catalog.ClusterStatus;
 import io.crosscut.catalog.ClusterStatus.NodeStatus;
 import io.crosscut.catalog.ClusterStatus.PromotionStatus;
 import io.crosscut.catalog.ClusterStatus.SourceStatus;
+import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.protocol.ShippingProtocol.RefusedCopy;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,6 +44,21 @@ record Notice(Severity severity, String label, String text) {
       notices.add(
           new Notice(
               Severity.CRITICAL, "Promotion", describePromotion(promotion, status.savedEpoch())));
+    }
+    if (!status.restorable().lost().isEmpty()) {
+      notices.add(
+          new Notice(
+              Severity.CRITICAL,
+              "Lost",
+              "no reachable standby has an intact copy of "
+                  + formatItems(
+                      status.restorable().lost(),
+                      range ->
+                          range.source()
+                              + " in cuts "
+                              + IntervalSet.ofRange(range.first(), range.last()))
+                  + "; start any stopped standby, or run 'crosscut reseed' for the source if no new"
+                  + " cuts are saved"));
     }
     if (!status.state().isFresh()) {
       notices.addAll(listBlockingNotices(status));

@@ -154,6 +154,9 @@ public final class StatusText {
   }
 
   private static String formatRestorable(RestorableRange range) {
+    if (range.lastEpoch() == 0) {
+      return "no cut";
+    }
     return "cuts "
         + range.firstEpoch()
         + " to "
@@ -167,6 +170,7 @@ public final class StatusText {
                     range.gaps().reversed().stream()
                         .map(gap -> IntervalSet.ofRange(gap.first(), gap.last()))
                         .toList()))
+        + (range.lost().isEmpty() ? "" : "; without the lost cuts")
         + (range.heldEpochs().isEmpty() ? "" : "; held " + Units.formatList(range.heldEpochs()));
   }
 

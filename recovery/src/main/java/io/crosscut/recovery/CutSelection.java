@@ -25,7 +25,9 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
   public long resolveEpoch(ClusterConfig config, CatalogClient catalog, RecoveryListener listener)
       throws IOException {
     RestorableCuts cuts = catalog.readRestorableCuts();
-    long resolvedEpoch = requireNonNullElse(epoch, cuts.savedEpochs().getLast());
+    long resolvedEpoch =
+        requireNonNullElse(
+            epoch, (time == null ? cuts.savedEpochs() : cuts.getRestorableEpochs()).getLast());
     cuts.requireRestorable(resolvedEpoch);
     if (epoch == null && !cuts.confirmed()) {
       listener.printWarning(

@@ -56,6 +56,7 @@ final class AgentService {
   private final Set<AgentSession> sessions = new LinkedHashSet<>();
   private final WriterRegistry writers;
   private final LinkScheduler scheduler;
+  private final LossDetector losses;
   private long acknowledgementRound;
   private long sealRequestId;
 
@@ -66,6 +67,7 @@ final class AgentService {
       DiskBudget budget,
       ReadService readService,
       LinkScheduler scheduler,
+      LossDetector losses,
       FrameReceiver frameReceiver) {
     random = platform.random();
     this.writer = writer;
@@ -74,6 +76,7 @@ final class AgentService {
     this.readService = readService;
     this.frameReceiver = frameReceiver;
     this.scheduler = scheduler;
+    this.losses = losses;
     writers =
         new WriterRegistry(
             platform.clock(),
@@ -186,6 +189,7 @@ final class AgentService {
                   ? 0
                   : budget.getWindowBytes(),
               stored && budget.needsReseed(source),
+              losses.needsNewBase(sequence),
               sealRequestId,
               !gate.isOpen()));
     }

@@ -14,6 +14,7 @@ import io.crosscut.core.protocol.GroupProtocol.Confirmation;
 import io.crosscut.core.protocol.GroupProtocol.ExpiryVote;
 import io.crosscut.core.protocol.GroupProtocol.GroupProgress;
 import io.crosscut.core.protocol.Message;
+import io.crosscut.core.protocol.ReplicationProtocol.MissingCuts;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.TopologyProtocol.PatchTopology;
@@ -83,6 +84,10 @@ final class CatalogLinks {
     return sealedTimelines.contains(timeline);
   }
 
+  void sendMissingCuts(MissingCuts report) {
+    sendMessage(dialers.values(), report);
+  }
+
   private void runInterval() {
     Collection<CatalogUpdate> recent = updates.listRecent().values();
     long floorCandidate =
@@ -120,9 +125,13 @@ final class CatalogLinks {
             retention,
             expiryVote,
             requestsTopology);
+    sendMessage(receivers, progress);
+  }
+
+  private static void sendMessage(Collection<Dialer> receivers, Message message) {
     for (Dialer dialer : receivers) {
       if (dialer.getQueuedBytes() < MAX_QUEUED_BYTES) {
-        dialer.send(progress);
+        dialer.send(message);
       }
     }
   }

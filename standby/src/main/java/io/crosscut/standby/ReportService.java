@@ -53,6 +53,7 @@ final class ReportService {
   private final DiskBudget budget;
   private final Compactor compactor;
   private final CatalogService catalog;
+  private final LossDetector losses;
   private final GroupView configuredView;
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
   private final AgeRecorder ages;
@@ -70,7 +71,8 @@ final class ReportService {
       CoordinatorService coordinators,
       DiskBudget budget,
       Compactor compactor,
-      CatalogService catalog) {
+      CatalogService catalog,
+      LossDetector losses) {
     this.platform = platform;
     this.nodeName = nodeName;
     epochIntervalNanos = config.getEpochInterval().toNanos();
@@ -81,6 +83,7 @@ final class ReportService {
     this.budget = budget;
     this.compactor = compactor;
     this.catalog = catalog;
+    this.losses = losses;
     configuredView = writer.getView().updateTopology(Topology.fromConfig(config));
     ratesSampledAtNanos = platform.clock().getMonotonicNanos();
     ages = new AgeRecorder(ratesSampledAtNanos);
@@ -150,7 +153,9 @@ final class ReportService {
             budget.getLimitBytes(),
             budget.isFull(),
             compactor.isCompacting(),
-            catalog.isRecovering()),
+            catalog.isRecovering(),
+            losses.getLostCuts(),
+            losses.getOwnMissingCuts()),
         ageNanos.isPresent() ? ageNanos.getAsLong() : null,
         evidence == null
             ? null
@@ -199,6 +204,7 @@ final class ReportService {
         nowNanos,
         Optional.ofNullable(getUsableWatermark().ageEvidence())
             .flatMap(evidence -> evidence.findReading(nodeName, platform.clock().getBootId()))
+            .filter(_ -> !losses.getLostCuts().getEpochs().contains(getUsableWatermark().epoch()))
             .filter(reading -> isConsistentAge(nowNanos - reading.monotonicNanos()))
             .map(reading -> OptionalLong.of(reading.monotonicNanos()))
             .orElse(OptionalLong.empty()));

@@ -117,7 +117,14 @@ public final class Standby {
     groups = new GroupService(platform, writer, scheduler, this::listSealedTimelines);
     agents =
         new AgentService(
-            platform, writer, gate, budget, readService, scheduler, new AgentFrameReceiver());
+            platform,
+            writer,
+            gate,
+            budget,
+            readService,
+            scheduler,
+            losses,
+            new AgentFrameReceiver());
     coordinators = new CoordinatorService(platform, self.name(), writer, gate, groups);
     Hello hello = Hello.create(config, Role.STANDBY, self.name());
     catalog =
@@ -126,7 +133,7 @@ public final class Standby {
             config,
             self,
             hello,
-            new StandbyCatalogHost(writer, gate, compactor, agents, groups));
+            new StandbyCatalogHost(writer, gate, compactor, agents, groups, losses));
     reportService =
         new ReportService(
             platform,
@@ -138,7 +145,8 @@ public final class Standby {
             coordinators,
             budget,
             compactor,
-            catalog);
+            catalog,
+            losses);
     config
         .listPeers(self)
         .forEach(
@@ -201,9 +209,9 @@ public final class Standby {
   }
 
   private void sendMissingCuts(MissingCuts report) {
-    if (catalogLinks.isEmpty()) {
-      peers.values().forEach(peer -> peer.sendMissingCuts(report));
-    }
+    catalogLinks.ifPresentOrElse(
+        links -> links.sendMissingCuts(report),
+        () -> peers.values().forEach(peer -> peer.sendMissingCuts(report)));
   }
 
   private List<Integer> listSealedTimelines() {

@@ -16,7 +16,8 @@ record StandbyCatalogHost(
     RecoveryGate gate,
     Compactor compactor,
     AgentService agents,
-    GroupService groups)
+    GroupService groups,
+    LossDetector losses)
     implements CatalogHost {
   @Override
   public int getTimeline() {
@@ -53,6 +54,11 @@ record StandbyCatalogHost(
   @Override
   public long findClosedEpoch() {
     return groups.findClosedEpoch();
+  }
+
+  @Override
+  public long getFloorLimit() {
+    return losses.getFloorLimit();
   }
 
   @Override

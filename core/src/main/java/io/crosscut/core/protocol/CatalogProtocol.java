@@ -131,6 +131,8 @@ public sealed interface CatalogProtocol extends Message {
    * @param missingCuts the restorable cuts that the node does not hold
    * @param full the node stores no new data
    * @param catalogRecovering the node has not caught up with the catalog log
+   * @param lostCuts what a catalog node knows to be missing on every reporting node of a group
+   * @param ownLostCuts what is lost if this node is the only one left
    */
   record StorageReport(
       int topologyTimeline,
@@ -141,7 +143,9 @@ public sealed interface CatalogProtocol extends Message {
       long limitBytes,
       boolean full,
       boolean compacting,
-      boolean catalogRecovering) {}
+      boolean catalogRecovering,
+      LostCuts lostCuts,
+      LostCuts ownLostCuts) {}
 
   /**
    * One source as a standby sees it.

@@ -92,6 +92,7 @@ public sealed interface ShippingProtocol extends Message {
    * @param windowBytes what the agent may have in flight without filling the reserve for compaction
    * @param requestsReseed the node is full of data that completes no cut, and that a new generation
    *     would let it delete
+   * @param needsNewBase the node has the deltas, but no intact state that they continue
    * @param sealRequestId identifies the node's request to seal the source; 0 if there is none
    * @param recovering the node has not caught up with its peers, so it may lack a watermark or a
    *     fence
@@ -108,6 +109,7 @@ public sealed interface ShippingProtocol extends Message {
       boolean requestsDirectFrames,
       long windowBytes,
       boolean requestsReseed,
+      boolean needsNewBase,
       long sealRequestId,
       boolean recovering)
       implements ShippingProtocol {}

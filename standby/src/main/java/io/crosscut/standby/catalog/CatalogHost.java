@@ -18,6 +18,9 @@ public interface CatalogHost {
 
   boolean holdsCut(long epoch);
 
+  /** Returns the highest floor that keeps an intact cut. */
+  long getFloorLimit();
+
   /** Returns this node's durable topology. */
   Topology getTopology();
 

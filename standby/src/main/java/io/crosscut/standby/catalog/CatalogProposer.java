@@ -157,7 +157,9 @@ final class CatalogProposer {
     boolean leasesMayLapse =
         clock.getMonotonicNanos() - statusChangedAtNanos > LEASE_GRACE_PERIOD_NANOS;
     long candidateEpoch =
-        Math.min(state.announcements().findFloorCandidate(timeMs, retentionMs), announcedEpoch);
+        Math.min(
+            state.announcements().findFloorCandidate(timeMs, retentionMs),
+            Math.min(announcedEpoch, host.getFloorLimit()));
     List<Long> lapsedLeaseIds = new ArrayList<>();
     for (RenewedLease lease : state.leasesById().values()) {
       if (leasesMayLapse

@@ -84,6 +84,11 @@ final class FakeStandby implements CatalogHost {
   }
 
   @Override
+  public long getFloorLimit() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public boolean isWorthCompacting(long floorEpoch) {
     return worthCompacting;
   }

@@ -192,6 +192,10 @@ final class PrimaryRegion {
         config.findAgentOf(source.name).orElseThrow().dataDirectory());
   }
 
+  boolean hasBlobs() {
+    return parameters.hasBlobs();
+  }
+
   boolean refusesWrites() {
     return services.values().stream().allMatch(ModelService::refusesWrites);
   }

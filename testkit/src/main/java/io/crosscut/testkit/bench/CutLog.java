@@ -10,6 +10,7 @@ import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.CatalogProtocol;
 import io.crosscut.core.protocol.CutFlags;
+import io.crosscut.core.protocol.LostCuts;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.core.topology.Topology;
@@ -35,7 +36,7 @@ final class CutLog {
   private final EpochRecordCheck epochRecords = new EpochRecordCheck();
   private Topology topology = Topology.NONE;
   private RestorableCuts restorable =
-      new RestorableCuts(IntervalSet.EMPTY, Retention.NONE, CutFlags.NONE, false);
+      new RestorableCuts(IntervalSet.EMPTY, Retention.NONE, CutFlags.NONE, LostCuts.NONE, false);
 
   CutLog(Supplier<CatalogClient> catalog, Duration retention) {
     this.catalog = catalog;

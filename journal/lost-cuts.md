@@ -1,0 +1,47 @@
+# Cuts of which every copy is gone
+
+## The problem
+
+The watermark says which cuts were saved, and 1.0.0 took that for what is restorable. With one frame destroyed on all three standbys,
+`cuts list` and status offered the cuts behind it, the floor moved past the last intact cut, and `promote` fenced the primary and then
+failed. If the frame was in a compacted base of a source that had started empty, nothing asked for a new base, and no cut was saved again.
+
+## Who decides that a cut is lost
+
+| Option | Result |
+|---|---|
+| Each reader asks all standbys what they lack | Not built. Expiry needs the same answer inside the catalog's leader, so the logic would exist twice |
+| Commit lost cuts in the catalog log | Not built. A loss is not a decision: it ends when a stopped node returns, and a restore must work without a leader |
+| Every node reports what it lacks of each source, and catalog nodes intersect the reports of a group | **Chosen.** The result travels in the report that every reader already gets |
+
+One node that lacks a cut may only be behind. A saved cut was on two nodes, so two that lack it prove that a copy is gone. The cut is
+therefore lost when at least two nodes of a group report, and none has it. A node reports only what it has lacked for 250 ms, which keeps
+the newest cuts out of the reports: normally they are empty, and sent once a second. When a reader reaches one node only, that node's own
+report counts.
+
+Nobody knows of damage that nothing has read. The first node that finds it asks its peers for the frame, their reads fail, and so all
+three know within moments.
+
+## What uses it
+
+- **Expiry** stops at the newest intact cut, and does not move at all while no node of some group reports (rule 19).
+- **The age** is unproven while the newest saved cut is lost, so status is `stale`, and `wait` confirms nothing.
+- **`restore --cut latest`** is refused, with the newest intact cut in the message. Falling back silently would exit with 0 on data
+  older than what `wait` has confirmed.
+- **`promote`** applies the newest cut to its directory *before* it fences. Asking the standbys first would miss damage that nothing has
+  read. The work is the same, only earlier, and a planned switchover to a cold directory no longer refuses writes during the copy.
+- **The agent** resends a lost delta if its source still has it, and otherwise reseeds, as before. It now also reseeds when all three
+  nodes have had its deltas for 3 s without an intact state under them.
+
+## What remains
+
+Compaction runs after the floor is committed, and is often the first reader of a frame. If it finds all three copies damaged, the cuts
+below the floor have already expired, and other sources have deleted them. Nothing is then restorable until the reseed ends. Reading all
+input before each floor would double compaction's reads to guard against a triple fault, and was not built.
+
+## "No intact copy" without damage
+
+`restore` and `follow` sometimes gave that error for an intact cut. Reads of frames were already retried with a new plan, but the plan
+itself takes two queries for each source: the newest base, and then its hash chains. All nodes learn a floor together and finish
+compaction together, so the base could vanish everywhere between the two. `CutReader` now asks for the base again, and gives up only when
+the same base fails twice.
