@@ -113,6 +113,7 @@ final class ProofCheckerTest {
         new SequenceSnapshot(
             stored.inventory(),
             stored.newestMarker(),
+            stored.foldedMarker(),
             expiredThrough,
             stored.brokenEpochs(),
             stored.brokenEpochs(),
