@@ -207,7 +207,7 @@ public final class DiskBudget {
         && (hasTwiceTheRetention(floorEpoch) || expiredBytes >= getBatchBytes())) {
       return true;
     }
-    if (isShortOfSpace() && floorEpoch == holdings.getWatermark().epoch()) {
+    if (getUsedBytes() > limitBytes / 2 && floorEpoch == holdings.getWatermark().epoch()) {
       // No cut was saved for the whole retention. Unsaved deltas can be deleted only behind this
       // floor.
       return true;

@@ -36,10 +36,10 @@ final class TightDiskScenarioTest extends Scenario {
     assertThat(hasFullStandby()).isFalse();
   }
 
-  /** The new base is written slowly, and takes the node above the threshold for new data. */
+  /** The limit is the documented minimum for 1.6 MB of live data, and bases are written slowly. */
   @Test
   void storesNewDataWhileCompactionUsesItsReserve() {
-    startSystem(30_000, 1200, 3_400_000L);
+    startSystem(30_000, 1200, 5_000_000L);
     simulation.runFor(Duration.ofSeconds(20));
     editDisks(disk -> disk.setSyncLatency(Duration.ofMillis(100)));
 
@@ -49,7 +49,7 @@ final class TightDiskScenarioTest extends Scenario {
   /** The backlog fits only if the cuts from before the outage have made room for it. */
   @Test
   void expiresCutsDuringAnOutageToMakeRoomForTheBacklog() {
-    startSystem(30_000, 1200, 6_000_000L);
+    startSystem(30_000, 1200, 6_600_000L);
     for (int round = 0; round < 2; round++) {
       simulation.runFor(Duration.ofSeconds(17));
       List<String> primaryHosts = system.getPrimary().hosts;
