@@ -41,6 +41,12 @@ final class SendWindow {
 
   private static final int MAX_BACKOFF_SHIFT = 4;
 
+  /**
+   * A node can drop a frame and recover between two acknowledgements. Nothing exposes that loss at
+   * the end of a base, so a window this small does time out, like TCP's tail loss probe.
+   */
+  private static final long MAX_TAIL_BYTES = 512 << 10;
+
   private static final long SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
   private static final long MAX_BUDGET_BYTES = 28 << 20;
 
@@ -179,6 +185,9 @@ final class SendWindow {
                 .getAcknowledgement()
                 .filter(Acknowledgement::diskCongested)
                 .isPresent();
+        pending.mayBeDropped |=
+            byteCount <= MAX_TAIL_BYTES
+                && clock.getMonotonicNanos() - pending.sentAtNanos > LOSS_TIMEOUT_NANOS;
         pending.singleCopyNanos +=
             (pending.mayBeDropped || countCopies(pending) > 0) && secondCopyDue ? elapsedNanos : 0;
         checkFrame(pending, pending.route, hasPromptPair);

@@ -2,6 +2,7 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.agent.Agent;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import java.time.Duration;
@@ -20,6 +21,32 @@ final class RetransmissionScenarioTest extends Scenario {
             100, 2, 2, false, false, 2, 28, 100, 1, 100_000_000, null, null, 40_000L, false, false),
         ClusterLayout.ONE_GROUP,
         5);
+  }
+
+  @Test
+  void resendsTheEndOfABaseThatFullStandbysDroppedUnnoticed() {
+    Agent agent = system.getPrimary().getAgent(getSource(0));
+    operator.reseedSource(getSource(0));
+    simulation.runUntil(
+        "the base is in flight",
+        () ->
+            agent.createReport().seeding() != null
+                && agent.createReport().seeding().sentBytes() > 0,
+        TIMEOUT);
+    // The paused agent reads no acknowledgement until the standbys have space again.
+    system.getNode("agent-0").getProcess().pause();
+    simulation.getNetwork().partitionOneWay(List.of("source-0"), SimulatedClusters.STANDBYS);
+    SimulatedClusters.STANDBYS.forEach(name -> system.setDiskLimit(name, 1));
+    simulation.runFor(Duration.ofMillis(300));
+    simulation.getNetwork().healAll();
+    simulation.runFor(Duration.ofMillis(500));
+    SimulatedClusters.STANDBYS.forEach(name -> system.setDiskLimit(name, Long.MAX_VALUE));
+    simulation.runFor(Duration.ofMillis(300));
+    system.getNode("agent-0").getProcess().resume();
+
+    awaitFreshCut();
+
+    assertThat(getHistory(getSource(0)).generations()).hasSize(2);
   }
 
   @Test
