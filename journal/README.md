@@ -17,7 +17,7 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 | Operations | [monitoring](monitoring.md), [drills-and-stranded-writes](drills-and-stranded-writes.md), [saved-tokens](saved-tokens.md), [packaging](packaging.md), [operator-slips](operator-slips.md), [closed-cut-holds](closed-cut-holds.md), [cut-reports](cut-reports.md) |
 | Reviews | [design-review](design-review.md), [design-review-backup](design-review-backup.md), [test-changes](test-changes.md), [test-command](test-command.md) |
 | Coordinators | [raft-library](raft-library.md), [restart-gate](restart-gate.md), [coordinator-incarnations](coordinator-incarnations.md) |
-| Security | [mutual-tls](mutual-tls.md), [fuzzing](fuzzing.md) |
-| Stand-ins | [commit path](standin-commit-path.md), [state store](standin-state-store.md), [transfers](standin-transfers.md), [sessions](standin-sessions.md), [control-block-deletion](control-block-deletion.md) |
+| Security | [mutual-tls](mutual-tls.md), [epoch-authentication](epoch-authentication.md), [fuzzing](fuzzing.md) |
+| Stand-ins | [commit path](standin-commit-path.md), [state store](standin-state-store.md), [transfers](standin-transfers.md), [sessions](standin-sessions.md), [resent-writes](resent-writes.md), [control-block-deletion](control-block-deletion.md) |
 | Checks | [checker](checker.md), [outside-check](outside-check.md), [write-stall](write-stall.md), [separate-copies](separate-copies.md), [simulation](simulation.md), [simulation-groups](simulation-groups.md), [simulation-full-standbys](simulation-full-standbys.md), [user-check](user-check.md), [unseen-workloads](unseen-workloads.md), [design-review](design-review.md) |
 | Test tools | [load-generator](load-generator.md), [link-emulator](link-emulator.md), [benchmark-runner](benchmark-runner.md), [fault-emulation](fault-emulation.md), [jvm-options](jvm-options.md) |

@@ -46,7 +46,8 @@ The proof needs the agents' disks. An agent that loses its disk together with an
 The catalog's log has no such outside witness: after an undetectable rollback, one of its two histories is discarded.
 
 A source's own epoch can be forged. It used to make the leader skip to that epoch at any subscription, and agents then
-journal a marker for each skipped number. It now counts only when the log is known to be incomplete.
+journal a marker for each skipped number. It then counted only when the log was known to be incomplete. With
+[authenticated epochs](epoch-authentication.md) it counts again, and a long skip reseeds the sources.
 
 ## Evidence
 

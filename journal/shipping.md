@@ -54,3 +54,10 @@ periodic. At the peak, three alternating runs each (cdb6f37 against 4d3bbc2): ag
 
 Routing around a standby that is catching up, and 1 MiB repair replies in place of 4 MiB, went in after one
 `single-faults.toml` run peaked at 1,037 ms during a repair. Their gain has not been measured by itself.
+
+## A lost frame at the end of a base
+
+A seed with forged tokens stopped the cuts for another reason. A standby had dropped a base's manifest, and no acknowledgement that the agent
+sampled showed it as congested. Deltas always have later frames that expose such a loss, but a base ends. A window of at most 512 KiB now
+times out after 2 s, which can repeat only that many bytes on a congested link. Counting drops in the acknowledgement would be exact, but
+needs every reason for a drop to be counted; it was not built. `RetransmissionScenarioTest` fails without the timeout.
