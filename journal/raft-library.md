@@ -85,7 +85,7 @@ machine maps immutable states, so the event loop reads a state without locks.
 | A pre-candidate ignores the higher term in a rejection. If it has the only eligible log, there is never a leader. | Simulation of overlapping faults | Adopt the term |
 | After a conflict the leader steps back one entry per round trip. With 400 ms fsyncs, nothing committed in 30 s. | Simulation of slow disks | The follower names its commit index, and the leader resumes there |
 | It never steps back below the match index, so a wiped follower waits for the next snapshot. | Reading; a mutant confirms it | The same |
-| A snapshot from a former leader is acknowledged to a null leader. | Its error log during simulation | Drop such snapshots |
+| A snapshot from a former leader is acknowledged to a null leader. | Its error log during simulation | Only a leader sends snapshots |
 | A leader that steps down can acknowledge entries that it has not flushed. | Reading | Flush before every message but a leader's append |
 | It logs and ignores an exception from the state machine. | Reading | Stop the node |
 
@@ -96,3 +96,20 @@ The first three need its `impl` package, which only `RaftDriver` uses. Check the
 Agents that were away need old records from whichever coordinator answers first, so the history is part of the
 replicated state. Encoding 36,000 records at each snapshot would stall commits. Instead each 128 records are
 deflated once, and a snapshot copies the blocks: 1.06 MB for about 37,000 synthetic records.
+
+## Four more defects
+
+Each was confirmed in the source of MicroRaft 0.9, and has a case in `LibraryLimitsTest` that failed before.
+
+| Defect | Before | Remedy |
+|---|---|---|
+| `RaftNodeStatusAwareTask` only logs an `Error`. After one in a checkpoint, the retry found its entry already removed from memory, and cleared the acknowledged tail | The member ran on in 10 of 10 seeds, and 2 lost commands | The store latches any `Throwable`. After each batch the member also compares the library's last index with the store's, and its applied index with its commit index |
+| `InstallSnapshotResponseHandler` ignores a request unless it answers the latest offer, which is repeated every 50 ms | A follower 80 ms away never caught up | `SnapshotTransfer` serves requests itself |
+| A snapshot is one message, and a flush is one log entry | 33 MiB and 20 proposals of 4 MiB crashed the leader | Parts of 512 KiB; a flush after each 4 MiB |
+| `RaftLog.truncateLogEntriesUntil` visits every index up to an installed snapshot | Index 2^50 did not finish | The follower stores the snapshot, and restores a new node from it |
+
+The library's own chunks would have fixed the size alone. They need a store for partial snapshots, and keep the other two defects. Sending
+sequence number 0 would have fixed the stale request alone, but each repeated offer would then fetch the whole snapshot again. One part is in flight at a
+time, which allows 6 MB/s at 80 ms; real snapshots have about 1 MB.
+
+The log between two snapshots is still bounded by count and not by bytes, and is on the heap.

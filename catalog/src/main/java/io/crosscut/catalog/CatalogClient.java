@@ -54,6 +54,7 @@ public final class CatalogClient implements Closeable {
   private final Hello hello;
   private final GroupRouter router;
   private final ClusterStatusReader statusReader;
+  private volatile boolean acceptsLastStandby;
   private volatile Topology topology = Topology.NONE;
 
   public CatalogClient(ClusterConfig config) {
@@ -181,9 +182,25 @@ public final class CatalogClient implements Closeable {
                 .join());
   }
 
+  /**
+   * Makes this client also read from a restarted catalog node that can reach no peer. Its cuts are
+   * unconfirmed, and can be older than those of an earlier read.
+   */
+  public CatalogClient acceptLastStandby() {
+    acceptsLastStandby = true;
+    return this;
+  }
+
   /** Returns the announced watermark. */
   public Reading readWatermark() throws IOException {
-    return Futures.awaitResult(watermarkReader.readWatermark(0, SLOW_NODE_TIMEOUT));
+    try {
+      return Futures.awaitResult(watermarkReader.readWatermark(0, SLOW_NODE_TIMEOUT));
+    } catch (IOException failure) {
+      if (!acceptsLastStandby || failure instanceof InterruptedIOException) {
+        throw failure;
+      }
+      return Futures.awaitResult(watermarkReader.readLastStandby()).orElseThrow(() -> failure);
+    }
   }
 
   /**

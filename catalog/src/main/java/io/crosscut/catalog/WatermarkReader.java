@@ -7,6 +7,7 @@ import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
+import io.crosscut.core.protocol.CatalogProtocol.ReadLocalReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadReport;
 import io.crosscut.core.protocol.ClockReading;
 import io.crosscut.core.protocol.LostCuts;
@@ -20,9 +21,11 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Reads the announced watermark so that it never goes back: it asks two nodes, takes the maximum,
@@ -114,6 +117,33 @@ public final class WatermarkReader {
   public CompletableFuture<Reading> awaitWatermark(long awaitedEpoch, Duration maxWait) {
     return readWatermark(
         new ReadReport(Watermark.NONE, awaitedEpoch, maxWait.toMillis(), false, 0));
+  }
+
+  /**
+   * Returns the unconfirmed watermark on the disk of the only reachable node, which need not have
+   * compared it with a peer. Empty if several nodes answer, or if that node has no saved cut.
+   */
+  CompletableFuture<Optional<Reading>> readLastStandby() {
+    long requestedAtNanos = platform.clock().getMonotonicNanos();
+    CompletableFuture<List<NodeReport>> answers = CompletableFuture.completedFuture(List.of());
+    for (StandbyClient node : nodes) {
+      answers =
+          answers.thenCombine(
+              node.sendQuery(new ReadLocalReport(), NodeReport.class, ANSWER_TIMEOUT)
+                  .handle((report, _) -> Stream.ofNullable(report)),
+              (earlier, report) -> Stream.concat(earlier.stream(), report).toList());
+    }
+    return answers.thenApply(
+        reports ->
+            reports.size() == 1 && reports.getFirst().watermark().epoch() > 0
+                ? Optional.of(
+                    new Reading(
+                        reports.getFirst().watermark(),
+                        false,
+                        reports,
+                        List.of(),
+                        requestedAtNanos))
+                : Optional.empty());
   }
 
   private CompletableFuture<Reading> readWatermark(ReadReport query) {

@@ -87,7 +87,7 @@ final class CutsListCommand implements Callable<Integer> {
       throw new UsageException(
           "--limit is " + limit + "; use 1 to " + MAX_LIMIT + ", and --from for further pages");
     }
-    try (CatalogClient catalog = new CatalogClient(configOption.readConfig())) {
+    try (CatalogClient catalog = new CatalogClient(configOption.readConfig()).acceptLastStandby()) {
       reportOption.printReport(createListing(catalog), CutsListCommand::formatListing);
     }
     return Main.EXIT_SUCCESS;

@@ -116,7 +116,7 @@ final class RestoreCommand implements Callable<Integer> {
       boolean isResumed = directory.hasState();
       Instant endedAt;
       CutCaveats caveats;
-      try (CatalogClient catalog = new CatalogClient(config, standbys)) {
+      try (CatalogClient catalog = new CatalogClient(config, standbys).acceptLastStandby()) {
         ColdRestore restore =
             new ColdRestore(
                 config,

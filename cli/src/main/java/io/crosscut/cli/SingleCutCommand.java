@@ -22,7 +22,7 @@ abstract class SingleCutCommand implements Callable<Integer> {
   public final Integer call() throws IOException {
     ClusterConfig config = configOption.readConfig();
     CutSelection selection = new CutSelection(cutArgument.epoch(), /* time= */ null);
-    try (CatalogClient catalog = new CatalogClient(config)) {
+    try (CatalogClient catalog = new CatalogClient(config).acceptLastStandby()) {
       processCut(catalog, selection.resolveEpoch(config, catalog, reportOption));
     }
     return Main.EXIT_SUCCESS;

@@ -10,12 +10,14 @@ import io.crosscut.core.metrics.RateMeter;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.CatalogProtocol.Answer;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
+import io.crosscut.core.protocol.CatalogProtocol.ReadLocalReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadReport;
 import io.crosscut.core.protocol.CatalogProtocol.SourceReport;
 import io.crosscut.core.protocol.CatalogProtocol.StorageReport;
 import io.crosscut.core.protocol.ClockReading;
 import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
 import io.crosscut.core.protocol.EpochRecord;
+import io.crosscut.core.protocol.LostCuts;
 import io.crosscut.core.protocol.ShippingProtocol.AgentReport;
 import io.crosscut.core.protocol.Watermark;
 import io.crosscut.core.topology.SourceHistory;
@@ -133,9 +135,19 @@ final class ReportService {
 
   /** Returns the present report. {@link ReadReport} describes the parameters. */
   NodeReport createReport(boolean detailed, int historySeconds) {
+    return createReport(getUsableWatermark(), losses.getOwnMissingCuts(), detailed, historySeconds);
+  }
+
+  /** Answers {@link ReadLocalReport}. */
+  NodeReport createLocalReport() {
+    Holdings holdings = writer.getHoldings();
+    return createReport(holdings.getWatermark(), holdings.getMissingCutsBySource(), true, 0);
+  }
+
+  private NodeReport createReport(
+      Watermark watermark, LostCuts missingCuts, boolean detailed, int historySeconds) {
     Holdings holdings = writer.getHoldings();
     Topology topology = holdings.getTopology();
-    Watermark watermark = getUsableWatermark();
     EpochRecord evidence = watermark.ageEvidence();
     long nowNanos = platform.clock().getMonotonicNanos();
     recordAge(nowNanos);
@@ -155,7 +167,7 @@ final class ReportService {
             compactor.isCompacting(),
             catalog.isRecovering(),
             losses.getLostCuts(),
-            losses.getOwnMissingCuts()),
+            missingCuts),
         ageNanos.isPresent() ? ageNanos.getAsLong() : null,
         evidence == null
             ? null

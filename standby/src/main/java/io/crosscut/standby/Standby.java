@@ -18,6 +18,7 @@ import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadDeltas;
 import io.crosscut.core.protocol.CatalogProtocol.ReadFrames;
 import io.crosscut.core.protocol.CatalogProtocol.ReadLastDelta;
+import io.crosscut.core.protocol.CatalogProtocol.ReadLocalReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadReport;
 import io.crosscut.core.protocol.CatalogProtocol.ReadStart;
 import io.crosscut.core.protocol.CatalogProtocol.ReadTopology;
@@ -248,6 +249,7 @@ public final class Standby {
     Consumer<Answer> reply = answer -> connection.send(new Reply(request.id(), answer));
     switch (request.query()) {
       case ReadReport query -> reportService.answerQuery(query, reply);
+      case ReadLocalReport _ -> reply.accept(reportService.createLocalReport());
       case ReadTopology _ -> reply.accept(new StoredTopology(writer.getHoldings().getTopology()));
       case CheckProofs query -> readService.checkProofs(query, reply);
       case ReadStart query -> reply.accept(readService.findStart(query));

@@ -211,22 +211,49 @@ class RestoreTest {
     assertThat(outputDirectory).isEmptyDirectory();
 
     cluster.startNodes(standbys);
-    for (LocalNode standby : standbys) {
-      waitUntil(
-          standby.name() + " answers",
-          () ->
-              runRestore(
-                          outputDirectory,
-                          "--cut",
-                          finalEpoch,
-                          "--from",
-                          standby.name(),
-                          "--dry-run")
-                      .exitCode()
-                  == 0);
-    }
+    awaitStandbys();
     assertThat(restoreDigest(outputDirectory, "--cut", finalEpoch)).isEqualTo(finalDigest);
     assertThat(dumpDirectory(outputDirectory)).isEqualTo(finalDump);
+  }
+
+  @Test
+  void lastStandbyRestoresAfterItsRestartAndSaysThatNewerCutsMayExist(@TempDir Path outputDirectory)
+      throws Exception {
+    List<LocalNode> standbys = cluster.listNodes(Role.STANDBY);
+    cluster.killNodes(standbys);
+    try {
+      cluster.startNodes(standbys.subList(0, 1));
+      waitUntil("standby-0 lists its cuts", () -> runCommand("cuts", "list").exitCode() == 0);
+      assertThat(runCommand("cuts", "list").parseJson().path("newer_cuts_may_exist").asBoolean())
+          .isTrue();
+
+      JsonNode result = runRestore(outputDirectory, "--cut", finalEpoch).parseJson();
+
+      assertThat(result.path("digest").asString()).isEqualTo(finalDigest);
+      assertThat(result.path("newer_cuts_may_exist").asBoolean()).isTrue();
+      assertThat(runCommand("status", "--max-age", "1h").exitCode()).isNotZero();
+    } finally {
+      cluster.startNodes(standbys.subList(1, standbys.size()));
+      awaitStandbys();
+    }
+  }
+
+  private void awaitStandbys() throws Exception {
+    for (LocalNode standby : cluster.listNodes(Role.STANDBY)) {
+      try (CatalogClient catalog =
+          new CatalogClient(
+              cluster.getConfig(), List.of(cluster.getConfig().getStandby(standby.name())))) {
+        waitUntil(standby.name() + " has compared with a peer", () -> canReadWatermark(catalog));
+      }
+    }
+  }
+
+  private static boolean canReadWatermark(CatalogClient catalog) {
+    try {
+      return catalog.readWatermark().watermark().epoch() > 0;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private void writeTimedRows(StandinClient client, Duration duration) throws InterruptedException {

@@ -48,6 +48,13 @@ public sealed interface CatalogProtocol extends Message {
       int historySeconds)
       implements Query {}
 
+  /**
+   * Answered at once by a detailed {@link NodeReport} that has the disk's watermark even if the
+   * node is still {@code recovering}. Those cuts were saved, but any number of later ones may
+   * exist.
+   */
+  record ReadLocalReport() implements Query {}
+
   /** Answered by {@link StoredTopology}. */
   record ReadTopology() implements Query {}
 

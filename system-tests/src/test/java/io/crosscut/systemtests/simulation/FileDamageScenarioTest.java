@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -86,6 +87,26 @@ final class FileDamageScenarioTest extends Scenario {
     awaitFreshCut();
     // No scrub is needed: the node knows which delta it has lost.
     RestoreCheck.checkAllStandbys(system, system.checker.getAnnouncedEpoch() - 10);
+  }
+
+  @Test
+  void promotionWaitsForTheIntactCopyOfTheWatermark() throws IOException {
+    system.getNode("standby-2").getProcess().kill();
+    simulation.runFor(FAULT_DURATION);
+    long announcedEpoch = system.checker.getAnnouncedEpoch();
+    system.getNode("standby-1").host.losePower();
+    system.getNode("standby-0").host.losePower();
+    system.getPrimary().hosts.forEach(name -> simulation.getHost(name).losePower());
+    flipBodyBit(system.getNode("standby-0").host.getDisk(), 100);
+    system.getNode("standby-0").startIfStopped();
+    system.getNode("standby-2").startIfStopped();
+
+    operator.promoteTimeline();
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(operator.findPromotion()).isEmpty();
+
+    system.getNode("standby-1").startIfStopped();
+    assertThat(awaitPromotion().finalWatermark().epoch()).isGreaterThanOrEqualTo(announcedEpoch);
   }
 
   private void flipBodyBit(SimulatedDisk disk, int entryIndexFromEnd) throws IOException {
