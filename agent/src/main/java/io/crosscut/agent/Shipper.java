@@ -60,6 +60,7 @@ final class Shipper implements StandbyLink.Listener {
   private boolean hasEarlierDeltas;
 
   private boolean markersCompared;
+  private boolean historyConfirmed;
   private boolean opening;
   private boolean closed;
   private long oldestResumeEpoch;
@@ -126,6 +127,7 @@ final class Shipper implements StandbyLink.Listener {
   /** Call this every {@link FrameSender#INTERVAL_NANOS}. */
   void runTimers() {
     sender.runTimers();
+    confirmHistory();
     context.progress().linkSaturated = sender.isLinkSaturated();
     quorumHeardNanos =
         group.hasRecoveredQuorum() ? quorumHeardNanos + FrameSender.INTERVAL_NANOS : 0;
@@ -164,6 +166,23 @@ final class Shipper implements StandbyLink.Listener {
   @Override
   public void onDataConnectionLost(Dialer dialer) {
     sender.getWindow().requeueFrames(dialer);
+  }
+
+  /** A session follows the comparison of markers, but only the writer's comparison counts. */
+  private void confirmHistory() {
+    if (!historyConfirmed
+        && getSendingEpoch() > 0
+        && group.getLinks().stream().anyMatch(StandbyLink::isWritable)) {
+      historyConfirmed = true;
+      access.submit(
+          () -> {
+            guard.verifyNoBreak(List.of());
+            context.source().confirmHistory();
+            return true;
+          },
+          _ -> {},
+          this::reportFailure);
+    }
   }
 
   private void verifyNewestMarker(StandbyLink link) {

@@ -1,5 +1,7 @@
 package io.crosscut.standins;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.platform.Clock;
@@ -20,6 +22,7 @@ import io.crosscut.standins.backlog.SnapshotPin;
 import io.crosscut.standins.backlog.StateReader;
 import io.crosscut.standins.log.ControlBlock;
 import io.crosscut.standins.log.ControlBlockDirectory;
+import io.crosscut.standins.log.HistoryConfirmation;
 import io.crosscut.standins.log.MappedControlBlockDirectory;
 import io.crosscut.standins.log.PublishedLog;
 import io.crosscut.standins.store.BlobFiles;
@@ -51,6 +54,7 @@ public final class StandinSource implements Source {
   private StandinConfig standin;
 
   private BlobFiles blobs;
+  private @Nullable ControlBlock controlBlock;
   private @Nullable PublishedLog log;
 
   /** The caller may read the blobs of the records after this position. */
@@ -130,7 +134,8 @@ public final class StandinSource implements Source {
       close();
       standin = current.getStandin(name);
       blobs = new BlobFiles(disk, standin.dataDirectory());
-      log = new PublishedLog(standin, disk, control.get());
+      controlBlock = control.get();
+      log = new PublishedLog(standin, disk, controlBlock);
       return log.isCurrent();
     }
     return true;
@@ -148,6 +153,12 @@ public final class StandinSource implements Source {
   @Override
   public void admitStreams(int streamCount, long firstEpoch) {
     getLog().admitStreams(streamCount, firstEpoch);
+  }
+
+  @Override
+  public void confirmHistory() throws IOException {
+    getLog().checkNotDiverged();
+    HistoryConfirmation.confirmHistory(requireNonNull(controlBlock));
   }
 
   @Override

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosscut.core.UsageException;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.source.Marker;
+import io.crosscut.core.source.SourceDivergedException;
 import io.crosscut.standinclient.StandinException;
 import io.crosscut.standinclient.wire.Operation;
 import io.crosscut.standinclient.wire.Reply;
@@ -52,7 +53,7 @@ final class AdmissionTest {
     cluster.startServers("queue");
     assertThat(publishMessage(FIRST_STREAM).failure().getCode())
         .isEqualTo(StandinException.Code.NOT_ADMITTED);
-    cluster.openSource("queue").admitStreams(2, 7);
+    cluster.admitStreams("queue", 2, 7);
     waitUntil(() -> publishMessage(FIRST_STREAM).failure() == null);
 
     cluster.stopServer("queue");
@@ -140,7 +141,7 @@ final class AdmissionTest {
   void streamThatIsServedAfterAFaultAtAnyStepStartsInItsFirstEpoch() throws IOException {
     Set<Integer> streamCounts = new HashSet<>();
     SimulatedStandin.interruptAtEachStep(
-        _ -> {},
+        prepared -> prepared.source.confirmHistory(),
         interrupted -> {
           for (int streamCount = 1; streamCount <= 2; streamCount++) {
             interrupted.source.admitStreams(streamCount, 10L * streamCount);
@@ -161,6 +162,7 @@ final class AdmissionTest {
   void streamStartsInItsFirstEpochWhereverTheServiceInterruptsAdmission() throws IOException {
     for (int accessCount = 0, lateCount = 0; lateCount == 0; accessCount++) {
       SimulatedStandin standin = new SimulatedStandin(1);
+      standin.source.confirmHistory();
       standin.controlBlocks.scheduleAction(accessCount, () -> standin.log.serveStreams(2, true));
       standin.source.admitStreams(1, 10);
       lateCount += standin.controlBlocks.runRemainingAction() ? 1 : 0;
@@ -168,6 +170,30 @@ final class AdmissionTest {
       assertThat(standin.log.readClock().epoch())
           .isGreaterThanOrEqualTo(10L * standin.log.getServedStreamCount());
     }
+  }
+
+  @Test
+  void emptyDirectoryServesNoStreamUntilItsHistoryIsConfirmed() throws IOException {
+    SimulatedStandin standin = new SimulatedStandin(1);
+    standin.source.admitStreams(2, 1);
+    standin.log.serveStreams(2, true);
+    assertThat(standin.log.getServedStreamCount()).isZero();
+    standin.source.confirmHistory();
+    standin.log.serveStreams(2, true);
+    assertThat(standin.log.getServedStreamCount()).isEqualTo(2);
+    standin.writeBlob();
+
+    // The control block still has the admission and the confirmation of the lost directory.
+    standin.host.getDisk().openDirectly().deleteRecursively(standin.directory);
+    standin.restartService();
+    assertThatThrownBy(standin.source::confirmHistory).isInstanceOf(SourceDivergedException.class);
+    standin.log.serveStreams(2, true);
+    assertThat(standin.log.getServedStreamCount()).isZero();
+
+    standin.source.openSnapshot().close();
+    standin.source.confirmHistory();
+    standin.log.serveStreams(2, true);
+    assertThat(standin.log.getServedStreamCount()).isEqualTo(2);
   }
 
   private void appendStream(String name, String stream) {

@@ -61,6 +61,7 @@ final class CutRulesTest {
     startService();
     assertThat(source.isReady()).isTrue();
     source.admitStreams(2, 1);
+    source.confirmHistory();
     log.serveStreams(2, true);
   }
 

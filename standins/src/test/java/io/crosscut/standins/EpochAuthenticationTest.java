@@ -40,7 +40,7 @@ final class EpochAuthenticationTest {
       StandinSource source = cluster.openSource(name);
       waitUntil(() -> source.installEpochKey(KEY));
     }
-    cluster.openSource("db-0").admitStreams(2, DATABASE_EPOCH);
+    cluster.admitStreams("db-0", 2, DATABASE_EPOCH);
     client = cluster.createClient();
   }
 

@@ -157,7 +157,7 @@ final class ResendTest {
     TestCluster second = startServerWithoutAdmission();
     RawClient pipelined = second.connectRawClient(SERVER, 2);
     assertThat(sendPut(pipelined, 1).failure().getCode()).isEqualTo(Code.NOT_ADMITTED);
-    second.openSource(SERVER).admitStreams(2, 1);
+    second.admitStreams(SERVER, 2, 1);
     waitUntil(() -> sendPut(second.connectRawClient(SERVER, 4), 1).failure() == null);
 
     assertThat(sendPut(pipelined, 2).failure())

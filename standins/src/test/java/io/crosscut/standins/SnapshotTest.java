@@ -245,12 +245,14 @@ final class SnapshotTest {
     Files.move(cluster.getDirectory("db-0"), directory.resolve("lost"));
     assertThatThrownBy(source::openSnapshot).isInstanceOf(SourceDivergedException.class);
     cluster.startServers("db-0");
-    client.getDatabase().put(1, "kept", new byte[1]).join();
     assertThatThrownBy(() -> source.placeMarker(2, null))
         .isInstanceOf(SourceDivergedException.class);
     source.admitStreams(2, 5);
     assertThat(source.getHighestEpoch()).isEqualTo(5);
 
+    assertThat(copyState(source).values).isEmpty();
+    source.confirmHistory();
+    client.getDatabase().put(1, "kept", new byte[1]).join();
     assertThat(copyState(source).values).containsOnlyKeys("1/0/kept");
     cluster.restartServer("db-0");
     assertThat(StateCopy.placeMarker(source, null).positions()).hasSize(2);
@@ -283,6 +285,7 @@ final class SnapshotTest {
   private StandinSource startSource(String name) throws IOException {
     StandinSource source = cluster.startServers(name).openSource(name);
     source.admitStreams(2, 1);
+    source.confirmHistory();
     cluster.restartServer(name);
     return source;
   }

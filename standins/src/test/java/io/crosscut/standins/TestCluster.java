@@ -181,6 +181,13 @@ final class TestCluster implements Closeable {
     return resources.add(new StandinClient(ServiceDirectories.fromConfig(config)));
   }
 
+  /** Does what an agent does for a new source. */
+  void admitStreams(String name, int streamCount, long firstEpoch) throws IOException {
+    StandinSource source = openSource(name);
+    source.admitStreams(streamCount, firstEpoch);
+    source.confirmHistory();
+  }
+
   /** Returns a source that is ready. */
   StandinSource openSource(String name) throws IOException {
     StandinSource source = resources.add(StandinSource.open(config, name, clock, new SystemDisk()));

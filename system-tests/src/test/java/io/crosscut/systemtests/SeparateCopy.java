@@ -78,6 +78,7 @@ final class SeparateCopy implements Closeable {
     source = StandinSource.open(config, standinName, new SystemClock(), new SystemDisk());
     CrosscutProcess.waitUntil(standinName + " has published its log", source::isReady);
     source.admitStreams(config.getStandin(standinName).streams().size(), FIRST_EPOCH);
+    source.confirmHistory();
     Address linkAddress = config.standbys().getFirst().getAddressFromPrimary();
     senderSocket = new Socket(linkAddress.host(), linkAddress.port());
     senderSocket.setTcpNoDelay(true);

@@ -64,6 +64,12 @@ public interface Source extends Closeable {
     return true;
   }
 
+  /**
+   * States that the backup has no write that the service lacks, or that an operator has accepted
+   * the loss. A service with an empty disk serves no request before this (rule 19).
+   */
+  void confirmHistory() throws IOException;
+
   /** Returns whether the log does not reproduce the state, or is too long to ship as one delta. */
   boolean needsSnapshot() throws IOException;
 

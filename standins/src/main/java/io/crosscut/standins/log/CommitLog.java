@@ -278,14 +278,17 @@ public final class CommitLog implements Closeable {
 
   /**
    * Durably starts to serve the first {@code streamCount} streams; with {@code hasAgent}, only
-   * those of them that the agent has admitted (rule 1).
+   * those of them that the agent has admitted (rule 1). A directory that has served none may be the
+   * replacement of a lost disk, so it also waits for the agent's confirmation (rule 19).
    */
   public void serveStreams(int streamCount, boolean hasAgent) throws IOException {
     long servedCount =
         hasAgent ? Math.min(streamCount, control.load(Field.ADMITTED_STREAM_COUNT)) : streamCount;
     // The agent installs the key before it admits a stream.
     epochKeys.persistKey();
-    if (servedCount > admission.streamCount()) {
+    boolean mayHaveLostData =
+        hasAgent && admission.streamCount() == 0 && !HistoryConfirmation.isConfirmed(control);
+    if (servedCount > admission.streamCount() && !mayHaveLostData) {
       Admission extended = new Admission((int) servedCount, control.load(Field.OPEN_EPOCH));
       extended.write(disk, dataDirectory);
       control.store(Field.SERVED_STREAM_COUNT, servedCount);

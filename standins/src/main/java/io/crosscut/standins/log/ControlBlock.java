@@ -56,7 +56,9 @@ public interface ControlBlock {
     /** Stored after the secret; 0 without a key. The three have the writers of {@code SEALED}. */
     FIRST_ENFORCED_EPOCH,
     /** The service's copy of {@code EPOCH_SECRET_LOW}, once it has made that key durable. */
-    DURABLE_EPOCH_SECRET_LOW
+    DURABLE_EPOCH_SECRET_LOW,
+    /** One more than the {@code HISTORY_VERSION} that the agent has compared with the backup. */
+    CONFIRMED_HISTORY_VERSION
   }
 
   long load(Field field);

@@ -134,8 +134,13 @@ final class ClientConnection {
             StandinException.Code.NOT_ADMITTED,
             "stream "
                 + request.stream()
-                + " is new and not in the backup's topology yet; retry, and check that its agent"
-                + " and the coordinators are running");
+                + (server.log().getServedStreamCount() > 0
+                    ? " is new and not in the backup's topology yet; retry, and check that its"
+                        + " agent and the coordinators are running"
+                    : " has an empty data_directory, which waits for its agent, the coordinators"
+                        + " and two standbys; if 'crosscut status' shows its source as diverged,"
+                        + " restart it with its own disk, fail over, or accept the loss with"
+                        + " 'crosscut reseed'"));
       }
       // Only a write adopts the epoch of its token.
       if (request.operation().getKind() == Operation.Kind.WRITE
