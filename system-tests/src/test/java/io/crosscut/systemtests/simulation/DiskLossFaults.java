@@ -169,14 +169,14 @@ final class DiskLossFaults {
   /** Boots the old disk on a second host. Returns null if that does not apply. */
   Fault bootSourceImage(ExpectedSource source) {
     SimulatedDisk.Snapshot disk = snapshots.get(system.getPrimary().getHost(source).getName());
-    return disk != null && isLossDetectable(source) && !source.mayHaveBreak()
+    return disk != null && isLossDetectable(source) && !mayHaveLostEvidence(source)
         ? copies.bootImage(source, disk)
         : null;
   }
 
   /** Returns null if that does not apply. */
   Fault startSecondAgent(ExpectedSource source) {
-    return isLossDetectable(source) && !source.mayHaveBreak()
+    return isLossDetectable(source) && !mayHaveLostEvidence(source)
         ? copies.startSecondAgent(source)
         : null;
   }
@@ -200,9 +200,14 @@ final class DiskLossFaults {
   private boolean isLossDetectable(ExpectedSource source) {
     long epoch = system.checker.getAnnouncedEpoch();
     return !copies.hasCopyOf(source)
+        && !source.journalDamaged
         && system.checker.expected.isInCut(source, epoch)
         && system.checker.savedCuts.getContent(epoch).get(source).lineage().lastEpoch
             == Long.MAX_VALUE;
+  }
+
+  private static boolean mayHaveLostEvidence(ExpectedSource source) {
+    return source.mayHaveBreak() || source.hasLostJournal();
   }
 
   private Stream<CoordinatorReport> listReports() {

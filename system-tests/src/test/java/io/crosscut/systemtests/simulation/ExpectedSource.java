@@ -26,6 +26,9 @@ final class ExpectedSource {
   /** An old disk lacks the seal, so its service accepts writes until its agent hears a standby. */
   boolean rolledBack;
 
+  /** The checker cannot read the last marker of such a journal, so it allows no later loss. */
+  boolean journalDamaged;
+
   private final List<Lineage.Prefix> snapshots = new ArrayList<>();
   private final Set<Generation.Cause> justifiedCauses = EnumSet.of(Generation.Cause.ADDED);
 
@@ -35,7 +38,6 @@ final class ExpectedSource {
   private final List<ExpectedSource> clones = new ArrayList<>();
   private Lineage lineage;
   private int breakCount;
-  private boolean journalLost;
   private boolean breakReportAllowed;
   private long lostJournalEpoch;
   private int acceptedBreakCount;
@@ -86,11 +88,13 @@ final class ExpectedSource {
     acceptedBreakCount += acceptedGeneration >= newestGeneration ? 1 : 0;
   }
 
-  /**
-   * Returns whether a break can be right. After a reboot, a lost journal looks like a lost disk.
-   */
+  boolean hasOnlyAcceptedBreaks() {
+    return acceptedBreakCount >= breakCount;
+  }
+
+  /** Returns whether a break can be right. */
   boolean mayHaveBreak() {
-    return isBroken() || journalLost || breakReportAllowed;
+    return isBroken() || breakReportAllowed;
   }
 
   void allowBreakReport() {
@@ -98,12 +102,11 @@ final class ExpectedSource {
   }
 
   boolean hasLostJournal() {
-    return journalLost;
+    return lostJournalEpoch > 0;
   }
 
   void recordJournalLoss(long lastEpoch) {
     lostJournalEpoch = Math.max(lostJournalEpoch, lastEpoch);
-    journalLost = true;
     justifyCause(Generation.Cause.EXISTING_DATA);
     justifyCause(Generation.Cause.BACKLOG_DROPPED);
   }

@@ -4,7 +4,9 @@ import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.simulation.SimulatedNetwork;
 import io.crosscut.simulation.SimulatedProcess;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -29,6 +32,8 @@ final class FaultInjector {
   private static final double MIN_DURATION_NANOS = 2e6;
   private static final double MAX_DURATION_NANOS = 4e9;
   private static final long MIN_BYTES_PER_SECOND = 8000;
+  private static final Set<String> DISK_ERRORS =
+      Set.of("No space left on device", SimulatedDisk.SYNC_FAILURE_MESSAGE);
   private static final Duration NORMAL_SYNC_LATENCY = Duration.ofNanos(300_000);
 
   private final SimulatedSystem system;
@@ -37,6 +42,7 @@ final class FaultInjector {
   private final RandomGenerator random;
   private final DiskLossFaults diskLosses;
   private final FileDamageFaults fileDamage;
+  private final SourceHostFaults sourceHosts;
   private final OperatorActions operator;
   private final List<FaultType> types;
   private final List<Fault> activeFaults = new ArrayList<>();
@@ -61,6 +67,7 @@ final class FaultInjector {
     this.trace = trace;
     this.types = types;
     simulation = system.simulation;
+    sourceHosts = new SourceHostFaults(system);
     network = simulation.getNetwork();
     random = simulation.getRandom();
 
@@ -69,7 +76,8 @@ final class FaultInjector {
     simulation.setFailureHandler(
         (process, cause) -> {
           if (!(cause instanceof IOException
-              && "No space left on device".equals(cause.getMessage()))) {
+                  && DISK_ERRORS.contains(String.valueOf(cause.getMessage())))
+              && !sourceHosts.tryRestartAgent(process, cause)) {
             throw new AssertionError(process.getName() + " failed: " + cause.getMessage(), cause);
           }
         });
@@ -196,6 +204,10 @@ final class FaultInjector {
             yield new Fault(
                 host.getName(), () -> host.getDisk().setSyncLatency(NORMAL_SYNC_LATENCY));
           }
+          case FSYNC_FAILURE -> failSync(host);
+          case CONTROL_DIRECTORY_CHANGE -> sourceHosts.changeControlDirectory(source);
+          case MARKER_JOURNAL_DAMAGE ->
+              sourceHosts.tryDamageJournal(source) ? stopAgent(source) : null;
           case FULL_STANDBY_DISK -> limitFreeSpace(List.of(standby.getName()), 4096);
           case ALL_STANDBY_DISKS_FILLING -> limitFreeSpace(group, 100_000);
           case WALL_CLOCK_STEP -> {
@@ -271,6 +283,30 @@ final class FaultInjector {
     }
     target.suspend();
     return new Fault(target.getName(), target::resume);
+  }
+
+  /** A hole that the restarted process leaves in a file shows only after a power loss. */
+  private Fault failSync(SimulatedHost host) {
+    host.getDisk().failSyncAfter(random.nextInt(MAX_DISK_OPERATIONS));
+    return new Fault(
+        host.getName(),
+        () -> {
+          restartHost(host);
+          simulation.schedule(
+              random.nextLong(SECONDS.toNanos(1)),
+              () -> {
+                if (!stopped && random.nextBoolean()) {
+                  activateFault(FaultType.POWER_LOSS, cutPower(List.of(host.getName())));
+                }
+              });
+        });
+  }
+
+  private Fault stopAgent(ExpectedSource source) {
+    PrimaryRegion primary = system.getPrimary();
+    return random.nextBoolean()
+        ? cutPower(List.of(primary.getHost(source).getName()))
+        : killNode(system.getNode(primary.config.findAgentOf(source.name).orElseThrow().name()));
   }
 
   private Fault killNode(SimulatedNode node) {

@@ -1,5 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
+import static io.crosscut.systemtests.simulation.Checks.requireTrue;
+
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.LogRun;
 import io.crosscut.client.WriteProof;
@@ -55,6 +57,7 @@ final class ModelService {
   private FlushedState revealedState;
   private boolean committing;
   private boolean sealed;
+  private boolean startedEmpty;
 
   ModelService(
       Simulation simulation,
@@ -100,14 +103,19 @@ final class ModelService {
 
   /** Drops the request if the service has stopped or is recovering. */
   void readStream(int streamIndex, Consumer<Response> callback) {
-    runIfReady(() -> callback.accept(createResponse(newestWrites.get(streamIndex))));
+    runIfReady(
+        () -> {
+          if (isServing(0)) {
+            callback.accept(createResponse(newestWrites.get(streamIndex)));
+          }
+        });
   }
 
   /** Drops the request if the service has stopped or is recovering. */
   void submitWrite(Write write, HybridTimestamp token, Consumer<Response> callback) {
     runIfReady(
         () -> {
-          if (write.streamIndex >= log.getServedStreamCount()) {
+          if (!isServing(write.streamIndex)) {
             return;
           }
           PendingWrite pending = new PendingWrite(write, callback);
@@ -135,6 +143,15 @@ final class ModelService {
                 _ -> callback.run()));
   }
 
+  private boolean isServing(int streamIndex) {
+    boolean isServing = streamIndex < log.getServedStreamCount();
+    requireTrue(
+        !isServing || !startedEmpty || history.hasOnlyAcceptedBreaks(),
+        "rule 19: %s serves an empty disk, although no operator has accepted its loss",
+        history.name);
+    return isServing;
+  }
+
   private void runIfReady(Runnable task) {
     platform
         .loop()
@@ -159,16 +176,20 @@ final class ModelService {
             config,
             history.name,
             platform.clock(),
-            platform.disk(),
+            platform.random().nextBoolean()
+                ? platform.disk()
+                : SourceHostFaults.hideDirectory(
+                    platform.disk(),
+                    config.findAgentOf(history.name).orElseThrow().dataDirectory()),
             controlBlocks,
             flushed.checkpoint(),
             records::add);
     revealedState =
         new FlushedState(flushed.writeCount() + records.size(), recovered.getCheckpoint());
     control =
-        controlBlocks
-            .findBlock(ControlBlockDirectory.getBlockName(config, history.name, platform.clock()))
-            .orElseThrow();
+        controlBlocks.openOrCreateBlock(
+            ControlBlockDirectory.getBlockName(config, history.name, platform.clock()));
+    startedEmpty = recovered.getServedStreamCount() == 0;
     history.truncateWrites(revealedState.writeCount());
     history.getLineage().writes.forEach(this::revealWrite);
     List<UUID> committedBlobs =

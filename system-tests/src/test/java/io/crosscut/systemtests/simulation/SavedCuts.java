@@ -159,11 +159,9 @@ final class SavedCuts {
       if (source.isWrittenByClone(dependency)) {
         firstForkedEpochs.merge(source, epoch, Math::min);
       } else if (!prefix.contains(dependency)) {
-        // Only a write on the other side of a break may be absent. A reboot without the journal
-        // lowers open_epoch, which is a break too.
+        // Only a write on the other side of a break may be absent.
         requireTrue(
-            (source.isBroken() && !prefix.lineage().getContent().contains(dependency))
-                || source.hasLostJournal(),
+            source.isBroken() && !prefix.lineage().getContent().contains(dependency),
             "P2: cut %d has %s, but lacks its dependency %s",
             epoch,
             write,

@@ -12,7 +12,8 @@ import java.util.UUID;
 
 /**
  * The control blocks of one host. Each access is a preemption point. A block survives a reboot with
- * stale content, as a mapped file does when it is not on tmpfs.
+ * stale content, as a mapped file does when it is not on tmpfs. The service, which creates and
+ * deletes blocks, can use another directory than the agent, which finds them.
  */
 final class SimulatedControlBlocks implements ControlBlockDirectory {
   private static final int STORES_PER_WRITEBACK = 200;
@@ -20,6 +21,8 @@ final class SimulatedControlBlocks implements ControlBlockDirectory {
   private final Simulation simulation;
   private final Clock clock;
   private final Map<String, Block> blocks = new HashMap<>();
+  private String serviceDirectory = "0/";
+  private String agentDirectory = serviceDirectory;
 
   SimulatedControlBlocks(Simulation simulation, Clock clock) {
     this.simulation = simulation;
@@ -28,17 +31,30 @@ final class SimulatedControlBlocks implements ControlBlockDirectory {
 
   @Override
   public ControlBlock openOrCreateBlock(String name) {
-    return blocks.computeIfAbsent(name, _ -> new Block());
+    return blocks.computeIfAbsent(serviceDirectory + name, _ -> new Block());
   }
 
   @Override
   public Optional<ControlBlock> findBlock(String name) {
-    return Optional.ofNullable(blocks.get(name));
+    return Optional.ofNullable(blocks.get(agentDirectory + name));
   }
 
   @Override
   public void deleteBlock(String name) {
-    blocks.remove(name);
+    blocks.remove(serviceDirectory + name);
+  }
+
+  /** Selects the directory of the service, which must be stopped. Empties it if it is unchanged. */
+  void moveService(int directoryIndex) {
+    String directory = directoryIndex + "/";
+    if (directory.equals(serviceDirectory)) {
+      blocks.keySet().removeIf(path -> path.startsWith(directory));
+    }
+    serviceDirectory = directory;
+  }
+
+  void moveAgent() {
+    agentDirectory = serviceDirectory;
   }
 
   private final class Block implements ControlBlock {

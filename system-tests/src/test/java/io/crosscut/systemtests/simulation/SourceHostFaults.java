@@ -1,0 +1,121 @@
+package io.crosscut.systemtests.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.core.codec.CorruptDataException;
+import io.crosscut.core.platform.Disk;
+import io.crosscut.core.platform.DiskFile;
+import io.crosscut.core.platform.ForwardingDisk;
+import io.crosscut.core.source.SourceReplacedException;
+import io.crosscut.core.storage.LogReader;
+import io.crosscut.simulation.SimulatedHost;
+import io.crosscut.simulation.SimulatedProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** Faults between a service and its agent, after which the service has lost nothing. */
+final class SourceHostFaults {
+  private static final long MAX_RESTART_DELAY_NANOS = MILLISECONDS.toNanos(300);
+
+  private final SimulatedSystem system;
+  private final RandomGenerator random;
+  private final Set<SimulatedHost> hostsWithReplacedBlock = new HashSet<>();
+  private final Set<SimulatedHost> hostsWithDamagedJournal = new HashSet<>();
+
+  SourceHostFaults(SimulatedSystem system) {
+    this.system = system;
+    random = system.simulation.getRandom();
+  }
+
+  /** Returns {@code disk} as a service sees it before {@code agentDirectory} is mounted. */
+  static Disk hideDirectory(Disk disk, Path agentDirectory) {
+    return new ForwardingDisk(disk) {
+      @Override
+      public List<String> listNames(Path directory) throws IOException {
+        return directory.startsWith(agentDirectory) ? List.of() : super.listNames(directory);
+      }
+
+      @Override
+      public DiskFile openForReading(Path file) throws IOException {
+        if (file.startsWith(agentDirectory)) {
+          throw new NoSuchFileException(file.toString());
+        }
+        return super.openForReading(file);
+      }
+    };
+  }
+
+  /**
+   * Restarts the service with an earlier, a new or an emptied control directory. Its agent learns
+   * of that directory when the fault ends.
+   */
+  Fault changeControlDirectory(ExpectedSource source) {
+    SimulatedControlBlocks blocks =
+        (SimulatedControlBlocks) system.getPrimary().getControlBlocks(source);
+    SimulatedNode service = system.getNode(source.name);
+    hostsWithReplacedBlock.add(service.host);
+    service.getProcess().kill();
+    blocks.moveService(random.nextInt(3));
+    service.startIfStopped();
+    return new Fault(source.name, blocks::moveAgent);
+  }
+
+  /** Flips one bit of the marker journal, once in a run. Returns false if that does not apply. */
+  boolean tryDamageJournal(ExpectedSource source) {
+    PrimaryRegion region = system.getPrimary();
+    SimulatedHost host = region.getHost(source);
+    Path directory =
+        region.config.findAgentOf(source.name).orElseThrow().dataDirectory().resolve("markers");
+    Disk disk = host.getDisk().openDurableView();
+    try (LogReader reader = new LogReader(disk, directory)) {
+      long basePosition = reader.findNextSegment(-1).orElse(0L);
+      long byteCount = reader.scanEntries(basePosition, _ -> {}) - basePosition;
+      if (byteCount == 0 || source.isBroken() || !hostsWithDamagedJournal.add(host)) {
+        return false;
+      }
+      source.journalDamaged = true;
+      source.recordJournalLoss(region.readLastMarkerEpoch(source));
+      // The last marker is the one that a shorter journal cannot do without.
+      long position =
+          basePosition
+              + byteCount
+              - 1
+              - random.nextLong(random.nextBoolean() ? Math.min(byteCount, 50) : byteCount);
+      while (reader.findNextSegment(basePosition).orElse(Long.MAX_VALUE) <= position) {
+        basePosition = reader.findNextSegment(basePosition).orElseThrow();
+      }
+      host.getDisk()
+          .flipDurableBit(
+              directory.resolve("%019d.log".formatted(basePosition)),
+              2L * Long.BYTES + position - basePosition);
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Acts as the supervisor of an agent that one of these faults has ended. */
+  boolean tryRestartAgent(SimulatedProcess process, Throwable cause) {
+    boolean isExpected =
+        process.getName().startsWith("agent")
+            && (cause instanceof SourceReplacedException
+                ? hostsWithReplacedBlock.contains(process.getHost())
+                : cause instanceof CorruptDataException
+                    && hostsWithDamagedJournal.contains(process.getHost()));
+    if (isExpected) {
+      system.listNodes().stream()
+          .filter(node -> node.getProcess().equals(process))
+          .forEach(
+              node ->
+                  system.simulation.schedule(
+                      random.nextLong(MAX_RESTART_DELAY_NANOS), node::startIfStopped));
+    }
+    return isExpected;
+  }
+}
