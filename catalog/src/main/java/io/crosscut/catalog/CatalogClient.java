@@ -250,8 +250,7 @@ public final class CatalogClient implements Closeable {
   public RestorePlan planRestore(long epoch) throws IOException {
     RestorableCuts cuts = readRestorableCuts();
     cuts.requireRestorable(epoch);
-    RestorePlan plan = new CutReader(this, router, topology).planRestore(epoch);
-    return new RestorePlan(epoch, plan.sources(), cuts.flags().listBreaks(epoch));
+    return new CutReader(this, router, topology).planRestore(epoch, cuts.flags().listBreaks(epoch));
   }
 
   /**

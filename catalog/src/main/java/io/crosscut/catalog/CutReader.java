@@ -7,6 +7,7 @@ import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.CatalogProtocol.Delta;
 import io.crosscut.core.protocol.CatalogProtocol.StoredStart;
+import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.topology.Topology;
 import java.io.IOException;
@@ -77,7 +78,7 @@ final class CutReader {
     return cutCount;
   }
 
-  RestorePlan planRestore(long epoch) throws IOException {
+  RestorePlan planRestore(long epoch, List<HistoryBreak> breaks) throws IOException {
     List<SourceHistory> sources = topology.listSourcesAt(epoch);
     for (SourceHistory source : sources) {
       if (source.placement().assignments().stream()
@@ -102,7 +103,7 @@ final class CutReader {
                         () -> deltas.readStart(source.getSequenceAt(epoch), epoch),
                         source.getSequenceAt(epoch),
                         epoch))),
-        topology.listBreaksBefore(epoch));
+        breaks);
   }
 
   /** A service that ran without an agent can have data in a stream before the stream was added. */
