@@ -34,6 +34,7 @@ public final class WaitServer {
   private static final int MAX_REQUEST_LINE_BYTES = CausalToken.MAX_ENCODED_LENGTH + 256;
 
   private final EventLoopGroup loop = NettyTransport.createEventLoopGroup("wait-server", 1);
+  private final RequestBudget requestBudget = new RequestBudget();
   private final String name;
 
   /** Created for the first caller, so that an unused endpoint connects to no peer. */
@@ -103,6 +104,7 @@ public final class WaitServer {
             tls,
             new HttpServerCodec(
                 new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
+            requestBudget,
             new HttpObjectAggregator(WaitResult.MAX_BATCH_BYTES),
             new ReadTimeoutHandler(IDLE_TIMEOUT_S),
             new WaitRequestHandler(waiter));
