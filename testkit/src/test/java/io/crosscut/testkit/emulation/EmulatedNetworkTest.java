@@ -13,6 +13,7 @@ import io.crosscut.core.platform.ConnectionHandler;
 import io.crosscut.core.platform.Network;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.Message;
+import io.crosscut.core.protocol.SessionProtocol.Padding;
 import io.crosscut.core.protocol.SessionProtocol.Ping;
 import io.crosscut.core.system.PortReservation;
 import io.crosscut.core.system.SystemClock;
@@ -23,6 +24,7 @@ import io.crosscut.core.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +39,7 @@ class EmulatedNetworkTest {
   private static final List<HostEffect> OUTGOING_PARTITION =
       List.of(new HostEffect.Partition("client", List.of("server")));
 
-  private final SystemEventLoop loop = new SystemEventLoop();
+  private SystemEventLoop loop;
   private final PortReservation ports = new PortReservation();
   private final Endpoint client = new Endpoint();
   private final Endpoint server = new Endpoint();
@@ -48,6 +50,7 @@ class EmulatedNetworkTest {
   @BeforeEach
   void connectEndpoints(@TempDir Path directory, @TempDir Path tlsDirectory) throws Exception {
     table = new EffectTable(directory);
+    loop = new SystemEventLoop(0, new BandwidthLimiter(table, "server")::attachTo);
     address = ports.allocateAddress();
     ClusterConfig config =
         ClusterConfig.createWithDefaults(
@@ -110,6 +113,19 @@ class EmulatedNetworkTest {
     server.sendPing(2);
     assertThat(client.awaitEvent()).isEqualTo(new Ping(2));
     assertThat(System.nanoTime() - startNanos).isGreaterThan(MILLISECONDS.toNanos(200));
+  }
+
+  @Test
+  void bandwidthLimitDelaysAMessageAndKeepsItsContent() throws Exception {
+    table.addEffects(List.of(new HostEffect.BandwidthLimit("server", 1e6)));
+    byte[] content = new byte[300_000];
+    new Random(1).nextBytes(content);
+    long startNanos = System.nanoTime();
+
+    loop.execute(() -> client.connection.join().send(new Padding(content)));
+
+    assertThat(((Padding) server.awaitEvent()).bytes()).isEqualTo(content);
+    assertThat(System.nanoTime() - startNanos).isGreaterThan(MILLISECONDS.toNanos(250));
   }
 
   private final class Endpoint implements ConnectionHandler {
