@@ -216,8 +216,8 @@ class OperatorCommandsTest {
   }
 
   /**
-   * Restarts {@link #source} as after a reboot without its journal, and returns the last closed
-   * cut.
+   * Restarts {@link #source} as after a reboot without any record of its markers, and returns the
+   * last closed cut.
    */
   private long breakSource() throws Exception {
     int breakCount = catalog.readRestorableCuts().breaks().size();
@@ -226,6 +226,7 @@ class OperatorCommandsTest {
     cluster.killNodes(listNodesNamed(agent.name()));
     cluster.killNodes(listNodesNamed(source));
     new SystemDisk().deleteRecursively(agent.dataDirectory());
+    Files.delete(cluster.getConfig().getStandin(source).dataDirectory().resolve("placed-epoch"));
     Files.delete(
         cluster
             .getConfig()
