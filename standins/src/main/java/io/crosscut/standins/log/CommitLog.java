@@ -46,6 +46,9 @@ public final class CommitLog implements Closeable {
   /** No honest token has a later physical time, and this leaves room for its successors. */
   private static final long MAX_TOKEN_MICROS = 1L << 61;
 
+  /** A client that has missed a crash loop needs its runs to merge an earlier proof. */
+  private static final int MAX_RUNS_FOR_CLIENTS = 4096;
+
   private final String name;
   private final Clock clock;
   private final Disk disk;
@@ -261,7 +264,7 @@ public final class CommitLog implements Closeable {
 
   /** Returns the newest runs of the log, oldest first. */
   public List<LogRun> listRuns() {
-    return history.listRuns(Long.MAX_VALUE).stream()
+    return history.listRuns(Long.MAX_VALUE, MAX_RUNS_FOR_CLIENTS).stream()
         .map(run -> new LogRun(run.id(), run.endPosition()))
         .toList();
   }

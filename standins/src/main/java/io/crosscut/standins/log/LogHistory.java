@@ -102,11 +102,11 @@ public record LogHistory(List<Run> runs, long trimPosition) {
   }
 
   /** Returns the newest runs that wrote the log up to {@code endPosition}, oldest first. */
-  List<SourceRun> listRuns(long endPosition) {
+  List<SourceRun> listRuns(long endPosition, int maxCount) {
     List<SourceRun> listed = new ArrayList<>();
     long runEndPosition = endPosition;
     for (Run run : runs.reversed()) {
-      if (run.startPosition() < runEndPosition && listed.size() < SourceRun.MAX_LISTED_COUNT) {
+      if (run.startPosition() < runEndPosition && listed.size() < maxCount) {
         listed.add(new SourceRun(run.id(), runEndPosition));
         runEndPosition = run.startPosition();
       }

@@ -131,7 +131,7 @@ public final class PublishedLog implements Closeable {
   /** See {@link Source#listRuns}. */
   public List<SourceRun> listRuns(Marker marker) throws IOException {
     verifyMarker(marker);
-    return history.listRuns(getPosition(marker));
+    return history.listRuns(getPosition(marker), SourceRun.MAX_LISTED_COUNT);
   }
 
   /** Returns whether applying all retained records to an empty state gives the service's state. */
