@@ -56,6 +56,9 @@ One run each at `--scale 0.25`, on 10 cores of a machine that other jobs used to
 The workload's limit of 1 s is missed. In the simulation the window returns to 140 ms and rises to 0.7 to 1.2 s every few seconds. The likely cause is
 that agents forget the node's delay and send it frames again. That belongs to the send path, which this change leaves alone.
 
+`ReplyScheduler` does not slow a restore of 1.1 GB of stored data. In three alternating rounds of two restores, at a load average of 52 to 83, they took
+8.0, 6.8, 7.5, 6.2, 7.2 and 5.9 s with its limits, and 8.6, 6.9, 7.7, 6.1, 7.2 and 5.7 s without. A restore that the standbys limit was not measured.
+
 Seeded runs cap hosts too, but their load is too light to reach the limits, so there is no mutant. The scenario test fails without either part.
 
 ## Other queues
