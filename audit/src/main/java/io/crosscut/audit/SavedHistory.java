@@ -2,6 +2,7 @@ package io.crosscut.audit;
 
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.catalog.WatermarkReader;
+import io.crosscut.core.protocol.LostCuts;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.Watermark;
 import io.crosscut.core.topology.Topology;
@@ -12,7 +13,8 @@ import java.io.IOException;
  *
  * @param topology describes at least every cut of {@code watermark}
  */
-public record SavedHistory(Watermark watermark, Topology topology, Retention retention) {
+public record SavedHistory(
+    Watermark watermark, Topology topology, Retention retention, LostCuts lost) {
   /** Reads the history, or throws an {@link IOException} unless two standbys confirm it. */
   public static SavedHistory readFrom(CatalogClient catalog) throws IOException {
     WatermarkReader.Reading reading = catalog.readWatermark();
@@ -21,7 +23,10 @@ public record SavedHistory(Watermark watermark, Topology topology, Retention ret
     }
     // Read second: two nodes have a cut's topology before any watermark contains that cut.
     return new SavedHistory(
-        reading.watermark(), catalog.getTopology(reading), reading.getRetention());
+        reading.watermark(),
+        catalog.getTopology(reading),
+        reading.getRetention(),
+        reading.getLostCuts());
   }
 
   /** Returns whether the saved cut {@code epoch} has expired. */

@@ -1,5 +1,6 @@
 package io.crosscut.standby;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -130,13 +131,32 @@ final class LossDetector {
     MissingCuts report =
         new MissingCuts(
             holdings.view().getGroup(),
-            previousCuts == null ? current : current.intersect(previousCuts));
+            previousCuts == null ? current : selectLastingRanges(current, previousCuts));
     previousCuts = current;
     reports.addReport(nodeName, report);
     if (intervalCount++ % INTERVALS_PER_UNCHANGED_REPORT == 0 || !report.equals(sentReport)) {
       sentReport = report;
       sender.accept(report);
     }
+  }
+
+  /** Keeps a whole range, because cuts may have been saved on top of the damage meanwhile. */
+  private static LostCuts selectLastingRanges(LostCuts current, LostCuts previous) {
+    Map<String, IntervalSet> lasting = new TreeMap<>();
+    current
+        .intersect(previous)
+        .epochsBySource()
+        .forEach(
+            (source, common) -> {
+              for (IntervalSet.Range range :
+                  requireNonNull(current.epochsBySource().get(source)).listRanges()) {
+                if (common.findFirstPresent(range.first()) <= range.last()) {
+                  lasting.merge(
+                      source, IntervalSet.ofRange(range.first(), range.last()), IntervalSet::unite);
+                }
+              }
+            });
+    return new LostCuts(lasting);
   }
 
   private void combineReports() {

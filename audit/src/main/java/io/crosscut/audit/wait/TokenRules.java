@@ -73,6 +73,10 @@ final class TokenRules {
           createPendingResult(
               "timeline " + timeline + " has no saved cut from epoch " + epoch + " on yet"));
     }
+    if (history.lost().getEpochs().contains(savedEpoch)) {
+      return Optional.of(
+          createPendingResult("no reachable standby has an intact copy of cut " + savedEpoch));
+    }
     if (history.hasExpired(savedEpoch)) {
       return Optional.of(
           createResult(

@@ -12,6 +12,7 @@ import io.crosscut.client.wait.WaitResult.State;
 import io.crosscut.core.config.SourceTopology;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.protocol.CatalogProtocol.Verdict;
+import io.crosscut.core.protocol.LostCuts;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.Watermark;
 import io.crosscut.core.topology.Generation;
@@ -21,6 +22,7 @@ import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,7 @@ class TokenRulesTest {
   private final List<SourceHistory> sources = new ArrayList<>();
   private Watermark watermark = Watermark.NONE;
   private Retention retention = Retention.NONE;
+  private LostCuts lost = LostCuts.NONE;
   private Coverage coverage = Coverage.EXACT;
   private Verdict verdict = Verdict.MATCHES;
   private String proofSource = "db";
@@ -61,6 +64,15 @@ class TokenRulesTest {
 
     saveCuts(2, 1, 10);
     assertThat(listStates(1, 5, 11)).as("a final cut").containsExactly(expectedState, State.LOST);
+  }
+
+  @Test
+  void lostCutConfirmsNothing() {
+    addTimeline(1, List.of(1L), List.of());
+    saveCuts(1, 1, 10);
+    lost = new LostCuts(Map.of("db", IntervalSet.ofRange(8, 10)));
+
+    assertThat(listStates(1, 5, 10)).containsOnly(State.PENDING);
   }
 
   @Test
@@ -238,7 +250,7 @@ class TokenRulesTest {
                 new HybridTimestamp(epoch, 0, 0),
                 coverage,
                 List.of(proof)),
-            new SavedHistory(watermark, topology, retention));
+            new SavedHistory(watermark, topology, retention, lost));
     return rules
         .findResultWithoutProofs()
         .orElseGet(() -> rules.evaluateVerdicts(List.of(verdict)));

@@ -201,7 +201,7 @@ final class BlobDamageFaults {
     return damagedPaths.add(path);
   }
 
-  private static Write createWrite(ExpectedSource source, Consumer<MutationWriter> encoder) {
+  static Write createWrite(ExpectedSource source, Consumer<MutationWriter> encoder) {
     ByteWriter record = new ByteWriter();
     encoder.accept(new MutationWriter(record));
     return new Write(source.name, 0, Arrays.copyOf(record.getArray(), record.getSize()), List.of());

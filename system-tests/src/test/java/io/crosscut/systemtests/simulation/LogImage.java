@@ -37,7 +37,7 @@ final class LogImage {
 
   private record CheckpointPosition(long logPosition) {}
 
-  private record FrameKey(SequenceId sequence, FrameSetId set, int index) {}
+  record FrameKey(SequenceId sequence, FrameSetId set, int index) {}
 
   private record StoredFrame(Frame frame, long position) {}
 
@@ -74,6 +74,14 @@ final class LogImage {
    * that is tolerated, and the node does not know of it.
    */
   boolean damageCheckpointedFrame(SimulatedDisk target, RandomGenerator random) throws IOException {
+    List<FrameKey> keys = listCheckpointedFrames();
+    if (!keys.isEmpty()) {
+      damageFrame(target, keys.get(random.nextInt(keys.size())));
+    }
+    return !keys.isEmpty();
+  }
+
+  List<FrameKey> listCheckpointedFrames() throws IOException {
     long endPosition =
         AtomicFiles.readValue(
                 disk,
@@ -82,15 +90,17 @@ final class LogImage {
                 CheckpointPosition.class)
             .map(CheckpointPosition::logPosition)
             .orElse(0L);
-    List<Long> positions =
-        frames.values().stream()
-            .map(StoredFrame::position)
-            .filter(position -> position < endPosition)
-            .toList();
-    if (positions.isEmpty()) {
-      return false;
+    return frames.keySet().stream()
+        .filter(key -> frames.get(key).position() < endPosition)
+        .toList();
+  }
+
+  /** Does nothing if the log lacks the frame. */
+  void damageFrame(SimulatedDisk target, FrameKey key) throws IOException {
+    if (!frames.containsKey(key)) {
+      return;
     }
-    long position = positions.get(random.nextInt(positions.size()));
+    long position = frames.get(key).position();
     String segment =
         new TreeSet<>(disk.listNames(directory))
             .floor(String.format(Locale.ROOT, "%019d.log", position));
@@ -98,7 +108,6 @@ final class LogImage {
         directory.resolve(segment),
         position - Long.parseLong(segment.substring(0, 19)) + OFFSET_INSIDE_FRAME);
     damagedPosition = position;
-    return true;
   }
 
   /** Returns whether the log still has a manifest of an epoch below {@code epoch}. */

@@ -45,6 +45,10 @@ final class OperatorActions {
     return pendingPromotionCount == 0 && operators.stream().allMatch(SimulatedOperator::isIdle);
   }
 
+  boolean isPromoting() {
+    return pendingPromotionCount > 0;
+  }
+
   Optional<Promotion> findPromotion() {
     return Optional.ofNullable(promotion);
   }
@@ -142,7 +146,7 @@ final class OperatorActions {
 
   /** Starts two competing promotions while the primary keeps running. */
   Fault promoteTimeline() {
-    if (promoting) {
+    if (!mayPromote()) {
       return null;
     }
     promoting = true;
@@ -161,13 +165,20 @@ final class OperatorActions {
 
   /** Starts a planned switchover. */
   Fault switchTimeline() {
-    if (promoting) {
+    if (!mayPromote()) {
       return null;
     }
     promoting = true;
     pendingPromotionCount = 1;
     getOperator().switchTimeline(this::acceptPromotion);
     return new Fault("timeline 2", () -> {});
+  }
+
+  /**
+   * The {@code promote} command first reads the newest cut, which the simulation does not model.
+   */
+  private boolean mayPromote() {
+    return !promoting && !system.lostCopies.hasDestroyedFrame();
   }
 
   private void setOperatorLatency(Duration latency) {

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Recovers a copy of each standby's durable disk with the production store, and reads all of it.
@@ -29,9 +30,12 @@ final class RestoreCheck {
 
   /**
    * Checks that each standby alone yields its group's share of every restorable cut up to {@code
-   * lastEpoch}.
+   * lastEpoch}, except that no standby has those that readers report as lost.
    */
   static void checkAllStandbys(SimulatedSystem system, long lastEpoch) throws IOException {
+    IntervalSet lostCuts =
+        system.lostCopies.getReportedCuts().intersect(system.checker.getRestorableCuts());
+    Map<Integer, IntervalSet> lackingByGroup = new TreeMap<>();
     for (NodeConfig.StandbyConfig standby : system.getPrimary().config.standbys()) {
       SimulatedHost copy = system.simulation.getHost("restore");
       copy.rollBackDisk(system.simulation.getHost(standby.name()).getDisk().takeSnapshot());
@@ -42,10 +46,12 @@ final class RestoreCheck {
               new FrameStore(disk, layout.getDeltaDirectory(), Long.MAX_VALUE).createSnapshot(),
               new BaseStores(disk, layout).createSnapshots(),
               standby.getGroup());
+      lackingByGroup.merge(standby.getGroup(), holdings.getLackingCuts(), IntervalSet::intersect);
       long missingEpoch =
           system
               .checker
               .getRestorableCuts()
+              .subtract(lostCuts)
               .intersect(holdings.getLackingCuts())
               .findFirstPresent(0);
       requireTrue(
@@ -69,6 +75,10 @@ final class RestoreCheck {
         }
       }
     }
+    IntervalSet intactCuts =
+        lackingByGroup.values().stream().reduce(lostCuts, IntervalSet::subtract);
+    requireTrue(
+        intactCuts.isEmpty(), "P3: cuts %s are reported as lost, but are intact", intactCuts);
   }
 
   private static List<StoredDelta> readDeltas(

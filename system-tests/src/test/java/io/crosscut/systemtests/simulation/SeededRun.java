@@ -94,6 +94,11 @@ final class SeededRun {
       injectFaults(faultTypes.isEmpty() ? selectFaultTypes() : faultTypes);
       long convergenceMs = awaitConvergence().toMillis();
       repairDamage();
+      if (system.lostCopies.hasDestroyedFrame()) {
+        // The verification may have been the first to read the frame.
+        convergenceMs = Math.max(convergenceMs, awaitConvergence().toMillis());
+        simulation.runFor(OBSERVATION_TIME);
+      }
       long lastEpoch = system.checker.getSavedEpoch();
       system.runUntilReplicated(lastEpoch, TIMEOUT);
       RestoreCheck.checkAllStandbys(system, lastEpoch);

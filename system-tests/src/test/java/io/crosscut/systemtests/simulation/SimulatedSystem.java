@@ -51,6 +51,7 @@ final class SimulatedSystem {
   final PromiseChecker checker;
   final ConfigDistribution distribution = new ConfigDistribution();
 
+  final LostCopyFaults lostCopies = new LostCopyFaults(this);
   private final SystemParameters parameters;
   private final DivergenceObserver divergences;
   private final List<SimulatedNode> standbys = new ArrayList<>();

@@ -67,7 +67,8 @@ final class TokenChecker {
                         checker.expected.getTopology(
                             report.storage().topologyTimeline(), report.storage().topologyEpoch()))
                 .reduce(Topology.NONE, Topology::getNewest),
-            reading.getRetention());
+            reading.getRetention(),
+            reading.getLostCuts());
     List<Sample> samples = listSamples(history);
     List<CompletableFuture<WaitResult>> results =
         TokenEvaluator.evaluateTokens(

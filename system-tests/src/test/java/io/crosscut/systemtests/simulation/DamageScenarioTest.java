@@ -1,0 +1,225 @@
+package io.crosscut.systemtests.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.client.HybridTimestamp;
+import io.crosscut.core.codec.Hashes;
+import io.crosscut.core.frame.Frames;
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.platform.Disk;
+import io.crosscut.core.platform.DiskFile;
+import io.crosscut.core.protocol.ShippingProtocol.AgentState;
+import io.crosscut.core.source.BlobReference;
+import io.crosscut.core.source.MutationWriter;
+import io.crosscut.core.storage.FileFormat;
+import io.crosscut.core.topology.Generation;
+import io.crosscut.standins.store.BlobFiles;
+import io.crosscut.systemtests.simulation.LogImage.FrameKey;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage to a source's blob, and to every copy of saved data (rules 14, 17 and 19). */
+final class DamageScenarioTest extends Scenario {
+  private static final UUID BLOB_ID = new UUID(1, 1);
+  private static final byte[] CONTENT =
+      BlobUpload.createContent(BLOB_ID, 6 * Frames.TARGET_BYTES + 1);
+  private static final int DAMAGED_OFFSET = 100;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shipsNoDamagedChunkBeforeOrAfterTheCommit(boolean hasChecksums) throws IOException {
+    startSystem(ClusterLayout.ONE_GROUP);
+    uploadBlob(hasChecksums);
+    flipBit();
+    simulation.runFor(Duration.ofSeconds(1));
+    commitBlob();
+    requireBlockedBackup();
+
+    flipBit();
+
+    awaitFreshCut();
+    assertThat(getHistory(getSource(0)).generations()).hasSize(1);
+  }
+
+  @Test
+  void reseedsOnceWhenAMissingObjectIsDeleted() throws IOException {
+    startSystem(ClusterLayout.ONE_GROUP);
+    uploadBlob(true);
+    openDisk().delete(getBlobPath());
+    commitBlob();
+    requireBlockedBackup();
+
+    getSource(0).justifyCause(Generation.Cause.DAMAGED_DATA);
+    submitWrite(writer -> writer.delete(UTF_8.encode("receipt")));
+
+    awaitFreshCut();
+    assertThat(getHistory(getSource(0)).generations())
+        .extracting(Generation::cause)
+        .containsExactly(Generation.Cause.ADDED, Generation.Cause.DAMAGED_DATA);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsTheLastIntactCutWhileEveryLaterOneIsLost(int group) {
+    startSystem(ClusterLayout.ONE_GROUP.addGroup().moveSource("source-0", group));
+    Runnable release = operator.getOperator().leaseCut(system.checker.getAnnouncedEpoch());
+    simulation.runFor(FAULT_DURATION);
+    long epoch = system.checker.getSavedEpoch() - 5;
+    system.getNode("agent-0").getProcess().kill();
+    // A restart writes a checkpoint.
+    for (String standby : ClusterLayout.listStandbys(group)) {
+      system.getNode(standby).getProcess().kill();
+      system.getNode(standby).startIfStopped();
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    destroyFrame(group, frame -> !frame.sequence().isBase() && frame.set().getEpoch() == epoch);
+    system.runUntil(
+        "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
+
+    release.run();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(system.lostCopies.getReportedCuts())
+        .isEqualTo(IntervalSet.ofRange(epoch, system.checker.getSavedEpoch()));
+    assertThat(system.getLatestReading().provenAgesNanos()).isEmpty();
+    assertThat(system.checker.expected.getRetention().floorEpoch()).isEqualTo(epoch - 1);
+    system.getNode("agent-0").startIfStopped();
+    awaitIntactBackup();
+  }
+
+  @Test
+  void reseedsWhenEveryCopyOfACompactedBaseIsDamaged() {
+    startSystem(ClusterLayout.ONE_GROUP);
+    simulation.runFor(FAULT_DURATION);
+    Runnable release = operator.getOperator().leaseCut(system.checker.getAnnouncedEpoch());
+    simulation.runFor(FAULT_DURATION);
+    destroyFrame(1, frame -> frame.sequence().isBase());
+    system.runUntil(
+        "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
+    release.run();
+
+    system.runUntil(
+        "the source is reseeded", () -> getHistory(getSource(0)).generations().size() > 1, TIMEOUT);
+    awaitIntactBackup();
+    assertThat(getHistory(getSource(0)).generations())
+        .extracting(Generation::cause)
+        .containsExactly(Generation.Cause.ADDED, Generation.Cause.DAMAGED_DATA);
+  }
+
+  private void startSystem(ClusterLayout layout) {
+    startSystem(
+        new SystemParameters(
+            100,
+            2,
+            2,
+            false,
+            false,
+            2,
+            28,
+            100,
+            1,
+            100_000_000,
+            0.5,
+            50_000_000L,
+            null,
+            false,
+            false),
+        layout,
+        5);
+  }
+
+  private void requireBlockedBackup() {
+    system.runUntil(
+        "the agent names the object",
+        () ->
+            system.getLatestReading().reports().stream()
+                .flatMap(report -> report.sources().stream())
+                .anyMatch(
+                    source ->
+                        source.agent() != null
+                            && source.agent().state() == AgentState.SOURCE_DAMAGED
+                            && source.agent().detail().contains("object 'receipt'")),
+        TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
+    long savedEpoch = system.checker.getSavedEpoch();
+    simulation.runFor(TIMEOUT);
+    assertThat(system.checker.getRestorableCuts().getLast()).isEqualTo(savedEpoch);
+  }
+
+  private void destroyFrame(int group, Predicate<FrameKey> filter) {
+    assertThat(
+            system.lostCopies.tryDestroyFrame(
+                ClusterLayout.listStandbys(group),
+                filter.and(frame -> frame.sequence().source().equals("source-0"))))
+        .isTrue();
+    operator.getOperator().verifyStandbys();
+  }
+
+  private void awaitIntactBackup() {
+    system.runUntil(
+        "no unexpired cut is lost", () -> system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
+    awaitFreshCut();
+  }
+
+  /** Without checksums, the blob has the format of release 1.0.0. */
+  private void uploadBlob(boolean hasChecksums) throws IOException {
+    try (BlobFiles.Writer writer =
+        new BlobFiles(openDisk(), getDataDirectory()).beginUpload(BLOB_ID)) {
+      writer.writeChunk(0, ByteBuffer.wrap(CONTENT));
+      writer.syncBlob();
+    }
+    if (!hasChecksums) {
+      try (DiskFile file = openDisk().openForWriting(getBlobPath())) {
+        file.truncate(0);
+        file.write(new FileFormat("XBLB", 1).encodeHeader(), 0);
+        file.write(ByteBuffer.wrap(CONTENT), FileFormat.HEADER_BYTES);
+        file.sync();
+      }
+    }
+  }
+
+  private void flipBit() {
+    system
+        .getPrimary()
+        .getHost(getSource(0))
+        .getDisk()
+        .flipDurableBit(getBlobPath(), DAMAGED_OFFSET);
+  }
+
+  private void commitBlob() {
+    submitWrite(
+        writer ->
+            writer.putBlob(
+                UTF_8.encode("receipt"),
+                new BlobReference(BLOB_ID, CONTENT.length, Hashes.createSha256().digest(CONTENT))));
+  }
+
+  private void submitWrite(Consumer<MutationWriter> encoder) {
+    system
+        .getPrimary()
+        .getService("source-0")
+        .submitWrite(
+            BlobDamageFaults.createWrite(getSource(0), encoder), HybridTimestamp.ZERO, _ -> {});
+  }
+
+  private Disk openDisk() {
+    return system.getPrimary().getHost(getSource(0)).getDisk().openDirectly();
+  }
+
+  private Path getDataDirectory() {
+    return system.getPrimary().config.getStandin("source-0").dataDirectory();
+  }
+
+  private Path getBlobPath() {
+    return getDataDirectory().resolve("blobs").resolve(BLOB_ID.toString());
+  }
+}

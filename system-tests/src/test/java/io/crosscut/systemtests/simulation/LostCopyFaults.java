@@ -1,0 +1,104 @@
+package io.crosscut.systemtests.simulation;
+
+import static io.crosscut.systemtests.simulation.Checks.requireTrue;
+
+import io.crosscut.core.frame.IntervalSet;
+import io.crosscut.core.frame.SequenceId;
+import io.crosscut.core.topology.Generation;
+import io.crosscut.core.topology.Topology;
+import io.crosscut.systemtests.simulation.LogImage.FrameKey;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Damages every copy of one frame, which exceeds the failure model: saved cuts may then be lost.
+ */
+final class LostCopyFaults {
+  private final SimulatedSystem system;
+  private final List<FrameKey> destroyedFrames = new ArrayList<>();
+
+  LostCopyFaults(SimulatedSystem system) {
+    this.system = system;
+  }
+
+  boolean hasDestroyedFrame() {
+    return !destroyedFrames.isEmpty();
+  }
+
+  /** Returns false without a change unless all of {@code group} have checkpointed such a frame. */
+  boolean tryDestroyFrame(List<String> group, Predicate<FrameKey> filter) {
+    try {
+      List<FrameKey> common = listFrames(group.getFirst());
+      for (String standby : group) {
+        common.retainAll(new HashSet<>(listFrames(standby)));
+      }
+      common.removeIf(filter.negate());
+      if (common.isEmpty() || !system.checker.getGroupOf(group.getFirst()).isRepaired()) {
+        return false;
+      }
+      FrameKey frame = common.get(system.simulation.getRandom().nextInt(common.size()));
+      for (String standby : group) {
+        for (LogImage log : system.checker.getImage(standby).listLogs()) {
+          log.damageFrame(system.simulation.getHost(standby).getDisk(), frame);
+        }
+      }
+      destroyedFrames.add(frame);
+      ExpectedSource source =
+          system.checker.expected.getSource(frame.sequence().timeline(), frame.sequence().source());
+      source.justifyCause(Generation.Cause.BACKLOG_DROPPED);
+      source.justifyCause(Generation.Cause.DAMAGED_DATA);
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Returns the cuts that readers report as lost, after checking that each needs a destroyed frame.
+   */
+  IntervalSet getReportedCuts() {
+    IntervalSet reported = system.getLatestReading().getLostCuts().getEpochs();
+    IntervalSet unexplained =
+        destroyedFrames.stream()
+            .map(this::findDependentCuts)
+            .reduce(reported, IntervalSet::subtract);
+    requireTrue(
+        unexplained.isEmpty(),
+        "P3: cuts %s are reported as lost, but need none of the destroyed frames %s",
+        unexplained,
+        destroyedFrames);
+    return reported;
+  }
+
+  private IntervalSet findDependentCuts(FrameKey frame) {
+    SequenceId sequence = frame.sequence();
+    return system
+        .checker
+        .expected
+        .getTopology()
+        .findSource(sequence.timeline(), sequence.source())
+        .stream()
+        .flatMap(
+            source ->
+                source.generations().stream()
+                    .filter(generation -> generation.firstEpoch() == sequence.generation())
+                    .map(source::getEpochsOf))
+        .reduce(IntervalSet.EMPTY, IntervalSet::unite)
+        .intersect(
+            IntervalSet.ofRange(
+                sequence.isBase() ? sequence.baseEpoch() : frame.set().getEpoch(),
+                Topology.MAX_EPOCH));
+  }
+
+  private List<FrameKey> listFrames(String standby) throws IOException {
+    List<FrameKey> frames = new ArrayList<>();
+    for (LogImage log : system.checker.getImage(standby).listLogs()) {
+      frames.addAll(log.listCheckpointedFrames());
+    }
+    return frames;
+  }
+}
