@@ -19,6 +19,14 @@ groups:
           summary: "{{ $labels.source }} has lost acknowledged writes, so no cut is saved"
           runbook: docs/runbook.md#crosscutsourcediverged
 
+      - alert: CrosscutCutsLost
+        expr: max by (cluster_id) (crosscut_lost_ranges) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No reachable standby has an intact copy of some saved cuts"
+          runbook: docs/runbook.md#crosscutcutslost
+
       - alert: CrosscutGroupWithoutQuorum
         expr: max by (cluster_id, group) (crosscut_group_storing_nodes) < 2
         for: 1m

@@ -61,6 +61,20 @@ tests:
         exp_samples:
           - { value: 1, labels: '{alertname="CrosscutPromotedWithoutBackup", cluster_id="a"}' }
 
+  - name: lost cuts
+    interval: 1m
+    input_series:
+      - *node_ready
+      - series: 'crosscut_cut_age_seconds{cluster_id="a"}'
+        values: 0.2x5
+      - series: 'crosscut_lost_ranges{cluster_id="a"}'
+        values: 0 1 1 1
+    promql_expr_test:
+      - expr: *firing_alerts
+        eval_time: 3m
+        exp_samples:
+          - { value: 1, labels: '{alertname="CrosscutCutsLost", cluster_id="a"}' }
+
   - name: nodes that stop answering
     interval: 1m
     input_series:
