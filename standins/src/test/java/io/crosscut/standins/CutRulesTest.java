@@ -111,11 +111,13 @@ final class CutRulesTest {
     commitWrite(HybridTimestamp.ZERO);
     commitWrite(new HybridTimestamp(2, 0, 0));
     Path logDirectory = CommitLog.getLogDirectory(config.getStandin(NAME).dataDirectory());
-    Path segment = logDirectory.resolve(host.getDisk().openDirectly().listNames(logDirectory).getFirst());
+    Path segment =
+        logDirectory.resolve(host.getDisk().openDirectly().listNames(logDirectory).getFirst());
     // After the file's header, the previous fingerprint and the entry's length.
     host.getDisk().flipDurableBit(segment, 8 + 8 + 4 + 6);
 
-    assertThatThrownBy(() -> source.placeMarker(1, null)).isInstanceOf(SourceDivergedException.class);
+    assertThatThrownBy(() -> source.placeMarker(1, null))
+        .isInstanceOf(SourceDivergedException.class);
   }
 
   @Test

@@ -95,10 +95,14 @@ final class BlobDamageFaults {
       service.submitWrite(put, HybridTimestamp.ZERO, _ -> {});
       if (deletesObject) {
         List<Write> deletes = new ArrayList<>();
+        Step repair = remedy;
         remedy =
             () -> {
               Lineage.Prefix log = source.getLineage().getContent();
-              if (log.contains(put) && deletes.stream().noneMatch(log::contains)) {
+              if (region.getService(source.name).isSealed()) {
+                // The simulated operator never cancels a switchover, which refuses the delete.
+                repair.run();
+              } else if (log.contains(put) && deletes.stream().noneMatch(log::contains)) {
                 deletes.add(createWrite(source, writer -> writer.delete(ByteBuffer.wrap(key))));
                 region
                     .getService(source.name)

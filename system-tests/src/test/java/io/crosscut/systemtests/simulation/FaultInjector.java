@@ -43,6 +43,7 @@ final class FaultInjector {
   private final DiskLossFaults diskLosses;
   private final FileDamageFaults fileDamage;
   private final SourceHostFaults sourceHosts;
+  private final BlobDamageFaults blobDamage;
   private final OperatorActions operator;
   private final List<FaultType> types;
   private final List<Fault> activeFaults = new ArrayList<>();
@@ -63,6 +64,7 @@ final class FaultInjector {
     this.system = system;
     this.diskLosses = diskLosses;
     fileDamage = new FileDamageFaults(system, diskLosses);
+    blobDamage = new BlobDamageFaults(system);
     this.operator = operator;
     this.trace = trace;
     this.types = types;
@@ -248,6 +250,11 @@ final class FaultInjector {
           case LOG_TAIL_DAMAGE_WITH_STALE_PEER ->
               isolateStandbyUntilDataLoss(
                   group, victim -> fileDamage.damageLogTail(victim) != null);
+          case SOURCE_BLOB_DAMAGE -> blobDamage.damageBlob(source);
+          case ALL_COPIES_DAMAGE ->
+              !operator.isPromoting() && system.lostCopies.tryDestroyFrame(group, _ -> true)
+                  ? new Fault(group.toString(), operator.getOperator()::verifyStandbys)
+                  : null;
           case HOLD -> operator.holdCut();
           case LEASE -> operator.leaseCut();
           case RETENTION_EDIT -> operator.editRetention();
