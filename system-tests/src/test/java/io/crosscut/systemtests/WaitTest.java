@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.catalog.CatalogClient;
 import io.crosscut.client.CausalToken;
 import io.crosscut.client.CausalToken.Coverage;
 import io.crosscut.client.wait.NotSavedException;
@@ -12,6 +13,7 @@ import io.crosscut.client.wait.SavedCut;
 import io.crosscut.client.wait.SavedCutClient;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
+import io.crosscut.core.epoch.TopologyClient;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.tls.TlsDirectory;
 import io.crosscut.standinclient.StandinClient;
@@ -35,7 +37,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Waits for tokens on real processes, while the database loses writes and nobody notices. */
+/** Waits for tokens on real processes, also after a loss of writes that nobody notices. */
 @Timeout(value = 10, unit = MINUTES)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class WaitTest {
@@ -126,6 +128,36 @@ class WaitTest {
               .toList();
 
       waits.forEach(CompletableFuture::join);
+    }
+  }
+
+  @Test
+  void asksAGroupThatWasAddedAfterTheFirstWait() throws Exception {
+    String source = config.standins().getLast().name();
+    assertThat(config.getStandin(source).service()).isEqualTo("objects");
+    try (StandinClient client = createClient();
+        CatalogClient catalog = new CatalogClient(config)) {
+      StandinClient scope = client.createScope();
+      scope.getObjectStore().put("before-the-move", new byte[1]).join();
+      String earlierToken = scope.getCausalContext().exportToken();
+      backup.awaitSaved(earlierToken, TIMEOUT);
+
+      ClusterReadiness.startAndAwait(cluster, cluster.addGroup());
+      cluster.setGroup(source, 2);
+      TopologyClient.applyConfig(cluster.getConfig(), TIMEOUT);
+      long savedEpoch;
+      do {
+        scope.getObjectStore().put("during-the-move", new byte[1]).join();
+        savedEpoch = backup.awaitSaved(scope.getCausalContext().exportToken(), TIMEOUT).epoch();
+      } while (catalog
+              .getTopology()
+              .findSource(1, source)
+              .orElseThrow()
+              .placement()
+              .getGroupAt(savedEpoch)
+          != 2);
+
+      backup.awaitSaved(earlierToken, TIMEOUT);
     }
   }
 
