@@ -76,3 +76,18 @@ saves an fsync on the commit thread.
 By default RocksDB extracts its 17 MB library to a new temporary file and deletes it at a normal exit, so each killed
 server would leave one. It is extracted under a fixed name in the locked data directory and deleted as soon as it is
 loaded.
+
+## Range deletions and the slowdown
+
+Each queue trim deleted `[0, startOffset)`. RocksDB splits overlapping range deletions into fragments and keeps every sequence number for each,
+which is quadratic. `StateWriterTest.replaysAnHourOfTrims` (2,000 trims on 64 partitions, one run each) took 167 s and 18.6 GB, and takes 1.3 s
+with disjoint ranges, in a test run whose largest process had 0.8 GB.
+
+| Where a range starts | Verdict |
+|---|---|
+| At the stored start offset | Not built. After a crash the store is ahead of the replay, which appends trimmed entries again below that offset |
+| At the first live entry | Not built. A read after each new range deletion fragments all of them again |
+| **At the previous trim since the store was opened, or at 0** | Chosen. It is resolved when the batch is written, because a restore fills several batches at once |
+
+`delayed_write_rate` defaults to the rate limiter's rate when the store opens, which was 48 GiB/s, so writes went from full speed to a stop.
+It is now 96 MiB/s, twice the pacer's base rate; that value was not tuned. A bulk load keeps the old behaviour, since no client waits for it.
