@@ -17,7 +17,12 @@ public record SavedHistory(
     Watermark watermark, Topology topology, Retention retention, LostCuts lost) {
   /** Reads the history, or throws an {@link IOException} unless two standbys confirm it. */
   public static SavedHistory readFrom(CatalogClient catalog) throws IOException {
-    WatermarkReader.Reading reading = catalog.readWatermark();
+    return readFrom(catalog, catalog.readWatermark());
+  }
+
+  /** Acts like {@link #readFrom(CatalogClient)}, for a {@code reading} that the caller has. */
+  public static SavedHistory readFrom(CatalogClient catalog, WatermarkReader.Reading reading)
+      throws IOException {
     if (!reading.confirmed()) {
       throw new IOException("only one standby answers, and a cut counts only if two confirm it");
     }

@@ -203,6 +203,11 @@ public final class CatalogClient implements Closeable {
     }
   }
 
+  /** Acts like {@link #readWatermark} once it exceeds {@code epoch}, or after {@code timeout}. */
+  public Reading awaitWatermarkAbove(long epoch, Duration timeout) throws IOException {
+    return Futures.awaitResult(watermarkReader.readWatermark(epoch + 1, timeout));
+  }
+
   /**
    * Returns the saved epoch as soon as it exceeds {@code epoch}, or at most about {@code timeout}
    * later.

@@ -83,7 +83,7 @@ public final class TokenWaiter implements Closeable {
     }
     Wait wait = new Wait(tokens, System.nanoTime() + timeout.toNanos(), new CompletableFuture<>());
     arrivals.add(wait);
-    // If this is null, the thread has yet to drain the arrivals for its next history.
+    // The thread drains the arrivals after each later change of this field.
     SavedHistory history = currentHistory;
     if (history != null) {
       evaluateWaits(List.of(wait), history);
@@ -100,7 +100,7 @@ public final class TokenWaiter implements Closeable {
           waits.add(arrivals.take());
         }
         try {
-          pollCatalog(waits);
+          followCatalog(waits);
         } catch (IOException e) {
           arrivals.drainTo(waits);
           WaitResult pending = new WaitResult(State.PENDING, String.valueOf(e.getMessage()));
@@ -116,14 +116,22 @@ public final class TokenWaiter implements Closeable {
     }
   }
 
-  private void pollCatalog(List<Wait> waits) throws IOException {
+  /** Evaluates {@code waits} against each new cut, until none is left. */
+  private void followCatalog(List<Wait> waits) throws IOException {
     SavedHistory history = SavedHistory.readFrom(catalog);
-    currentHistory = history;
     try {
-      arrivals.drainTo(waits);
-      waits.removeIf(wait -> wait.result().isDone());
-      evaluateWaits(waits, history);
-      var _ = catalog.awaitSavedEpochAbove(history.watermark().epoch(), POLL_INTERVAL);
+      while (true) {
+        currentHistory = history;
+        arrivals.drainTo(waits);
+        waits.removeIf(wait -> wait.result().isDone());
+        if (waits.isEmpty()) {
+          return;
+        }
+        evaluateWaits(waits, history);
+        history =
+            SavedHistory.readFrom(
+                catalog, catalog.awaitWatermarkAbove(history.watermark().epoch(), POLL_INTERVAL));
+      }
     } finally {
       currentHistory = null;
     }
