@@ -1,5 +1,6 @@
 package io.crosscut.agent;
 
+import static io.crosscut.core.config.ClusterConfig.QUORUM;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -70,6 +71,7 @@ final class Shipper implements StandbyLink.Listener {
   private long unreadableEpoch = Long.MAX_VALUE;
   private long awaitedEpoch;
   private long incompleteNanos;
+  private long unresumableNanos;
   private long grantedBytes;
 
   /** Calls {@code failureListener} if the source has diverged or no longer has a needed delta. */
@@ -200,6 +202,13 @@ final class Shipper implements StandbyLink.Listener {
   }
 
   private void maintainSession() {
+    unresumableNanos = isUnresumable() ? unresumableNanos + MAINTENANCE_INTERVAL_NANOS : 0;
+    if (unresumableNanos >= INCOMPLETE_DELTA_TIMEOUT_NANOS) {
+      LOGGER.error(
+          "neither a standby nor the journal has marker {}", findNewestCompleteEpoch() + 1);
+      reportFailure();
+      return;
+    }
     OptionalLong replicatedEpoch = group.findReplicatedEpoch();
     if (getSendingEpoch() == 0 || replicatedEpoch.isEmpty()) {
       requestResumePoint();
@@ -312,6 +321,18 @@ final class Shipper implements StandbyLink.Listener {
     } else {
       reportFailure();
     }
+  }
+
+  /** Returns whether two current inventories end before the oldest marker of a damaged journal. */
+  private boolean isUnresumable() {
+    return needsSession()
+        && findNewestCompleteEpoch() < Math.min(oldestResumeEpoch, lastEpoch)
+        && group.getLinks().stream()
+                .filter(link -> link.wasHeardWithin(MAINTENANCE_INTERVAL_NANOS))
+                .flatMap(link -> link.getAcknowledgement().stream())
+                .filter(acknowledgement -> !acknowledgement.recovering())
+                .count()
+            >= QUORUM;
   }
 
   private boolean needsSession() {

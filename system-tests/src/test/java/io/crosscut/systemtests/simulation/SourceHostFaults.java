@@ -2,26 +2,32 @@ package io.crosscut.systemtests.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.core.codec.BinaryCodec;
 import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.platform.DiskFile;
 import io.crosscut.core.platform.ForwardingDisk;
+import io.crosscut.core.source.MarkerEntry;
 import io.crosscut.core.source.SourceReplacedException;
 import io.crosscut.core.storage.LogReader;
+import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** Faults between a service and its agent, after which the service has lost nothing. */
 final class SourceHostFaults {
   private static final long MAX_RESTART_DELAY_NANOS = MILLISECONDS.toNanos(300);
+  private static final int SEGMENT_HEADER_BYTES = 16;
 
   private final SimulatedSystem system;
   private final RandomGenerator random;
@@ -66,37 +72,48 @@ final class SourceHostFaults {
     return new Fault(source.name, blocks::moveAgent);
   }
 
-  /** Flips one bit of the marker journal, once in a run. Returns false if that does not apply. */
+  /** Damages a marker, once in a run. Returns false if that does not apply. */
   boolean tryDamageJournal(ExpectedSource source) {
     PrimaryRegion region = system.getPrimary();
-    SimulatedHost host = region.getHost(source);
-    Path directory =
-        region.config.findAgentOf(source.name).orElseThrow().dataDirectory().resolve("markers");
-    Disk disk = host.getDisk().openDurableView();
-    try (LogReader reader = new LogReader(disk, directory)) {
-      long basePosition = reader.findNextSegment(-1).orElse(0L);
-      long byteCount = reader.scanEntries(basePosition, _ -> {}) - basePosition;
-      if (byteCount == 0 || source.isBroken() || !hostsWithDamagedJournal.add(host)) {
-        return false;
-      }
-      source.journalDamaged = true;
-      source.recordJournalLoss(region.readLastMarkerEpoch(source));
-      // The last marker is the one that a shorter journal cannot do without.
-      long position =
-          basePosition
-              + byteCount
-              - 1
-              - random.nextLong(random.nextBoolean() ? Math.min(byteCount, 50) : byteCount);
-      while (reader.findNextSegment(basePosition).orElse(Long.MAX_VALUE) <= position) {
-        basePosition = reader.findNextSegment(basePosition).orElseThrow();
-      }
-      host.getDisk()
-          .flipDurableBit(
-              directory.resolve("%019d.log".formatted(basePosition)),
-              2L * Long.BYTES + position - basePosition);
-      return true;
+    try {
+      // Most of the journal is shipped, and only the damage of a recent marker costs a reseeding.
+      long epoch = region.readLastMarkerEpoch(source) - random.nextInt(1 << random.nextInt(6));
+      return !source.isBroken()
+          && !source.journalDamaged
+          && tryDamageMarker(region, source, epoch, random)
+          && hostsWithDamagedJournal.add(region.getHost(source));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Flips one bit of the durable journal entry of {@code epoch}, if there is one. */
+  static boolean tryDamageMarker(
+      PrimaryRegion region, ExpectedSource source, long epoch, RandomGenerator random)
+      throws IOException {
+    SimulatedDisk disk = region.getHost(source).getDisk();
+    Path directory =
+        region.config.findAgentOf(source.name).orElseThrow().dataDirectory().resolve("markers");
+    try (LogReader reader = new LogReader(disk.openDurableView(), directory)) {
+      List<LogReader.Entry> entries = new ArrayList<>();
+      long basePosition = reader.findNextSegment(-1).orElse(0L);
+      reader.scanEntries(basePosition, entries::add);
+      for (LogReader.Entry entry : entries) {
+        if (reader.findNextSegment(basePosition).equals(Optional.of(entry.position()))) {
+          basePosition = entry.position();
+        }
+        if (BinaryCodec.decode(entry.body(), MarkerEntry.class).getEpoch() == epoch) {
+          source.journalDamaged = true;
+          source.recordJournalLoss(region.readLastMarkerEpoch(source));
+          disk.flipDurableBit(
+              directory.resolve("%019d.log".formatted(basePosition)),
+              SEGMENT_HEADER_BYTES
+                  + random.nextLong(entry.position(), entry.endPosition())
+                  - basePosition);
+          return true;
+        }
+      }
+      return false;
     }
   }
 
