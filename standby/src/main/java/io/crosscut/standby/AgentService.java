@@ -125,6 +125,7 @@ final class AgentService {
    * No cut waits for an acknowledgement, so one for each interval suffices, not one for each fsync.
    */
   private void sendAcknowledgements() {
+    writer.setConfirmingPaused(sessions.stream().anyMatch(AgentSession::mayReportBreak));
     boolean includeSpares = acknowledgementRound++ % ROUNDS_PER_SPARE_ACKNOWLEDGEMENT == 0;
     LinkScheduler.Schedule schedule =
         scheduler.updateSchedule(
@@ -156,6 +157,12 @@ final class AgentService {
       this.agent = agent;
       this.connection = connection;
       member = writers.openMember(agent, connection);
+    }
+
+    /** Returns whether the source may have lost writes, and the topology does not flag that yet. */
+    boolean mayReportBreak() {
+      return member.holdsVoteWhileOutdated()
+          && findSourceOf(agent).filter(source -> !source.isCurrentGenerationBroken()).isPresent();
     }
 
     boolean isFenced() {

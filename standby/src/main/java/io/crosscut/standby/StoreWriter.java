@@ -71,6 +71,7 @@ public final class StoreWriter {
   private long reportedEpoch;
   private Watermark knownWatermark = Watermark.NONE;
   private boolean needsBothPeers;
+  private boolean confirmingPaused;
   private GroupView view;
   private Topology refusedTopology = Topology.NONE;
   private Retention retention;
@@ -259,8 +260,20 @@ public final class StoreWriter {
     adoptRetention(committed);
   }
 
+  /**
+   * Withdraws this node's confirmation of unsaved cuts while {@code paused}. A cut that another
+   * source completes after a loss may not be closed, and a promotion could take it before the break
+   * flags it.
+   */
+  void setConfirmingPaused(boolean paused) {
+    if (paused != confirmingPaused) {
+      confirmingPaused = paused;
+      deltaQueue.requestBatch();
+    }
+  }
+
   /** Takes the progress of node {@code name} of another group. */
-  void updateProgress(String name, GroupProgress progress) {
+ void updateProgress(String name, GroupProgress progress) {
     otherGroups.put(name, progress);
     if (progress.confirmation().cuts().getLast() > holdings.getWatermark().epoch()) {
       deltaQueue.requestBatch();
@@ -361,7 +374,8 @@ public final class StoreWriter {
         timeline == previous.getState().timeline()
             ? CutConfirmer.findOpenEpochs(previous)
             : IntervalSet.EMPTY;
-    IntervalSet candidates = lastBatch.candidates().intersect(openEpochs);
+    IntervalSet candidates =
+        confirmingPaused ? IntervalSet.EMPTY : lastBatch.candidates().intersect(openEpochs);
     return () -> {
       Confirmation confirmation =
           confirmer.confirmClaims(previous.view(), candidates, known.listPeerClaims());

@@ -141,6 +141,13 @@ public final class WriterRegistry {
       return processId == election.grantedProcessId;
     }
 
+    /**
+     * Returns whether this connection has the vote although its process lacks part of the history.
+     */
+    public boolean holdsVoteWhileOutdated() {
+      return equals(election.holder) && isRunning() && getPriority() == Priority.OUTDATED;
+    }
+
     /** Returns whether another connection has the vote, and is heard. */
     public boolean isOutvoted() {
       Member holder = election.holder;

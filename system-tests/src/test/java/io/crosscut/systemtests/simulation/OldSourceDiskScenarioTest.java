@@ -65,6 +65,27 @@ final class OldSourceDiskScenarioTest extends Scenario {
     system.checker.savedCuts.checkBreaksAreFlagged();
   }
 
+  /** A promotion could precede the report, and would then take such a cut without a flag. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void savesNoCutBetweenHearingAnOldDiskAndTheReportOfItsBreak(int group) throws IOException {
+    startSystem(group);
+    List<String> lateHost = List.of(region.getHost(getSource(1)).getName());
+    simulation.getNetwork().partition(lateHost, region.coordinatorHosts);
+    simulation.runFor(Duration.ofMillis(600));
+    rollBackSource(region, source, oldDisk);
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+    simulation.runFor(Duration.ofSeconds(1));
+    long savedEpoch = system.checker.getSavedEpoch();
+    simulation.getNetwork().healAll();
+    simulation.runFor(Duration.ofMillis(900));
+
+    assertThat(getHistory(source).breaks()).isEmpty();
+    assertThat(system.checker.getSavedEpoch()).isEqualTo(savedEpoch);
+    reseedWhenDiverged(source);
+    awaitFreshCut();
+  }
+
   /** Every delta has expired, and each standby has been rebuilt from its peers' bases. */
   @Test
   void basesExposeAnOldDisk() throws IOException {
