@@ -228,6 +228,11 @@ final class GenerationController implements EpochFeed.Listener {
   }
 
   @Override
+  public boolean mayPromise() {
+    return !election.isRefused();
+  }
+
+  @Override
   public void onRecords(List<EpochRecord> records) {
     placer.acceptRecords(records);
   }

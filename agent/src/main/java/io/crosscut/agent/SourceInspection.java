@@ -1,7 +1,9 @@
 package io.crosscut.agent;
 
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 import io.crosscut.core.protocol.WriterProtocol.Candidate;
+import io.crosscut.core.protocol.WriterProtocol.LastWriter;
 import io.crosscut.core.protocol.WriterProtocol.Rival;
 import io.crosscut.core.protocol.WriterProtocol.WriterVote;
 import io.crosscut.core.source.Marker;
@@ -28,7 +30,7 @@ record SourceInspection(
     @Nullable Marker tail,
     long trimmedEpoch,
     boolean lacksMarker,
-    List<Candidate> lostPredecessors,
+    List<LastWriter> lostPredecessors,
     List<ComparedRival> rivals) {
 
   /** A rival, and whether the log contains its tail and its start marker. */
@@ -46,13 +48,13 @@ record SourceInspection(
     for (NewestMarker marker : markers) {
       lacksMarker |= !hasMarker(context, history, marker);
     }
-    List<Candidate> lostPredecessors = new ArrayList<>();
+    List<LastWriter> lostPredecessors = new ArrayList<>();
     List<ComparedRival> rivals = new ArrayList<>();
     for (WriterVote vote : votes) {
 
-      Candidate predecessor = vote.predecessor();
+      LastWriter predecessor = vote.predecessor();
       if (predecessor != null
-          && isOfCurrentGeneration(predecessor, history)
+          && isOfCurrentGeneration(predecessor.sequence(), history)
           && !containsMarker(source, predecessor.tail())) {
         lostPredecessors.add(predecessor);
         // Once the break is recorded, a reseed may already have accepted the present history.
@@ -68,7 +70,7 @@ record SourceInspection(
         Marker tail = candidate.tail();
         // A running copy may not hear the coordinators, and so know only an older generation.
         if (tail != null
-            && (isOfCurrentGeneration(candidate, history)
+            && (isOfCurrentGeneration(candidate.sequence(), history)
                 || (rival.running() && candidate.ranBesideWriter()))) {
           rivals.add(
               new ComparedRival(
@@ -95,9 +97,9 @@ record SourceInspection(
   }
 
   /** A reseed accepts the loss of what the processes of earlier generations had. */
-  private static boolean isOfCurrentGeneration(Candidate candidate, SourceHistory history) {
-    return history.hasIdentity(candidate.sequence().timeline(), candidate.sequence().source())
-        && candidate.sequence().generation() >= history.getCurrentSequence().generation();
+  private static boolean isOfCurrentGeneration(SequenceId sequence, SourceHistory history) {
+    return history.hasIdentity(sequence.timeline(), sequence.source())
+        && sequence.generation() >= history.getCurrentSequence().generation();
   }
 
   private static boolean hasMarker(

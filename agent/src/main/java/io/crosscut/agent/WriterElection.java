@@ -13,6 +13,7 @@ import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
 import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 import io.crosscut.core.protocol.ShippingProtocol.RefusedCopy;
 import io.crosscut.core.protocol.WriterProtocol.Candidate;
+import io.crosscut.core.protocol.WriterProtocol.LastWriter;
 import io.crosscut.core.protocol.WriterProtocol.Priority;
 import io.crosscut.core.protocol.WriterProtocol.Rival;
 import io.crosscut.core.protocol.WriterProtocol.WriterVote;
@@ -267,7 +268,7 @@ final class WriterElection {
 
   private void recordLoss(SourceInspection result) {
     Marker tail = result.tail();
-    for (Candidate lost : result.lostPredecessors()) {
+    for (LastWriter lost : result.lostPredecessors()) {
       lastIntactEpoch = OptionalLong.of(Math.max(lost.savedEpoch(), lastIntactEpoch.orElse(0)));
       if (forkPosition.isEmpty() && tail != null) {
         forkPosition = OptionalLong.of(tail.positions()[0]);
@@ -313,7 +314,7 @@ final class WriterElection {
     List<String> locations =
         streamVotes()
             .flatMap(vote -> Stream.ofNullable(vote.predecessor()))
-            .map(Candidate::location)
+            .map(LastWriter::location)
             .toList();
     return !hasBeenWriter && !locations.isEmpty() && !locations.contains(process.location);
   }

@@ -25,6 +25,7 @@ import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.writer.WriterRegistry;
 import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.store.Holdings;
+import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -62,6 +63,7 @@ final class AgentService {
 
   AgentService(
       Platform platform,
+      Path dataDirectory,
       StoreWriter writer,
       RecoveryGate gate,
       DiskBudget budget,
@@ -79,7 +81,8 @@ final class AgentService {
     this.losses = losses;
     writers =
         new WriterRegistry(
-            platform.clock(),
+            platform,
+            dataDirectory,
             agent ->
                 findSourceOf(agent)
                     .map(writer.getHoldings()::getNewestMarker)

@@ -119,6 +119,7 @@ public final class Standby {
     agents =
         new AgentService(
             platform,
+            self.dataDirectory(),
             writer,
             gate,
             budget,

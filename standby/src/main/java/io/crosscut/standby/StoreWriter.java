@@ -273,7 +273,7 @@ public final class StoreWriter {
   }
 
   /** Takes the progress of node {@code name} of another group. */
- void updateProgress(String name, GroupProgress progress) {
+  void updateProgress(String name, GroupProgress progress) {
     otherGroups.put(name, progress);
     if (progress.confirmation().cuts().getLast() > holdings.getWatermark().epoch()) {
       deltaQueue.requestBatch();

@@ -68,6 +68,13 @@ public final class EpochFeed {
 
     /** Receives each record once, in order. Those that no coordinator has are omitted. */
     void onRecords(List<EpochRecord> records);
+
+    /**
+     * Returns false in a refused copy, which does not know what its source's writer has accepted.
+     */
+    default boolean mayPromise() {
+      return true;
+    }
   }
 
   /** The content of the file {@value #FILE_NAME} in the agent's data directory. */
@@ -174,7 +181,7 @@ public final class EpochFeed {
 
   /** Closing the connections discards what earlier incarnations still have in flight. */
   private void promiseIncarnation(long incarnation) {
-    if (incarnation > state.promisedIncarnation) {
+    if (incarnation > state.promisedIncarnation && listener.mayPromise()) {
       renewSubscriptions(
           new StoredState(incarnation, state.acceptedIncarnation, state.topology, state.epochKey));
     }

@@ -3,6 +3,7 @@ package io.crosscut.core.protocol;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 import io.crosscut.core.source.Marker;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,15 @@ public sealed interface WriterProtocol extends Message {
             .thenComparingLong(Candidate::processId);
   }
 
+  /** What a witness stores of a writer's last claim. {@link Candidate} describes the components. */
+  record LastWriter(String location, SequenceId sequence, Marker tail, long savedEpoch) {
+    public boolean hasSameLog(LastWriter other) {
+      return location.equals(other.location)
+          && sequence.equals(other.sequence)
+          && Arrays.equals(tail.positions(), other.tail.positions());
+    }
+  }
+
   /**
    * From an active agent process to every witness, periodically.
    *
@@ -88,7 +98,7 @@ public sealed interface WriterProtocol extends Message {
       long round,
       long grantId,
       NewestMarker newestMarker,
-      @Nullable Candidate predecessor,
+      @Nullable LastWriter predecessor,
       List<Rival> rivals,
       boolean seenByWriter)
       implements WriterProtocol {}

@@ -6,15 +6,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.crosscut.core.net.Acceptor;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Connection;
+import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.Message;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 import io.crosscut.core.protocol.WriterProtocol.Candidate;
 import io.crosscut.core.protocol.WriterProtocol.IdentifyProcess;
+import io.crosscut.core.protocol.WriterProtocol.LastWriter;
 import io.crosscut.core.protocol.WriterProtocol.Priority;
 import io.crosscut.core.protocol.WriterProtocol.Rival;
 import io.crosscut.core.protocol.WriterProtocol.WriterClaim;
 import io.crosscut.core.protocol.WriterProtocol.WriterVote;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,9 +27,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A witness's side of the writer election (rule 18), in memory. The vote for an agent belongs to a
- * connection, because clones of a virtual machine's memory differ in nothing else. It stays there
- * until that connection returns it, closes or goes silent.
+ * A witness's side of the writer election (rule 18). The vote for an agent belongs to a connection,
+ * because clones of a virtual machine's memory differ in nothing else. It stays there until that
+ * connection returns it, closes or goes silent.
  */
 public final class WriterRegistry {
   /** Five claims, and less than the silence after which a dialer replaces its connection. */
@@ -38,11 +41,14 @@ public final class WriterRegistry {
   private final Clock clock;
   private final Function<Hello, NewestMarker> newestMarkers;
   private final Map<Hello, Election> elections = new HashMap<>();
+  private final WriterFile file;
   private long lastId;
 
   /** {@code newestMarkers} returns what this witness stores of an agent's source. */
-  public WriterRegistry(Clock clock, Function<Hello, NewestMarker> newestMarkers) {
-    this.clock = clock;
+  public WriterRegistry(
+      Platform platform, Path dataDirectory, Function<Hello, NewestMarker> newestMarkers) {
+    clock = platform.clock();
+    file = new WriterFile(platform, dataDirectory);
     this.newestMarkers = newestMarkers;
   }
 
@@ -63,8 +69,6 @@ public final class WriterRegistry {
     /** Outlasts the holder's connection, so that replacing that one loses no frame. */
     private long grantedProcessId;
 
-    private @Nullable Candidate predecessor;
-
     Election(Hello agent) {
       this.agent = agent;
     }
@@ -80,7 +84,7 @@ public final class WriterRegistry {
               .orElse(null);
       if (holder != null) {
         grantedProcessId = holder.getCandidate().processId();
-        holder.grant = new Grant(++lastId, newestMarkers.apply(agent), predecessor);
+        holder.grant = new Grant(++lastId, newestMarkers.apply(agent), file.findWriter(agent));
         holder.sendVote();
       }
     }
@@ -96,7 +100,7 @@ public final class WriterRegistry {
     }
   }
 
-  private record Grant(long id, NewestMarker newestMarker, @Nullable Candidate predecessor) {}
+  private record Grant(long id, NewestMarker newestMarker, @Nullable LastWriter predecessor) {}
 
   /** One connection of an agent. */
   public final class Member {
@@ -165,8 +169,15 @@ public final class WriterRegistry {
       claimedAtNanos = clock.getMonotonicNanos();
       // A claim that precedes a new grant cannot have been compared with its predecessor.
       isPredecessor = equals(election.holder) && received.replacesPredecessor();
-      if (isPredecessor) {
-        election.predecessor = received.candidate();
+      Candidate candidate = received.candidate();
+      if (isPredecessor && candidate.tail() != null) {
+        file.putWriter(
+            election.agent,
+            new LastWriter(
+                candidate.location(),
+                candidate.sequence(),
+                candidate.tail(),
+                candidate.savedEpoch()));
       }
       election.grantFreeVote();
       sendVote();
@@ -184,7 +195,7 @@ public final class WriterRegistry {
       Grant state =
           equals(election.holder) && grant != null
               ? grant
-              : new Grant(0, newestMarkers.apply(election.agent), election.predecessor);
+              : new Grant(0, newestMarkers.apply(election.agent), file.findWriter(election.agent));
       Member holder = election.holder;
       WriterVote vote =
           new WriterVote(

@@ -95,7 +95,7 @@ final class DiskLossFaults {
 
   /** Returns whether coordinators may lose data now, and if so expects that they do. */
   boolean tryAdmitCoordinatorLoss() {
-    if (!coordinatorRepaired.getAsBoolean()) {
+    if (!coordinatorRepaired.getAsBoolean() || copies.hasUnrefusedCopy()) {
       return false;
     }
     long openEpoch = listReports().mapToLong(CoordinatorReport::openEpoch).max().orElse(0);
@@ -166,19 +166,21 @@ final class DiskLossFaults {
     return !copies.isIdle();
   }
 
+  private boolean canStartCopy(ExpectedSource source) {
+    return isLossDetectable(source)
+        && !mayHaveLostEvidence(source)
+        && coordinatorRepaired.getAsBoolean();
+  }
+
   /** Boots the old disk on a second host. Returns null if that does not apply. */
   Fault bootSourceImage(ExpectedSource source) {
     SimulatedDisk.Snapshot disk = snapshots.get(system.getPrimary().getHost(source).getName());
-    return disk != null && isLossDetectable(source) && !mayHaveLostEvidence(source)
-        ? copies.bootImage(source, disk)
-        : null;
+    return disk != null && canStartCopy(source) ? copies.bootImage(source, disk) : null;
   }
 
   /** Returns null if that does not apply. */
   Fault startSecondAgent(ExpectedSource source) {
-    return isLossDetectable(source) && !mayHaveLostEvidence(source)
-        ? copies.startSecondAgent(source)
-        : null;
+    return canStartCopy(source) ? copies.startSecondAgent(source) : null;
   }
 
   /** Flips a bit of a checkpointed frame, unless a standby is still being repaired. */

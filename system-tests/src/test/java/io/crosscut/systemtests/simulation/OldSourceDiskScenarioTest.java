@@ -47,8 +47,10 @@ final class OldSourceDiskScenarioTest extends Scenario {
     assertThat(source.listBreaks(system.checker.expected.getTopology())).isEmpty();
   }
 
-  @Test
-  void coordinatorsExposeADiskThatHasEveryShippedMarker() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void coordinatorsExposeADiskThatHasEveryShippedMarker(boolean restartsWitnesses)
+      throws IOException {
     startSystem(1);
     simulation.getNetwork().partition(region.hosts, SimulatedClusters.STANDBYS);
     // Until the connections time out, the partition only delays what the agent sends.
@@ -56,6 +58,10 @@ final class OldSourceDiskScenarioTest extends Scenario {
     simulation.runFor(Duration.ofSeconds(1));
     oldDisk = copyDisk(source);
     assertThat(sendWrite().acknowledgedAtNanos).isNotEqualTo(Write.NEVER);
+    if (restartsWitnesses) {
+      simulation.runFor(Duration.ofSeconds(1));
+      region.coordinatorHosts.forEach(name -> simulation.getHost(name).losePower());
+    }
     rollBackSource(region, source, oldDisk);
     region.nodes.forEach(SimulatedNode::startIfStopped);
     simulation.getNetwork().healAll();
