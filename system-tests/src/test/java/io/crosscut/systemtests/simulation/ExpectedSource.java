@@ -68,6 +68,8 @@ final class ExpectedSource {
     clone.firstLineage.writes.addAll(
         firstLineage.writes.subList(restoredCount, firstLineage.writes.size()));
     clone.recordBreak(0);
+    // The clone has lost nothing, even if its disk dates from before its streams were admitted.
+    clone.acceptedBreakCount = 1;
 
     clones.add(clone);
     return clone;
