@@ -104,6 +104,9 @@ final class ProofSet {
   }
 
   private static boolean continuesRun(WriteProof later, WriteProof earlier, List<LogRun> runs) {
+    if (later.runId() == earlier.runId() || earlier.position() == 0) {
+      return true;
+    }
     boolean containsEarlier = false;
     for (LogRun run : runs) {
       if (containsEarlier && run.runId() == later.runId()) {
@@ -111,6 +114,6 @@ final class ProofSet {
       }
       containsEarlier |= run.runId() == earlier.runId() && run.endPosition() >= earlier.position();
     }
-    return later.runId() == earlier.runId() || earlier.position() == 0;
+    return false;
   }
 }

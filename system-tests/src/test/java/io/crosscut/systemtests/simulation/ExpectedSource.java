@@ -195,6 +195,7 @@ final class ExpectedSource {
 
   /** Removes the writes that a restarted service lacks. Without a break, nobody has seen them. */
   void truncateWrites(int recoveredCount) {
+    lineage.runCount++;
     if (lineage.lastEpoch != Long.MAX_VALUE) {
       // Every old disk dates from the first lineage.
       lineage.successor =

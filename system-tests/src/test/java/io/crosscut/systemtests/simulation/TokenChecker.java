@@ -16,6 +16,7 @@ import io.crosscut.client.wait.WaitResult.State;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
+import io.crosscut.core.source.SourceRun;
 import io.crosscut.core.topology.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -176,15 +177,21 @@ final class TokenChecker {
         && checker.expected.getSources().stream().noneMatch(ExpectedSource::mayHaveBreak)) {
       requireTrue(
           result.state() != State.HISTORY_BREAK
-              && (result.state() != State.UNPROVEN
-                  || sample.token().coverage() == Coverage.EXACT
-                  || checker.expected.getTopology().sources().stream()
-                      .anyMatch(source -> !source.breaks().isEmpty())
-                  || checker.expected.getRetention().floorEpoch() >= result.epoch()),
+              && (result.state() != State.UNPROVEN || mayLackEvidence(sample, result.epoch())),
           "wait: no write is lost, but the token of %s is refused: %s",
           sample.writes().getFirst(),
           result.detail());
     }
+  }
+
+  /** Returns whether a token can be unproven although its writes are in cut {@code cutEpoch}. */
+  private boolean mayLackEvidence(Sample sample, long cutEpoch) {
+    return sample.token().coverage() == Coverage.EXACT
+        || checker.expected.getRetention().floorEpoch() >= cutEpoch
+        || checker.expected.getTopology().sources().stream()
+            .anyMatch(source -> !source.breaks().isEmpty())
+        || checker.expected.getSources().stream()
+            .anyMatch(source -> source.getLineage().runCount > SourceRun.MAX_LISTED_COUNT);
   }
 
   private List<StandbyClient> getNodes(int group) {
