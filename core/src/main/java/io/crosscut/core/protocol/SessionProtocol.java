@@ -7,7 +7,7 @@ import java.util.UUID;
 
 /** Identification and liveness, common to all connections. */
 public sealed interface SessionProtocol extends Message {
-  int VERSION = 1;
+  int VERSION = 2;
 
   /** The first message on a connection, from the side that opened it. */
   record Hello(int protocolVersion, UUID clusterId, int timeline, Role role, String name)
