@@ -464,7 +464,7 @@ final class GenerationController implements EpochFeed.Listener {
     if (markers.size() >= QUORUM) {
       long lastClosedEpoch =
           markers.stream().mapToLong(NewestMarker::savedEpoch).reduce(0, Math::max);
-      // The manifests may be from after the loss, if a witness that exposes it was heard late.
+
       lastClosedEpoch =
           Math.min(lastClosedEpoch, election.findLastIntactEpoch().orElse(lastClosedEpoch));
       feed.sendChange(

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -141,9 +142,25 @@ final class WriterElection {
                 .formatted(process.location, rivalLocation));
   }
 
-  /** Returns a cut that was saved before the loss, if only an earlier writer's tail exposes it. */
+  /**
+   * Returns a cut that was saved before the loss, if the standbys' manifests may be from after it:
+   * only an earlier writer's tail has exposed it, or this source has taken writes since a writer
+   * elsewhere replaced it.
+   */
   OptionalLong findLastIntactEpoch() {
-    return lastIntactEpoch;
+    LongStream replacedEpochs =
+        streamVotes()
+            .flatMap(vote -> Stream.ofNullable(vote.predecessor()))
+            .flatMap(writer -> Stream.ofNullable(writer.formerWriter()))
+            .filter(
+                former ->
+                    history != null
+                        && former.sequence().equals(history.getCurrentSequence())
+                        && former.location().equals(process.location)
+                        && inspection != null
+                        && inspection.isPast(OptionalLong.of(former.tail().positions()[0])))
+            .mapToLong(LastWriter::savedEpoch);
+    return LongStream.concat(lastIntactEpoch.stream(), replacedEpochs).min();
   }
 
   List<RefusedCopy> listRefusedCopies() {

@@ -1,5 +1,7 @@
 package io.crosscut.core.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.protocol.ShippingProtocol.NewestMarker;
 import io.crosscut.core.source.Marker;
@@ -62,8 +64,38 @@ public sealed interface WriterProtocol extends Message {
             .thenComparingLong(Candidate::processId);
   }
 
-  /** What a witness stores of a writer's last claim. {@link Candidate} describes the components. */
-  record LastWriter(String location, SequenceId sequence, Marker tail, long savedEpoch) {
+  /**
+   * What a witness stores of a writer's last claim. {@link Candidate} describes the components.
+   *
+   * @param formerWriter the last writer of the same generation at another location
+   */
+  record LastWriter(
+      String location,
+      SequenceId sequence,
+      Marker tail,
+      long savedEpoch,
+      @Nullable LastWriter formerWriter) {
+    /**
+     * Returns the writer that follows {@code previous}, with the non-null {@code tail} of {@code
+     * candidate}.
+     */
+    public static LastWriter fromCandidate(Candidate candidate, @Nullable LastWriter previous) {
+      LastWriter former = null;
+      if (previous != null && previous.sequence.equals(candidate.sequence())) {
+        former =
+            previous.location.equals(candidate.location())
+                ? previous.formerWriter
+                : new LastWriter(
+                    previous.location, previous.sequence, previous.tail, previous.savedEpoch, null);
+      }
+      return new LastWriter(
+          candidate.location(),
+          candidate.sequence(),
+          requireNonNull(candidate.tail()),
+          candidate.savedEpoch(),
+          former);
+    }
+
     public boolean hasSameLog(LastWriter other) {
       return location.equals(other.location)
           && sequence.equals(other.sequence)

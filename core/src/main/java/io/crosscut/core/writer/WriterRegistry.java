@@ -172,12 +172,7 @@ public final class WriterRegistry {
       Candidate candidate = received.candidate();
       if (isPredecessor && candidate.tail() != null) {
         file.putWriter(
-            election.agent,
-            new LastWriter(
-                candidate.location(),
-                candidate.sequence(),
-                candidate.tail(),
-                candidate.savedEpoch()));
+            election.agent, LastWriter.fromCandidate(candidate, file.findWriter(election.agent)));
       }
       election.grantFreeVote();
       sendVote();

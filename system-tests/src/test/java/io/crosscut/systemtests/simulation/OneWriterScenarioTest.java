@@ -174,6 +174,38 @@ final class OneWriterScenarioTest extends Scenario {
     assertOnlyTheOriginalIsBackedUp(clone);
   }
 
+  /** The first host takes requests without an agent, which starts after the second host is lost. */
+  @Test
+  void formerWriterThatKeptWritingFlagsTheCutsSinceItsReplacement() {
+    host.losePower();
+    SourceCopy former = SourceCopy.bootClone(system, source, copyDisk(source), CLONE);
+    system.getNode(source.name).startIfStopped();
+    String agent = getAgentNode(source).name;
+    host.startProcess(
+        agent,
+        platform ->
+            PrimaryRegion.startAgent(
+                platform,
+                region.config,
+                agent,
+                "second-host",
+                source,
+                region.getControlBlocks(source)));
+    simulation.runFor(Duration.ofMillis(100));
+    long epoch = system.checker.getSavedEpoch();
+    former.setReceivesRequests(true);
+    simulation.runFor(LONG_RUN);
+    assertThat(system.checker.getSavedEpoch()).isGreaterThan(epoch + 50);
+    host.losePower();
+    source.allowBreakReport();
+    former.startAgent(host.getName());
+    system.runUntil(
+        "the source is diverged", () -> !system.listDivergedSources().isEmpty(), TIMEOUT);
+
+    assertThat(getHistory(source).breaks().getFirst().lastClosedEpoch())
+        .isBetween(epoch - 5, epoch);
+  }
+
   /** As in a clone of the host's memory, both agents draw the same process and session ids. */
   @Test
   void cloneWithTheSameRandomNumbersIsRefused() {
