@@ -39,9 +39,7 @@ final class DiskLossFaults {
             node ->
                 snapshots.computeIfAbsent(
                     node.host.getName(), _ -> node.host.getDisk().takeSnapshot()));
-    PrimaryRegion region = system.getPrimary();
-    region.sources.forEach(
-        source -> memorySnapshots.put(source, new MemorySnapshot(region, source)));
+
     copies = new SourceCopyFaults(system);
   }
 
@@ -145,10 +143,16 @@ final class DiskLossFaults {
     return true;
   }
 
-  /** Returns false without a change unless {@link #isLossDetectable} in the snapshot's boot. */
+  /** The first call in a boot only takes the snapshot. Returns whether the host is rolled back. */
   boolean tryRestoreSourceMemory(ExpectedSource source) {
     MemorySnapshot snapshot = memorySnapshots.get(source);
-    if (snapshot == null || !snapshot.isOfCurrentBoot() || !isLossDetectable(source)) {
+    if (snapshot == null || !snapshot.hasCurrentBlock()) {
+      if (!source.isBroken() && MemorySnapshot.isServing(system.getPrimary(), source)) {
+        memorySnapshots.put(source, new MemorySnapshot(system.getPrimary(), source));
+      }
+      return false;
+    }
+    if (system.checker.getAnnouncedEpoch() <= snapshot.openEpoch || !isLossDetectable(source)) {
       return false;
     }
     try {

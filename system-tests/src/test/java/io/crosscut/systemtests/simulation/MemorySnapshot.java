@@ -8,41 +8,57 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.UUID;
+import java.util.Optional;
 
 /**
  * A source host's disk, boot id and control block, as in a snapshot of a virtual machine with its
  * memory. It lacks the processes, which start again in the same boot.
  */
 final class MemorySnapshot {
+  /** Only the markers of a later cut expose the rollback for certain. */
+  final long openEpoch;
+
+  private final PrimaryRegion region;
+  private final ExpectedSource source;
   private final SimulatedHost host;
-  private final UUID bootId;
   private final SimulatedDisk.Snapshot disk;
   private final ControlBlock block;
   private final Map<ControlBlock.Field, Long> values = new EnumMap<>(ControlBlock.Field.class);
 
-  /** The service of {@code source} must have started in this boot. */
+  /** Requires {@link #isServing}. */
   MemorySnapshot(PrimaryRegion region, ExpectedSource source) {
+    this.region = region;
+    this.source = source;
     host = region.getHost(source);
-    bootId = host.getClock().getBootId();
+    openEpoch = region.findOpenEpoch();
     disk = host.getDisk().takeSnapshot();
-    try {
-      block =
-          region
-              .getControlBlocks(source)
-              .findBlock(
-                  ControlBlockDirectory.getBlockName(region.config, source.name, host.getClock()))
-              .orElseThrow();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    block = findBlock(region, source).orElseThrow();
     for (ControlBlock.Field field : ControlBlock.Field.values()) {
       values.put(field, block.load(field));
     }
   }
 
-  boolean isOfCurrentBoot() {
-    return bootId.equals(host.getClock().getBootId());
+  /** Returns whether the service of {@code source} has served its streams in this boot. */
+  static boolean isServing(PrimaryRegion region, ExpectedSource source) {
+    return findBlock(region, source)
+        .filter(block -> block.load(ControlBlock.Field.SERVED_STREAM_COUNT) > 0)
+        .isPresent();
+  }
+
+  boolean hasCurrentBlock() {
+    return findBlock(region, source).equals(Optional.of(block));
+  }
+
+  private static Optional<ControlBlock> findBlock(PrimaryRegion region, ExpectedSource source) {
+    try {
+      return region
+          .getControlBlocks(source)
+          .findBlock(
+              ControlBlockDirectory.getBlockName(
+                  region.config, source.name, region.getHost(source).getClock()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Stops the host's processes, and starts none. */
