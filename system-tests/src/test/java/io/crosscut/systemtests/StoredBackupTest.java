@@ -4,6 +4,9 @@ import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.catalog.CatalogClient;
+import io.crosscut.client.CausalContext;
+import io.crosscut.client.CausalToken;
+import io.crosscut.client.HybridTimestamp;
 import io.crosscut.core.codec.Json;
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.config.ConfigFiles;
@@ -16,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,9 +63,30 @@ class StoredBackupTest {
       assertThat(dumpDirectory("continued"))
           .containsAll(readExpectedDump("reseeded"))
           .hasSize(readExpectedDump("reseeded").size() + 1);
+      checkForgedTokenIsRefused(config, client, catalog);
     } finally {
       CrosscutProcess.runCommand(directory, "local", "down", "--dir", directory);
     }
+  }
+
+  /** The stored cluster has no epoch key, so its coordinators must distribute one. */
+  private static void checkForgedTokenIsRefused(
+      ClusterConfig config, StandinClient client, CatalogClient catalog) throws Exception {
+    CausalContext context = client.getCausalContext();
+    LongPredicate isRefused =
+        epochLead -> {
+          HybridTimestamp forged =
+              new HybridTimestamp(context.getTimestamp().epoch() + epochLead, 0, 0);
+          context.importToken(new CausalToken(config.clusterId(), 1, forged).encode());
+          return client.getDatabase().delete("key").handle((_, failure) -> failure != null).join();
+        };
+    waitUntil("the key is enforced", () -> isRefused.test(50));
+    assertThat(isRefused.test(1_000_000_000)).isTrue();
+
+    client.getDatabase().delete("key").join();
+    long epoch = context.getTimestamp().epoch();
+    assertThat(epoch).isLessThan(1_000_000_000);
+    waitUntil("cut " + epoch + " is saved", () -> catalog.getStatus().savedEpoch() >= epoch);
   }
 
   private ClusterConfig assignFreePorts() throws IOException {

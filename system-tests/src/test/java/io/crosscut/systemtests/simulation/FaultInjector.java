@@ -255,6 +255,8 @@ final class FaultInjector {
               !operator.isPromoting() && system.lostCopies.tryDestroyFrame(group, _ -> true)
                   ? new Fault(group.toString(), operator.getOperator()::verifyStandbys)
                   : null;
+          case FORGED_TOKEN -> TokenForger.forgeToken(primary, source, random);
+          case POISONED_SOURCE -> TokenForger.poisonSource(primary, source, random);
           case HOLD -> operator.holdCut();
           case LEASE -> operator.leaseCut();
           case RETENTION_EDIT -> operator.editRetention();

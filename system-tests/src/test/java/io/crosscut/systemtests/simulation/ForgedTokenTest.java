@@ -3,20 +3,22 @@ package io.crosscut.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.client.HybridTimestamp;
-import io.crosscut.core.codec.ByteWriter;
-import io.crosscut.core.source.MutationWriter;
+import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.simulation.Simulation;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@link PromiseChecker} compares every reported age with the loss window. */
+/**
+ * {@link PromiseChecker} compares every reported age with the loss window, and {@link ModelService}
+ * fails if a service refuses the token of a model client.
+ */
 final class ForgedTokenTest {
-  private static final String SOURCE = "source-0";
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final HybridTimestamp FORGED_TOKEN = new HybridTimestamp(1_000_000_000, 0, 0);
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedSystem system =
@@ -24,43 +26,63 @@ final class ForgedTokenTest {
           simulation,
           new SystemParameters(
               100, 2, 2, false, false, 2, 5, 8, 5, 100_000_000, null, null, null, false, false));
+  private final PrimaryRegion primary = system.getPrimary();
+  private final ExpectedSource source = primary.sources.getFirst();
 
   @ParameterizedTest
   @CsvSource({"1, false", "4, false", "1, true", "4, true"})
   void forgedEpochNeverUnderstatesTheAge(int epochsAhead, boolean restartsAgent) {
     for (int round = 0; round < 10; round++) {
-      system.runUntilReplicated(getOpenEpoch() + 3, TIMEOUT);
+      system.runUntilReplicated(primary.findOpenEpoch() + 3, TIMEOUT);
       simulation.runFor(Duration.ofMillis(10L * round));
       if (restartsAgent) {
         system.getNode("agent-0").getProcess().kill();
       }
-      long forgedEpoch = getOpenEpoch() + epochsAhead;
-      writeWithEpoch(forgedEpoch);
+      long forgedEpoch = primary.findOpenEpoch() + epochsAhead;
+      TokenForger.sendUnverifiedWrite(primary, source, new HybridTimestamp(forgedEpoch, 0, 0));
       simulation.runFor(Duration.ofMillis(100L * epochsAhead));
       system.getNode("agent-0").startIfStopped();
       system.runUntilReplicated(forgedEpoch + 1, TIMEOUT);
     }
     assertThat(system.getLatestReading().reports().getFirst().sources())
-        .filteredOn(source -> source.agent().unopenedEpoch() > 0)
+        .filteredOn(report -> report.agent().unopenedEpoch() > 0)
         .isNotEmpty();
   }
 
-  private long getOpenEpoch() {
-    return system.getPrimary().coordinators.values().stream()
-        .mapToLong(coordinator -> coordinator.createReport().openEpoch())
-        .max()
-        .orElse(0);
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 1_000_000_000, 1L << 62})
+  void backupOfAPoisonedSourceContinues(long epoch) {
+    system.runUntilReplicated(5, TIMEOUT);
+
+    TokenForger.sendUnverifiedWrite(primary, source, new HybridTimestamp(epoch, 0, 0));
+
+    system.runUntilReplicated(epoch + 20, TIMEOUT.multipliedBy(2));
+    assertThat(system.checker.getRestorableCuts().contains(5)).isTrue();
+    assertThat(system.checker.expected.getTopology().listCurrentSources())
+        .extracting(SourceHistory::generations)
+        .allMatch(generations -> generations.size() == (epoch > 10_000 ? 2 : 1));
   }
 
-  private void writeWithEpoch(long epoch) {
-    ByteWriter record = new ByteWriter();
-    new MutationWriter(record).put(ByteBuffer.allocate(Long.BYTES), ByteBuffer.allocate(1));
-    system
-        .getPrimary()
-        .getService(SOURCE)
-        .submitWrite(
-            new Write(SOURCE, 0, Arrays.copyOf(record.getArray(), record.getSize()), List.of()),
-            new HybridTimestamp(epoch, 0, 0),
-            _ -> {});
+  @Test
+  void rebootedServiceVerifiesTokensWithoutItsAgent() {
+    system.runUntilReplicated(10, TIMEOUT);
+    primary.getHost(source).losePower();
+    system.getNode(source.name).startIfStopped();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(primary.getService(source.name).verifyToken(FORGED_TOKEN)).isFalse();
+    assertThat(source.getLineage().writes)
+        .anyMatch(write -> write.replyClock != null && write.replyClock.epoch() > 25);
+  }
+
+  @Test
+  void keyOutlivesTheDisksOfAllCoordinators() {
+    system.runUntilReplicated(10, TIMEOUT);
+    primary.coordinatorHosts.forEach(host -> simulation.getHost(host).wipeDisk());
+    primary.nodes.forEach(SimulatedNode::startIfStopped);
+    system.runUntilReplicated(system.checker.getSavedEpoch() + 5, TIMEOUT);
+
+    assertThat(List.of(source, primary.sources.getLast()))
+        .allMatch(each -> primary.getService(each.name).isEpochEnforced(10));
   }
 }

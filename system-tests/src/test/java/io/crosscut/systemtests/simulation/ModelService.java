@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -52,6 +53,7 @@ final class ModelService {
   private final Map<Long, PendingWrite> unrevealedWrites = new HashMap<>();
   private final List<PendingWrite> queuedWrites = new ArrayList<>();
   private final StandinConfig standin;
+  private final Set<Long> unprovenEpochs;
   private CommitLog log;
   private ControlBlock control;
   private FlushedState revealedState;
@@ -65,7 +67,9 @@ final class ModelService {
       ClusterConfig config,
       ExpectedSource history,
       ControlBlockDirectory controlBlocks,
-      BooleanSupplier hasAgent) {
+      BooleanSupplier hasAgent,
+      Set<Long> unprovenEpochs) {
+    this.unprovenEpochs = unprovenEpochs;
     this.simulation = simulation;
     this.platform = platform;
     this.history = history;
@@ -118,16 +122,51 @@ final class ModelService {
           if (!isServing(write.streamIndex)) {
             return;
           }
-          PendingWrite pending = new PendingWrite(write, callback);
-          commitThread.submit(
-              () -> tryAppendWrite(pending, token),
-              appended -> {
-                sealed = !appended;
-                if (appended) {
-                  queuedWrites.add(pending);
-                  commitWrites();
-                }
-              });
+          if (log.verifyToken(token)) {
+            queueWrite(new PendingWrite(write, callback), token);
+          } else {
+            requireTrue(
+                unprovenEpochs.contains(token.epoch()),
+                "P5: %s has refused the honest token %s",
+                history.name,
+                token);
+          }
+        });
+  }
+
+  boolean verifyToken(HybridTimestamp token) {
+    return log.verifyToken(token);
+  }
+
+  boolean hasReachedEpoch(long epoch) {
+    return log.readClock().epoch() >= epoch;
+  }
+
+  /** Returns whether the service runs, and has a key that is enforced in {@code epoch}. */
+  boolean isEpochEnforced(long epoch) {
+    long firstEpoch = log == null ? 0 : control.load(ControlBlock.Field.FIRST_ENFORCED_EPOCH);
+    return firstEpoch > 0 && firstEpoch < Long.MAX_VALUE && firstEpoch <= epoch;
+  }
+
+  /** Acts like {@link #submitWrite} in a service of version 1.0.0. */
+  void submitUnverifiedWrite(Write write, HybridTimestamp token) {
+    runIfReady(
+        () -> {
+          if (isServing(write.streamIndex)) {
+            queueWrite(new PendingWrite(write, _ -> {}), token);
+          }
+        });
+  }
+
+  private void queueWrite(PendingWrite pending, HybridTimestamp token) {
+    commitThread.submit(
+        () -> tryAppendWrite(pending, token),
+        appended -> {
+          sealed = !appended;
+          if (appended) {
+            queuedWrites.add(pending);
+            commitWrites();
+          }
         });
   }
 
@@ -150,6 +189,16 @@ final class ModelService {
         "rule 19: %s serves an empty disk, although no operator has accepted its loss",
         history.name);
     return isServing;
+  }
+
+  private HybridTimestamp readClock() {
+    boolean lacksKey =
+        history.isBroken() && control.load(ControlBlock.Field.FIRST_ENFORCED_EPOCH) == 0;
+    HybridTimestamp clock = log.readClock();
+    if (lacksKey) {
+      unprovenEpochs.add(clock.epoch());
+    }
+    return clock;
   }
 
   private void runIfReady(Runnable task) {
@@ -245,7 +294,7 @@ final class ModelService {
 
   private Response createResponse(Write write) {
     WriteProof proof = log.readProof();
-    HybridTimestamp clock = log.readClock();
+    HybridTimestamp clock = readClock();
     // Clients reconnect every few epochs, so that their contexts have to merge proofs.
     return new Response(
         write,

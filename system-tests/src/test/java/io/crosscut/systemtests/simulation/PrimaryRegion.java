@@ -22,8 +22,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -42,6 +44,10 @@ final class PrimaryRegion {
   final List<String> hosts;
   final List<SimulatedNode> nodes = new ArrayList<>();
   final Map<String, Coordinator> coordinators = new TreeMap<>();
+
+  /** The epochs of forged tokens, and of replies by a service that lost its key with its disk. */
+  final Set<Long> unprovenEpochs = new HashSet<>();
+
   private final Simulation simulation;
   private final SystemParameters parameters;
   private final Map<String, ModelService> services = new HashMap<>();
@@ -239,7 +245,8 @@ final class PrimaryRegion {
                     config,
                     source,
                     controlBlocks,
-                    () -> backedUp || addedLater)));
+                    () -> backedUp || addedLater,
+                    unprovenEpochs)));
     String agent = config.findAgentOf(source.name).orElseThrow().name();
     SimulatedHost.EntryPoint entryPoint =
         platform -> {

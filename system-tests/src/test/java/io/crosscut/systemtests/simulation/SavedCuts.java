@@ -66,6 +66,10 @@ final class SavedCuts {
         });
   }
 
+  int getCutCount() {
+    return cuts.size();
+  }
+
   Map<ExpectedSource, Lineage.Prefix> getContent(long epoch) {
     requireTrue(
         epoch == 0 || cuts.containsKey(epoch),

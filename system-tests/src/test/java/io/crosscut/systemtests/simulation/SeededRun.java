@@ -120,7 +120,7 @@ final class SeededRun {
       return new Result(
           simulation.getScheduledEventCount(),
           NANOSECONDS.toMillis(simulation.getNowNanos()),
-          lastEpoch,
+          system.checker.savedCuts.getCutCount(),
           system.getPrimary().sources.stream()
               .mapToLong(source -> source.getLineage().writes.size())
               .sum(),
@@ -218,6 +218,8 @@ final class SeededRun {
             .allMatch(
                 source ->
                     content.containsKey(source)
+                        && (!system.isInTopology(source)
+                            || system.getPrimary().getService(source.name).isEpochEnforced(epoch))
                         && content.get(source).lineage().lastEpoch == Long.MAX_VALUE)
         && system.checker.expected.getTopology().listCurrentSources().stream()
             .allMatch(

@@ -76,7 +76,8 @@ final class SourceCopy {
                         copy.config,
                         copy.history,
                         copy.controlBlocks,
-                        () -> true));
+                        () -> true,
+                        system.getPrimary().unprovenEpochs));
     return copy;
   }
 
