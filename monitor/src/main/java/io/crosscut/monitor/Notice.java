@@ -57,8 +57,9 @@ record Notice(Severity severity, String label, String text) {
                           range.source()
                               + " in cuts "
                               + IntervalSet.ofRange(range.first(), range.last()))
-                  + "; start any stopped standby, or run 'crosscut reseed' for the source if no new"
-                  + " cuts are saved"));
+                  + "; start any stopped standby. If none is, release any hold on these cuts, which"
+                  + " keeps all later history. If no new cuts are saved, run 'crosscut reseed' for"
+                  + " the source"));
     }
     if (!status.state().isFresh()) {
       notices.addAll(listBlockingNotices(status));

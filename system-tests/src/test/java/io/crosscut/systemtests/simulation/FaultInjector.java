@@ -253,7 +253,7 @@ final class FaultInjector {
           case SOURCE_BLOB_DAMAGE -> blobDamage.damageBlob(source);
           case ALL_COPIES_DAMAGE ->
               !operator.isPromoting() && system.lostCopies.tryDestroyFrame(group, _ -> true)
-                  ? new Fault(group.toString(), operator.getOperator()::verifyStandbys)
+                  ? new Fault(group.toString(), () -> system.lostCopies.verifyStandbys(operator))
                   : null;
           case FORGED_TOKEN -> TokenForger.forgeToken(primary, source, random);
           case POISONED_SOURCE -> TokenForger.poisonSource(primary, source, random);

@@ -1,6 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
@@ -27,6 +28,23 @@ final class LostCopyFaults {
 
   boolean hasDestroyedFrame() {
     return !destroyedFrames.isEmpty();
+  }
+
+  /** Starts the repair, and from then on follows the advice to release holds on lost cuts. */
+  void verifyStandbys(OperatorActions operator) {
+    operator.getOperator().verifyStandbys();
+    releaseLostHolds(operator);
+  }
+
+  private void releaseLostHolds(OperatorActions operator) {
+    // A pending request for a hold could be granted after its release.
+    if (operator.isIdle()) {
+      IntervalSet lostCuts = system.getLatestReading().getLostCuts().getEpochs();
+      system.checker.expected.getRetention().heldEpochs().stream()
+          .filter(lostCuts::contains)
+          .forEach(operator.getOperator()::releaseHold);
+    }
+    system.simulation.schedule(SECONDS.toNanos(1), () -> releaseLostHolds(operator));
   }
 
   /** Returns false without a change unless all of {@code group} have checkpointed such a frame. */

@@ -79,6 +79,13 @@ final class SimulatedOperator {
         });
   }
 
+  /** Releases a hold, whoever has placed it. */
+  void releaseHold(long epoch) {
+    system.checker.heldEpochs.remove(epoch);
+    system.checker.breaks.releasedEpochs.add(epoch);
+    repeatUntilSuccess(() -> getDecisions().releaseHold(epoch));
+  }
+
   /** Confirms the edit of the standbys' files. */
   void lowerRetention(Duration retention) {
     system.checker.allowRetention(retention);
