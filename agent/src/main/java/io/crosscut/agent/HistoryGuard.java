@@ -81,7 +81,8 @@ final class HistoryGuard {
    * no marker then: that would erase the evidence of {@link #hasLostOnlyJournal}.
    */
   boolean isJournalLost() throws IOException {
-    return journal.getLastEpoch() < source.readMarkerProgress().journaledEpoch();
+    return journal.hasLostLastEntry()
+        || journal.getLastEpoch() < source.readMarkerProgress().journaledEpoch();
   }
 
   /**

@@ -198,6 +198,10 @@ final class MarkerPlacer {
               ageMargins.get(epoch + 1)));
     }
     journal.append(entries);
+    if (previous == null) {
+      // The empty range records at the source that the journal is no longer empty.
+      source.placeMarkers(lastEpoch + 1, lastEpoch, entries.getLast().marker());
+    }
     return lastEpoch;
   }
 

@@ -38,6 +38,7 @@ public final class MarkerJournal implements Closeable {
   private final TreeMap<Long, Long> positionsByEpoch = new TreeMap<>();
   private @Nullable MarkerEntry lastEntry;
   private long generation;
+  private boolean isDamaged;
   private long lastReadEpoch = -1;
   private long lastReadEndPosition;
 
@@ -88,6 +89,11 @@ public final class MarkerJournal implements Closeable {
 
   public @Nullable MarkerEntry getLastEntry() {
     return lastEntry;
+  }
+
+  /** Returns whether the journal is empty because its last marker is damaged. */
+  public boolean hasLostLastEntry() {
+    return isDamaged && lastEntry == null;
   }
 
   /** Returns the first epoch of the markers' generation, or 0. */
@@ -170,6 +176,7 @@ public final class MarkerJournal implements Closeable {
     positionsByEpoch.clear();
     lastEntry = null;
     generation = 0;
+    isDamaged = true;
   }
 
   private void indexEntry(MarkerEntry entry, long position) {

@@ -67,6 +67,7 @@ class MarkerJournalTest {
 
       try (MarkerJournal journal = new MarkerJournal(disk, copy)) {
         retainedRanges.add(List.of(journal.getFirstEpoch(), journal.getLastEpoch()));
+        assertThat(journal.hasLostLastEntry()).isEqualTo(journal.getLastEpoch() == 0);
         for (long epoch = journal.getFirstEpoch(); epoch <= journal.getLastEpoch(); epoch++) {
           assertThat(journal.readEntry(epoch).computeHash())
               .isEqualTo(createSmallEntry(2, epoch).computeHash());

@@ -120,7 +120,7 @@ final class SourceHostFaults {
   /** Acts as the supervisor of an agent that one of these faults has ended. */
   boolean tryRestartAgent(SimulatedProcess process, Throwable cause) {
     boolean isExpected =
-        process.getName().startsWith("agent")
+        process.getName().contains("agent")
             && (cause instanceof SourceReplacedException
                 ? hostsWithReplacedBlock.contains(process.getHost())
                 : cause instanceof CorruptDataException
