@@ -33,6 +33,9 @@ final class DiskLossFaults {
    */
   DiskLossFaults(SimulatedSystem system) {
     this.system = system;
+    // A disk from before the first admission would act like an empty one, and not like an old one.
+    system.runUntil(
+        "every source of the topology serves", this::servesAllSources, Scenario.TIMEOUT);
     system
         .listNodes()
         .forEach(
@@ -214,6 +217,12 @@ final class DiskLossFaults {
 
   private static boolean mayHaveLostEvidence(ExpectedSource source) {
     return source.mayHaveBreak() || source.hasLostJournal();
+  }
+
+  private boolean servesAllSources() {
+    return system.getPrimary().sources.stream()
+        .filter(system::isInTopology)
+        .noneMatch(source -> system.getPrimary().getService(source.name).refusesWrites());
   }
 
   private Stream<CoordinatorReport> listReports() {
