@@ -134,8 +134,8 @@ final class SourceStatusBuilder {
       case SOURCE_NOT_READY ->
           "the service "
               + source
-              + " has not published its log since its host booted or its control block was deleted;"
-              + " start or restart it";
+              + " has not published its log where its agent reads it; start or restart it with the"
+              + " agent's control_directory and data_directory";
       case SOURCE_DAMAGED -> "source " + source + ": " + agent.detail();
       case DISK_STALLED -> "the disk of " + source + " is slow or stalled";
       case EPOCH_NOT_ANNOUNCED ->
