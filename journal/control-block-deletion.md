@@ -1,5 +1,7 @@
 # A deleted control block
 
+[live-service.md](live-service.md) has since moved this file into the service's directory, and made it durable.
+
 ## Problem
 
 The agent places marker `e` by storing `open_epoch = e + 1` in the control block, and journals it afterwards. If the

@@ -20,7 +20,10 @@ The service cannot tell a new directory from a lost one. Only the backup knows.
 The confirmation names the block's `history_version`, so that of the lost directory does not hold for its replacement. After `crosscut reseed`
 the new generation's session confirms the empty state. A directory that has served a stream never waits again (P5).
 
-The cost is that a new source's first write also waits for its agent's first session.
+The cost is that a new source's first write also waits for its agent's first session. That also weakened the simulation: its "old" disks were now often copied before the
+first admission, and so acted like empty ones. The copy now waits until every source serves.
+
+A promoted service that loses its disk before its first marker reaches a standby is still taken for a new one, and a stand-in without an `[[agent]]` has nobody to ask.
 
 ## Deleting a large object
 

@@ -48,7 +48,7 @@ the backup, which rule 18 forbids.
 | Serve, and flag the cuts | Marker `e` has been shipped by then, and the cut is wrong |
 | Reserve epochs ahead, with an fsync every few seconds | No fsync on the path of a marker. But the service would issue epochs that no coordinator has opened, against rule 1 |
 | Move the journal into the service's directory | One fsync, but damage to its last entry still loses the epoch, and a connector has no such directory |
-| **A durable `placed-epoch` in the service's directory** | Chosen. A second fdatasync for each batch of markers, of a block that is already allocated |
+| **A durable `placed-epoch` in the service's directory** | Chosen. A second fdatasync for each batch of markers, of a block that is already allocated. In a loop of 300 such writes on the development machine, at a load average of 38, one took 0.7 ms at the median and 4.4 ms at p99 |
 
 The file has two copies in one write. A torn write or a damaged byte leaves one of them, which alternating slots do not: there, damage to the
 newer slot lowers the epoch. The service still reads the journal if it can, for an agent of 1.0.0.
@@ -60,3 +60,6 @@ keeps what follows the damage. If the last entry is damaged it keeps nothing, be
 
 The entry before a seeded generation holds the position of its snapshot. Without it, the first delta would start at the log's beginning, on top of the
 base. So a journal never offers a generation's first marker as its oldest one, unless the journal began there.
+
+The simulation found two faults in my first version. If the standbys lacked a marker from before the damage, the agent asked for ever for the delta before
+its oldest marker; it now reseeds after 3 s. And a journal that lost its only batch looked like a new one, because the source's record of the journal lagged by a batch.
