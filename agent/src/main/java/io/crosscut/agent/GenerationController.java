@@ -243,7 +243,8 @@ final class GenerationController implements EpochFeed.Listener {
   private void refuseSource(SourceHistory assigned) {
     sourceMismatch =
         ("[[agent]] '%s' has source '%s', but the topology assigns it '%s'; set source = \"%3$s\""
-                + " and restart it, or run 'crosscut topology apply' to keep the change")
+             + " and restart it, or reassign it with an empty data_directory and 'crosscut topology"
+             + " apply'")
             .formatted(assigned.agent(), sourceName, assigned.getName());
     LOGGER.error("{}", sourceMismatch);
     history = null;

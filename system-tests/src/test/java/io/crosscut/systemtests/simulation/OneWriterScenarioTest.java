@@ -5,18 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.agent.Agent;
 import io.crosscut.core.codec.Json;
 import io.crosscut.core.config.ClusterConfig;
+import io.crosscut.core.epoch.TopologyClient;
+import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
 import io.crosscut.core.protocol.ShippingProtocol.RefusedCopy;
 import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.core.topology.SourceHistory;
+import io.crosscut.core.topology.TopologyChange.DefineSources;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -298,47 +303,79 @@ final class OneWriterScenarioTest extends Scenario {
     system.checker.savedCuts.checkBreaksAreFlagged();
   }
 
-  /** Each agent keeps its name and its directory, and reads the other's service. */
+  /** Each agent keeps its name, and reads the other's service. */
   @Test
   void agentsWithSwappedSourcesAreRefusedAndResumeAfterTheCorrection() {
-    ObjectNode tree = Json.MAPPER.valueToTree(region.config);
-    List<String> names = region.config.agents().stream().map(agent -> agent.name()).toList();
-    ((ObjectNode) tree.get("agent").get(0)).put("source", getSource(1).name);
-    ((ObjectNode) tree.get("agent").get(1)).put("source", getSource(0).name);
-    ClusterConfig swapped = Json.MAPPER.treeToValue(tree, ClusterConfig.class);
-    List<Agent> agents = new ArrayList<>();
-    List<SimulatedProcess> processes = new ArrayList<>();
-    for (int index = 0; index < 2; index++) {
-      ExpectedSource read = getSource(1 - index);
-      String name = names.get(index);
-      system.getNode(name).getProcess().kill();
-      processes.add(
-          region
-              .getHost(read)
-              .startProcess(
-                  name,
-                  platform ->
-                      agents.add(
-                          PrimaryRegion.startAgent(
-                              platform,
-                              swapped,
-                              name,
-                              host.getName(),
-                              read,
-                              region.getControlBlocks(read)))));
-    }
-    simulation.runFor(FAULT_DURATION);
+    Map<SimulatedProcess, Agent> agents = startSwappedAgents(createSwappedConfig());
     region.sources.forEach(operator::reseedSource);
     simulation.runFor(FAULT_DURATION);
 
-    assertThat(agents)
+    assertThat(agents.values())
         .hasSize(2)
         .allSatisfy(
             agent -> assertThat(agent.createReport().detail()).contains("the topology assigns it"));
-    processes.forEach(SimulatedProcess::kill);
+    agents.keySet().forEach(SimulatedProcess::kill);
     region.nodes.forEach(SimulatedNode::startIfStopped);
     awaitFreshCut();
     assertThat(getHistory(source).breaks()).isEmpty();
+  }
+
+  @Test
+  void swappedAgentsWithEmptyDirectoriesReseedOnceTheTopologyAgrees() throws IOException {
+    ClusterConfig swapped = createSwappedConfig();
+    startSwappedAgents(swapped);
+    for (ExpectedSource reassigned : region.sources) {
+      reassigned.recordJournalLoss(region.readLastMarkerEpoch(reassigned));
+    }
+    simulation
+        .getHost("operator")
+        .startProcess(
+            "operator",
+            platform -> {
+              var _ =
+                  TopologyClient.submitChange(
+                      platform,
+                      swapped,
+                      TIMEOUT,
+                      _ -> Optional.of(DefineSources.fromConfig(swapped)));
+            });
+    awaitFreshCut();
+
+    assertThat(getHistory(source).generations()).hasSize(2);
+    assertThat(getHistory(source).breaks()).isEmpty();
+  }
+
+  private ClusterConfig createSwappedConfig() {
+    ObjectNode tree = Json.MAPPER.valueToTree(region.config);
+    ((ObjectNode) tree.get("agent").get(0)).put("source", getSource(1).name);
+    ((ObjectNode) tree.get("agent").get(1)).put("source", getSource(0).name);
+    return Json.MAPPER.treeToValue(tree, ClusterConfig.class);
+  }
+
+  /** Moves each agent to the other's host, where its directory is empty. */
+  private Map<SimulatedProcess, Agent> startSwappedAgents(ClusterConfig swapped) {
+    Map<SimulatedProcess, Agent> agents = new LinkedHashMap<>();
+    for (ExpectedSource read : region.sources) {
+      String name = swapped.findAgentOf(read.name).orElseThrow().name();
+      system.getNode(name).getProcess().kill();
+      SimulatedProcess process = region.getHost(read).startProcess(name, _ -> {});
+      Platform platform = process.getPlatform();
+      platform
+          .loop()
+          .execute(
+              () ->
+                  agents.put(
+                      process,
+                      PrimaryRegion.startAgent(
+                          platform,
+                          swapped,
+                          name,
+                          process.getHost().getName(),
+                          read,
+                          region.getControlBlocks(read))));
+    }
+    simulation.runFor(FAULT_DURATION);
+    return agents;
   }
 
   private SourceCopy bootOlderImage() {
