@@ -1,6 +1,6 @@
 # Waiting until a token is saved
 
-2027-01-08.
+2027-01-08. [write-proofs.md](write-proofs.md) has since replaced the freshness condition and the shared requests.
 
 ## Problem
 
