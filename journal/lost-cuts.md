@@ -33,7 +33,13 @@ three know within moments.
 - **The agent** resends a lost delta if its source still has it, and otherwise reseeds, as before. It now also reseeds when all three
   nodes have had its deltas for 3 s without an intact state under them.
 
+A wrong guess was to report only the cuts that two consecutive readings lack. Cuts that had been saved on top of the damage just before it
+was found then looked intact for 250 ms. A node now reports the whole range if any of it has lasted.
+
 ## What remains
+
+A hold on a lost cut has no base, so the standbys keep the log from there on, which one seed found. Deleting it automatically was rejected:
+three nodes that each lack a different delta for a moment would destroy a held cut. Status asks the operator to release the hold.
 
 Compaction runs after the floor is committed, and is often the first reader of a frame. If it finds all three copies damaged, the cuts
 below the floor have already expired, and other sources have deleted them. Nothing is then restorable until the reseed ends. Reading all

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.catalog.CatalogClient;
 import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.config.Role;
+import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.topology.Generation;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standins.ServiceDirectories;
+import io.crosscut.standins.store.BlobFiles;
 import io.crosscut.supervisor.ClusterReadiness;
 import io.crosscut.supervisor.LocalNode;
 import io.crosscut.systemtests.CrosscutProcess.Result;
@@ -19,11 +21,13 @@ import io.crosscut.testkit.local.Workspace;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -116,7 +120,7 @@ class DamageTest {
 
     waitUntil(
         "the source is seeded again",
-        () -> getLastGeneration().cause().name().equals("DAMAGED_DATA"));
+        () -> getLastGeneration().cause() == Generation.Cause.DAMAGED_DATA);
     awaitEarlierWrites();
     assertThat(runRestore("latest").parseJson().required("breaks")).isEmpty();
   }
@@ -176,6 +180,31 @@ class DamageTest {
 
     cluster.startNodes(cluster.listNodes(Role.AGENT));
     waitUntil("a fresh cut is saved", () -> catalog.getStatus().state().isFresh());
+    runRestore("latest").requireSuccess();
+  }
+
+  /** Valid block checksums over wrong content make the agent ship what release 1.0.0 shipped. */
+  @Test
+  @Order(5)
+  void findsAnObjectThatWasShippedWithWrongContent() throws Exception {
+    cluster.killNodes(listObjectAgents());
+    Path blob = uploadBlob("receipts/wrong");
+    byte[] intactFile = Files.readAllBytes(blob);
+    try (BlobFiles.Writer writer =
+        new BlobFiles(new SystemDisk(), objectStore.dataDirectory())
+            .openWriter(UUID.fromString(blob.getFileName().toString()))) {
+      writer.writeChunk(0, ByteBuffer.wrap(generateBytes(BLOB_BYTES)));
+      writer.syncBlob();
+    }
+    cluster.startNodes(listObjectAgents());
+    awaitEarlierWrites();
+    Files.write(blob, intactFile);
+    Generation poisoned = getLastGeneration();
+
+    assertThat(runCommand("verify").output()).contains("object 'receipts/wrong'");
+
+    waitUntil("the source is seeded again", () -> !getLastGeneration().equals(poisoned));
+    CrosscutProcess.awaitSavedCut(catalog, getLastGeneration().firstEpoch());
     runRestore("latest").requireSuccess();
   }
 

@@ -3,6 +3,7 @@ package io.crosscut.systemtests.simulation;
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.topology.Generation;
@@ -49,13 +50,16 @@ final class LostCopyFaults {
 
   /** Returns false without a change unless all of {@code group} have checkpointed such a frame. */
   boolean tryDestroyFrame(List<String> group, Predicate<FrameKey> filter) {
+    if (!system.checker.getGroupOf(group.getFirst()).isRepaired()) {
+      return false;
+    }
     try {
       List<FrameKey> common = listFrames(group.getFirst());
       for (String standby : group) {
         common.retainAll(new HashSet<>(listFrames(standby)));
       }
       common.removeIf(filter.negate());
-      if (common.isEmpty() || !system.checker.getGroupOf(group.getFirst()).isRepaired()) {
+      if (common.isEmpty()) {
         return false;
       }
       FrameKey frame = common.get(system.simulation.getRandom().nextInt(common.size()));
@@ -70,6 +74,8 @@ final class LostCopyFaults {
       source.justifyCause(Generation.Cause.BACKLOG_DROPPED);
       source.justifyCause(Generation.Cause.DAMAGED_DATA);
       return true;
+    } catch (CorruptDataException checkpointIsDamaged) {
+      return false;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
