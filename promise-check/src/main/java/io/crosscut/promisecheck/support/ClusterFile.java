@@ -5,12 +5,15 @@ import io.crosscut.standinclient.ServiceDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -21,6 +24,17 @@ import tools.jackson.dataformat.toml.TomlMapper;
 
 /** The {@code --config} option, and the documented keys of that file that the checker needs. */
 public final class ClusterFile {
+  private static final Pattern DURATION_TERM =
+      Pattern.compile("\\G\\h*(\\d+(?:\\.\\d+)?)\\h*([A-Za-z]+)\\h*");
+  private static final Map<String, Duration> UNITS_BY_PATTERN =
+      Map.of(
+          "(?i)w|weeks?", Duration.ofDays(7),
+          "(?i)d|days?", Duration.ofDays(1),
+          "(?i)h|hrs?|hours?", Duration.ofHours(1),
+          "m|(?i)mins?|minutes?", Duration.ofMinutes(1),
+          "(?i)s|secs?|seconds?", Duration.ofSeconds(1),
+          "(?i)ms|milliseconds?", Duration.ofMillis(1));
+
   @Option(
       names = "--config",
       required = true,
@@ -90,12 +104,42 @@ public final class ClusterFile {
 
   /** Returns the retention of cuts, or null for the default, which outlasts any run. */
   public @Nullable Long readRetentionSeconds() {
-    JsonNode retention = readValue(config -> config.path("retention_s"));
-    if (retention.isString() || readValue(config -> config.has("retention"))) {
-      throw new InputException(
-          path + " has a retention with a unit; pass a copy with retention_s as a number");
+    return readValue(
+        config -> {
+          if (config.has("retention")) {
+            return parseSeconds(config.required("retention").asString());
+          }
+          JsonNode value = config.path("retention_s");
+          return value.isMissingNode()
+              ? null
+              : parseSeconds(
+                  value.isNumber() ? value.asLong() + "s" : appendUnit(value.asString()));
+        });
+  }
+
+  private static String appendUnit(String seconds) {
+    return seconds.matches("[0-9.]+") ? seconds + "s" : seconds;
+  }
+
+  /** Rounds down. The checker shares no code with the backup, so it has its own parser. */
+  private static long parseSeconds(String duration) {
+    double milliseconds = 0;
+    int endIndex = 0;
+    for (Matcher term = DURATION_TERM.matcher(duration); term.find(); endIndex = term.end()) {
+      milliseconds += Double.parseDouble(term.group(1)) * parseUnit(term.group(2)).toMillis();
     }
-    return retention.isNumber() ? retention.asLong() : null;
+    if (endIndex == 0 || endIndex < duration.length()) {
+      throw new IllegalArgumentException("retention '" + duration + "' is not a duration");
+    }
+    return Math.round(milliseconds) / 1000;
+  }
+
+  private static Duration parseUnit(String unit) {
+    return UNITS_BY_PATTERN.entrySet().stream()
+        .filter(entry -> unit.matches(entry.getKey()))
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException("retention has the unknown unit " + unit))
+        .getValue();
   }
 
   private static UUID parseClusterId(JsonNode config) {
