@@ -22,15 +22,16 @@ provisional hold fails on the second seed.
 | Derive a closed cut from the age evidence | Not built. The announcement samples are a 256th of the retention apart, and the cut could still be flagged |
 | Hold that cut provisionally when the floor passes it | Chosen |
 
-Each node computes the least `savedEpoch` in its sources' newest manifests, and other groups send theirs in `GroupProgress`,
-of which the second highest counts.
+Each node computes the least `savedEpoch` in its sources' newest manifests, and sends it in `PeerState` or `GroupProgress`.
+The second highest of each group counts.
 A new leader that has no such value holds the preceding floor, which needed no hold and is therefore closed.
 
 The price is one more copy of the live data during an outage that outlasts the retention. Standbys that were sized without it can
 stay full until an operator releases the hold, which status names. I preferred that to losing the only closed cut silently.
 
-The leader uses its own group's manifests as it has them, and the agent those of a quorum. If only the leader has the newest manifest,
-the provisional cut can be an epoch or two after the reported one. It is then closed but flagged, and becomes the break's hold.
+At first the leader used its own manifests for its own group, on the assumption that it forwards each to a peer. Full peers store none, and
+the agent asks any two nodes. With two full peers and the leader then cut off, every unflagged cut expired
+(`manifestOnOneStandbyDoesNotAdvanceTheHold`). Its own group now needs two nodes as well.
 
 Many hosts can be rolled back together, each with its own last closed cut. A break whose cut is already flagged by another that was
 not yet reseeded gets no hold of its own.

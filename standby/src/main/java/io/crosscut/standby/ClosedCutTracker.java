@@ -2,16 +2,18 @@ package io.crosscut.standby;
 
 import io.crosscut.core.config.ClusterConfig;
 import io.crosscut.core.protocol.GroupProtocol.GroupProgress;
+import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
 import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.topology.Topology;
 import io.crosscut.standby.store.Holdings;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.function.IntFunction;
 
 /**
  * On a catalog node, finds a lower bound on {@link HistoryBreak#lastClosedEpoch} of every break
@@ -32,40 +34,41 @@ final class ClosedCutTracker {
    * Returns the bound for all sources. It advances only while every group reports by the topology
    * of {@code holdings}.
    */
-  long updateClosedEpoch(Holdings holdings, Collection<GroupProgress> reports) {
+  long updateClosedEpoch(
+      Holdings holdings, Collection<PeerState> peers, Collection<GroupProgress> reports) {
     Topology topology = holdings.getTopology();
     if (topology.sources().isEmpty()
         || holdings.getWatermark().topologyVersion().isNewerThan(topology.getVersion())) {
       return closedEpoch;
     }
-    Map<Integer, Long> epochsByGroup =
-        reports.stream()
-            .filter(
-                report ->
-                    report.timeline() == topology.timeline()
-                        && report.topologyEpoch() == topology.epoch())
-            .collect(
-                Collectors.groupingBy(
-                    GroupProgress::group,
-                    HashMap::new,
-                    Collectors.collectingAndThen(
-                        Collectors.toList(), ClosedCutTracker::findQuorumEpoch)));
-    // A leader that can commit is connected to a peer, to which it forwards each manifest.
-    epochsByGroup.put(holdings.view().getGroup(), findClosedEpoch(holdings));
+    int ownGroup = holdings.view().getGroup();
+    Map<Integer, List<Long>> epochsByGroup = new HashMap<>();
+    IntFunction<List<Long>> getEpochs =
+        group -> epochsByGroup.computeIfAbsent(group, _ -> new ArrayList<>());
+    getEpochs.apply(ownGroup).add(findClosedEpoch(holdings));
+    peers.stream()
+        .filter(peer -> hasVersion(topology, peer.timeline(), peer.topologyEpoch()))
+        .forEach(peer -> getEpochs.apply(ownGroup).add(peer.closedEpoch()));
+    reports.stream()
+        .filter(report -> hasVersion(topology, report.timeline(), report.topologyEpoch()))
+        .forEach(report -> getEpochs.apply(report.group()).add(report.closedEpoch()));
     long leastEpoch =
         topology.sources().stream()
             .filter(source -> source.timeline() == topology.timeline())
-            .mapToLong(source -> epochsByGroup.getOrDefault(source.placement().getGroup(), 0L))
+            .mapToLong(source -> findQuorumEpoch(getEpochs.apply(source.placement().getGroup())))
             .min()
             .orElse(0);
     closedEpoch = Math.max(closedEpoch, leastEpoch);
     return closedEpoch;
   }
 
+  private static boolean hasVersion(Topology topology, int timeline, long topologyEpoch) {
+    return timeline == topology.timeline() && topologyEpoch == topology.epoch();
+  }
+
   /** An agent asks any two nodes of its group, so only what two nodes have counts. */
-  private static long findQuorumEpoch(List<GroupProgress> reports) {
-    return reports.stream()
-        .map(GroupProgress::closedEpoch)
+  private static long findQuorumEpoch(List<Long> epochs) {
+    return epochs.stream()
         .sorted(Comparator.reverseOrder())
         .skip(ClusterConfig.QUORUM - 1)
         .findFirst()

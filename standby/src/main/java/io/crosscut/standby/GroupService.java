@@ -8,6 +8,7 @@ import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.GroupProtocol.CatalogUpdate;
 import io.crosscut.core.protocol.GroupProtocol.ExpiryVote;
 import io.crosscut.core.protocol.GroupProtocol.GroupProgress;
+import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
 import io.crosscut.core.protocol.TopologyProtocol.PatchTopology;
 import io.crosscut.core.protocol.TopologyProtocol.TopologyUpdate;
 import io.crosscut.core.protocol.Watermark;
@@ -35,6 +36,7 @@ final class GroupService {
   private final LinkScheduler scheduler;
   private final Supplier<List<Integer>> sealedTimelines;
   private final RecentReports<GroupProgress> reports;
+  private final RecentReports<PeerState> peerStates;
   private final ClosedCutTracker closedCuts = new ClosedCutTracker();
   private final Map<Connection, Integer> groupsBySubscriber = new LinkedHashMap<>();
   private List<Map.Entry<Integer, Long>> oldestBacklogs = List.of();
@@ -53,6 +55,7 @@ final class GroupService {
     this.writer = writer;
     this.scheduler = scheduler;
     reports = new RecentReports<>(platform.clock());
+    peerStates = new RecentReports<>(platform.clock());
     if (writer.getView().getGroup() == ClusterConfig.CATALOG_GROUP) {
       platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::runInterval);
     }
@@ -69,6 +72,10 @@ final class GroupService {
     writer.updateProgress(node, progress);
   }
 
+  void acceptPeerState(String node, PeerState state) {
+    peerStates.addReport(node, state);
+  }
+
   void removeConnection(String node, Connection connection) {
     if (groupsBySubscriber.remove(connection) != null) {
       writer.removeNode(node);
@@ -77,7 +84,8 @@ final class GroupService {
 
   /** See {@link ClosedCutTracker}. */
   long findClosedEpoch() {
-    return closedCuts.updateClosedEpoch(writer.getHoldings(), reports.listRecent().values());
+    return closedCuts.updateClosedEpoch(
+        writer.getHoldings(), peerStates.listRecent().values(), reports.listRecent().values());
   }
 
   /** Returns the greatest epoch that another group knows to have been opened. */

@@ -202,12 +202,17 @@ public final class Standby {
   private void shareState() {
     sharedWatermark = writer.getHoldings().getWatermark();
     sharedClaims = writer.getClaims();
+    long closedEpoch = ClosedCutTracker.findClosedEpoch(writer.getHoldings());
     peers
         .values()
         .forEach(
             peer ->
                 peer.sendState(
-                    writer.getHoldings(), sharedClaims, repairer.isCatchingUp(), peers.values()));
+                    writer.getHoldings(),
+                    sharedClaims,
+                    closedEpoch,
+                    repairer.isCatchingUp(),
+                    peers.values()));
   }
 
   private void sendMissingCuts(MissingCuts report) {
@@ -368,6 +373,7 @@ public final class Standby {
       repairer.updateSource(
           peer, state.sequences(), state.forwardingDelayNanos(), state.otherForwardingDelayNanos());
       peer.acceptState(state);
+      groups.acceptPeerState(name, state);
     }
 
     @Override

@@ -14,6 +14,7 @@ public sealed interface ReplicationProtocol extends Message {
    * @param topologyEpoch the version of its topology of that timeline; 0 if it has none
    * @param claims the cuts above the watermark that the node holds
    * @param recipientWatermark the highest watermark that the recipient is known to have persisted
+   * @param closedEpoch by the sender's manifests, no further break of its sources can flag this cut
    * @param forwardingDelayNanos an estimate of how long a forwarded frame takes to the recipient
    * @param otherForwardingDelayNanos the same for the sender's other peer
    * @param catchingUp the node is repairing cuts that were saved without it
@@ -26,6 +27,7 @@ public sealed interface ReplicationProtocol extends Message {
       long recipientWatermark,
       List<SequenceEnd> sequences,
       Retention retention,
+      long closedEpoch,
       long forwardingDelayNanos,
       long otherForwardingDelayNanos,
       boolean catchingUp)

@@ -79,7 +79,11 @@ public final class Peer implements RepairSource {
   }
 
   public void sendState(
-      Holdings holdings, List<HeldRange> claims, boolean selfCatchingUp, Collection<Peer> peers) {
+      Holdings holdings,
+      List<HeldRange> claims,
+      long closedEpoch,
+      boolean selfCatchingUp,
+      Collection<Peer> peers) {
     if (stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES) {
       NodeState state = holdings.getState();
       topologySender.sendIfNewer(holdings.getTopology(), stateDialer::send);
@@ -94,6 +98,7 @@ public final class Peer implements RepairSource {
               state.peerWatermarks().getOrDefault(name, 0L),
               holdings.listSequenceEnds(),
               holdings.getRetention(),
+              closedEpoch,
               forwarder.getDelayNanos(),
               peers.stream()
                   .filter(other -> !other.equals(this))

@@ -9,9 +9,12 @@ import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edits and outages that must not expire a cut which an operator still needs. */
 final class OperatorSlipScenarioTest extends Scenario {
@@ -86,6 +89,35 @@ final class OperatorSlipScenarioTest extends Scenario {
 
     assertThat(system.checker.expected.getRetention().heldEpochs())
         .containsExactly(historyBreak.lastClosedEpoch());
+  }
+
+  /** The agent reports its break to the two standbys that lack its newest manifests. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void manifestOnOneStandbyDoesNotAdvanceTheHold(int standbyIndex) throws IOException {
+    startSystem(RETENTION_S, 1);
+    ExpectedSource source = getSource(0);
+    SimulatedDisk.Snapshot oldDisk = copyDisk(source);
+    simulation.runFor(FAULT_DURATION);
+    List<String> peers = new ArrayList<>(SimulatedClusters.STANDBYS);
+    String standby = peers.remove(standbyIndex);
+    peers.forEach(name -> system.setDiskLimit(name, 10_000));
+    simulation.runFor(FAULT_DURATION);
+    rollBackSource(system.getPrimary(), source, oldDisk);
+    simulation.runFor(FAULT_DURATION);
+    simulation.getNetwork().partition(List.of(standby), peers);
+    simulation
+        .getNetwork()
+        .partition(List.of(standby), List.of(system.getPrimary().getHost(source).getName()));
+    peers.forEach(name -> system.setDiskLimit(name, Long.MAX_VALUE));
+    system.listNodes().forEach(SimulatedNode::startIfStopped);
+    reseedWhenDiverged(source);
+    simulation.getNetwork().healAll();
+    simulation.runFor(FAULT_DURATION);
+    awaitFreshCut();
+
+    assertThat(system.checker.expected.getRetention().heldEpochs())
+        .containsExactly(getHistory(source).breaks().getLast().lastClosedEpoch());
   }
 
   /** Returns when the source is reseeded. */
