@@ -48,6 +48,9 @@ A token whose epoch the service has reached costs one load. Reads are not verifi
 The agent passes it on through the control block, and the service copies it to a file. The first design had the agent write that file,
 which needed a check for a replaced data directory, and a separate flag for a service of 1.0.0.
 
+A simulated run lost all coordinator disks and all agent directories. The leader generated a second secret, and services refused each other's tokens
+until all had it. An agent without a key now shows its service's.
+
 Enforcement is a second commit, after every service has confirmed a durable copy, and applies only to later epochs. In one step, a service that was
 slow to get the key, or that still ran 1.0.0, would have issued honest tokens without a MAC. A new cluster enforces from about epoch 4.
 

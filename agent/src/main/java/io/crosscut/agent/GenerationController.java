@@ -194,6 +194,12 @@ final class GenerationController implements EpochFeed.Listener {
   }
 
   @Override
+  public void readKey(Consumer<EpochKey> callback) {
+    access.submitDespiteDivergence(
+        context.source()::findEpochKey, key -> key.ifPresent(callback), () -> {});
+  }
+
+  @Override
   public void installKey(EpochKey key, Consumer<Boolean> callback) {
     access.submitDespiteDivergence(
         () -> context.source().installEpochKey(key), callback, () -> callback.accept(false));

@@ -151,6 +151,11 @@ public final class StandinSource implements Source {
   }
 
   @Override
+  public Optional<EpochKey> findEpochKey() {
+    return getLog().findEpochKey();
+  }
+
+  @Override
   public void admitStreams(int streamCount, long firstEpoch) {
     getLog().admitStreams(streamCount, firstEpoch);
   }

@@ -63,6 +63,9 @@ public final class EpochFeed {
      */
     default void installKey(EpochKey key, Consumer<Boolean> callback) {}
 
+    /** Passes the service's key, if it has one, to {@code callback} before any later callback. */
+    default void readKey(Consumer<EpochKey> callback) {}
+
     /** Receives each newer topology, once it is durable and before any record that refers to it. */
     void onTopology(Topology topology);
 
@@ -307,6 +310,10 @@ public final class EpochFeed {
 
     @Override
     public void onConnected() {
+      if (state.epochKey == null) {
+        // With another secret, the services would refuse each other's tokens until all have it.
+        listener.readKey(key -> dialer.send(new EpochKeyStored(key, false)));
+      }
       listener.readSourceEpoch(this::sendSubscription);
     }
 

@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,11 @@ public interface Source extends Closeable {
    * the loss. A service with an empty disk serves no request before this (rule 19).
    */
   void confirmHistory() throws IOException;
+
+  /** Returns the key that the service has from an earlier {@link #installEpochKey}. */
+  default Optional<EpochKey> findEpochKey() throws IOException {
+    return Optional.empty();
+  }
 
   /** Returns whether the log does not reproduce the state, or is too long to ship as one delta. */
   boolean needsSnapshot() throws IOException;

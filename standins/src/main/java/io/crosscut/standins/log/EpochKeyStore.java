@@ -57,7 +57,7 @@ final class EpochKeyStore {
     return findKey(control);
   }
 
-  private static @Nullable EpochKey findKey(ControlBlock control) {
+  static @Nullable EpochKey findKey(ControlBlock control) {
     long firstEnforcedEpoch = control.load(Field.FIRST_ENFORCED_EPOCH);
     return firstEnforcedEpoch == 0
         ? null

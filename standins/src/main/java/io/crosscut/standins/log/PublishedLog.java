@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The agent's side of rules 5 and 6: the published part of a {@link CommitLog}. */
@@ -49,6 +50,10 @@ public final class PublishedLog implements Closeable {
   /** See {@link Source#installEpochKey}. */
   public boolean installEpochKey(EpochKey key) {
     return EpochKeyStore.installKey(control, key);
+  }
+
+  public Optional<EpochKey> findEpochKey() {
+    return Optional.ofNullable(EpochKeyStore.findKey(control));
   }
 
   /** See {@link Source#admitStreams}. */

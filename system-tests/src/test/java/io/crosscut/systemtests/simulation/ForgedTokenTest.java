@@ -6,7 +6,6 @@ import io.crosscut.client.HybridTimestamp;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.simulation.Simulation;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,14 +74,18 @@ final class ForgedTokenTest {
         .anyMatch(write -> write.replyClock != null && write.replyClock.epoch() > 25);
   }
 
-  @Test
-  void keyOutlivesTheDisksOfAllCoordinators() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keyOutlivesTheDisksOfAllCoordinators(boolean losesAgentDirectories) {
+    DiskLossFaults diskLosses = new DiskLossFaults(system);
     system.runUntilReplicated(10, TIMEOUT);
+    if (losesAgentDirectories) {
+      assertThat(primary.sources).allMatch(diskLosses::tryLoseAgentDirectory);
+    }
     primary.coordinatorHosts.forEach(host -> simulation.getHost(host).wipeDisk());
     primary.nodes.forEach(SimulatedNode::startIfStopped);
     system.runUntilReplicated(system.checker.getSavedEpoch() + 5, TIMEOUT);
 
-    assertThat(List.of(source, primary.sources.getLast()))
-        .allMatch(each -> primary.getService(each.name).isEpochEnforced(10));
+    assertThat(primary.sources).allMatch(each -> primary.getService(each.name).isEpochEnforced(10));
   }
 }
