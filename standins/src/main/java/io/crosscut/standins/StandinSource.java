@@ -146,7 +146,7 @@ public final class StandinSource implements Source {
   }
 
   @Override
-  public boolean installEpochKey(EpochKey key) {
+  public boolean installEpochKey(EpochKey key) throws IOException {
     return getLog().installEpochKey(key);
   }
 

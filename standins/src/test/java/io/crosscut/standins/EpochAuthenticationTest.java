@@ -4,10 +4,12 @@ import static io.crosscut.standins.TestCluster.TOPIC;
 import static io.crosscut.standins.TestCluster.assertFailsWith;
 import static io.crosscut.standins.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.client.CausalToken;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.core.protocol.EpochKey;
+import io.crosscut.core.source.SourceReplacedException;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.StandinException.Code;
 import java.io.IOException;
@@ -102,6 +104,17 @@ final class EpochAuthenticationTest {
     assertFailsWith(publishMessage(), Code.INVALID_REQUEST);
     importTimestamp(early);
     publishMessage().join();
+  }
+
+  @Test
+  void keyIsNotSilentlyInstalledInAReplacedBlock() throws IOException {
+    StandinSource source = cluster.openSource("objects");
+    cluster.stopServer("objects");
+    cluster.disk.deleteRecursively(cluster.config.getControlDirectory());
+    cluster.startServers("objects");
+
+    assertThatThrownBy(() -> source.installEpochKey(KEY))
+        .isInstanceOf(SourceReplacedException.class);
   }
 
   @Test

@@ -48,8 +48,13 @@ public final class PublishedLog implements Closeable {
   }
 
   /** See {@link Source#installEpochKey}. */
-  public boolean installEpochKey(EpochKey key) {
-    return EpochKeyStore.installKey(control, key);
+  public boolean installEpochKey(EpochKey key) throws IOException {
+    boolean isInUse = EpochKeyStore.installKey(control, key);
+    if (!isInUse) {
+      // An agent that places no markers has no other occasion to notice a replaced block.
+      checkCurrent();
+    }
+    return isInUse;
   }
 
   public Optional<EpochKey> findEpochKey() {
