@@ -27,6 +27,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -102,6 +104,7 @@ final class SeparateCopy implements Closeable {
   void restoreTo(SourceWriter writer) throws Exception {
     sender.get();
     receiver.get();
+    Map<UUID, SourceWriter.BlobWriter> openBlobs = new HashMap<>();
     try (DataInputStream input =
         new DataInputStream(
             new BufferedInputStream(
@@ -115,11 +118,18 @@ final class SeparateCopy implements Closeable {
         int length = input.readInt();
         input.readFully(bytes, 0, length);
         if (streamIndex == BLOB_CHUNK) {
-          try (SourceWriter.BlobWriter blob =
-              writer.createBlob(new UUID(input.readLong(), input.readLong()))) {
-            blob.writeChunk(input.readLong(), ByteBuffer.wrap(bytes, 0, length));
+          UUID blobId = new UUID(input.readLong(), input.readLong());
+          if (!openBlobs.containsKey(blobId)) {
+            openBlobs.put(blobId, writer.createBlob(blobId));
           }
+          openBlobs.get(blobId).writeChunk(input.readLong(), ByteBuffer.wrap(bytes, 0, length));
         } else {
+          for (SourceWriter.BlobWriter blob : openBlobs.values()) {
+            try (blob) {
+              blob.syncBlob();
+            }
+          }
+          openBlobs.clear();
           try (SourceWriter.Batch batch = writer.createBatch()) {
             batch.acceptRecord(streamIndex, bytes, 0, length);
             batch.commitRecords(new byte[0]);
@@ -129,6 +139,9 @@ final class SeparateCopy implements Closeable {
     } catch (EOFException _) {
       // The copy ends here, possibly within a record.
       writer.syncRecords();
+      for (SourceWriter.BlobWriter blob : openBlobs.values()) {
+        blob.close();
+      }
     }
   }
 
