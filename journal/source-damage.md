@@ -55,6 +55,9 @@ priority from all others.
 | Repairs the file | Reads it again within about a second, and the delta completes. No gap |
 | Overwrites or deletes the object | Starts a generation, because the cuts between the put and its replacement can never be complete |
 
+The first version queued each new attempt last. After a move, the previous group's window is closed to later epochs, so the attempt never
+ran; 5 of 30,000 seeds found that.
+
 To notice the replacement, the first design scanned the log for a later mutation of the key. That fails in a long seeding, whose log is
 trimmed before the damaged blob is reached, and it reseeds too early: a snapshot is the *flushed* state, up to 10 s old, and would
 contain the object again. The agent therefore asks the flushed state itself, once a second, whether the key still has that blob.

@@ -89,7 +89,10 @@ final class ShippingSession {
   }
 
   void fillWindow() {
-    damagedBlobs.runTimers(transfers::addLast);
+    if (!reading) {
+      // First, because the window may be closed to later epochs, as after a move.
+      damagedBlobs.runTimers(transfers::addFirst);
+    }
     sentBlobs.removeIf(sent -> window.isDeltaComplete(sent.epoch()));
     while (hasWork() && window.hasCapacity(windowLimit.applyAsLong(getSendingEpoch()))) {
       Transfer next = transfers.peekFirst();

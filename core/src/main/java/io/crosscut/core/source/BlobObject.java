@@ -3,6 +3,7 @@ package io.crosscut.core.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 
 /** A key of a stream, and the blob that a record has put under it. */
 public record BlobObject(int streamIndex, byte[] key, BlobReference blob) {
@@ -12,8 +13,13 @@ public record BlobObject(int streamIndex, byte[] key, BlobReference blob) {
     return new BlobObject(streamIndex, keyBytes, blob);
   }
 
-  /** Returns the quoted key for messages, with a question mark for each control character. */
+  /**
+   * Returns the key for messages: quoted if it is printable UTF-8, and otherwise in hexadecimal.
+   */
   public String formatKey() {
-    return "'" + new String(key, UTF_8).replaceAll("\\p{Cc}", "?") + "'";
+    String text = new String(key, UTF_8);
+    return text.matches("[^\\p{C}\\x{FFFD}]*")
+        ? "'" + text + "'"
+        : "0x" + HexFormat.of().formatHex(key);
   }
 }

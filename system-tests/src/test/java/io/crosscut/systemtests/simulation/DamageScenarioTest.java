@@ -51,6 +51,27 @@ final class DamageScenarioTest extends Scenario {
   }
 
   @Test
+  void shipsARepairedBlobToTheGroupThatItsSourceHasLeft() throws IOException {
+    startSystem(ClusterLayout.ONE_GROUP.addGroup());
+    uploadBlob(true);
+    flipBit();
+    commitBlob();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(operator.tryMoveSource(getSource(0), 2)).isTrue();
+    system.runUntil(
+        "the move has ended", () -> getHistory(getSource(0)).placement().getGroup() == 2, TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
+    // The new session reads deltas beyond the previous group's last one, which it may not send.
+    system.getNode("agent-0").getProcess().kill();
+    system.getNode("agent-0").startIfStopped();
+    simulation.runFor(FAULT_DURATION);
+
+    flipBit();
+
+    awaitFreshCut();
+  }
+
+  @Test
   void reseedsOnceWhenAMissingObjectIsDeleted() throws IOException {
     startSystem(ClusterLayout.ONE_GROUP);
     uploadBlob(true);

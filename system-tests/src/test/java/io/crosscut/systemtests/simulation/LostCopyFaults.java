@@ -11,6 +11,7 @@ import io.crosscut.core.topology.Topology;
 import io.crosscut.systemtests.simulation.LogImage.FrameKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,8 @@ import java.util.function.Predicate;
  * Damages every copy of one frame, which exceeds the failure model: saved cuts may then be lost.
  */
 final class LostCopyFaults {
+  private static final Duration MAX_REPORT_DELAY = Duration.ofSeconds(1);
+
   private final SimulatedSystem system;
   private final List<FrameKey> destroyedFrames = new ArrayList<>();
 
@@ -81,21 +84,31 @@ final class LostCopyFaults {
     }
   }
 
+  /** A cut whose only holder was down counts as lost until the reports after its return arrive. */
+  void awaitCurrentReports() {
+    system.runUntil(
+        "only cuts that need a destroyed frame are reported as lost",
+        () -> findUnexplainedCuts().isEmpty(),
+        MAX_REPORT_DELAY);
+  }
+
   /**
    * Returns the cuts that readers report as lost, after checking that each needs a destroyed frame.
    */
   IntervalSet getReportedCuts() {
-    IntervalSet reported = system.getLatestReading().getLostCuts().getEpochs();
-    IntervalSet unexplained =
-        destroyedFrames.stream()
-            .map(this::findDependentCuts)
-            .reduce(reported, IntervalSet::subtract);
+    IntervalSet unexplained = findUnexplainedCuts();
     requireTrue(
         unexplained.isEmpty(),
         "P3: cuts %s are reported as lost, but need none of the destroyed frames %s",
         unexplained,
         destroyedFrames);
-    return reported;
+    return system.getLatestReading().getLostCuts().getEpochs();
+  }
+
+  private IntervalSet findUnexplainedCuts() {
+    return destroyedFrames.stream()
+        .map(this::findDependentCuts)
+        .reduce(system.getLatestReading().getLostCuts().getEpochs(), IntervalSet::subtract);
   }
 
   private IntervalSet findDependentCuts(FrameKey frame) {

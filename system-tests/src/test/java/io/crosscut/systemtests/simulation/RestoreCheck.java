@@ -33,6 +33,7 @@ final class RestoreCheck {
    * lastEpoch}, except that no standby has those that readers report as lost.
    */
   static void checkAllStandbys(SimulatedSystem system, long lastEpoch) throws IOException {
+    system.lostCopies.awaitCurrentReports();
     IntervalSet lostCuts =
         system.lostCopies.getReportedCuts().intersect(system.checker.getRestorableCuts());
     Map<Integer, IntervalSet> lackingByGroup = new TreeMap<>();
