@@ -70,6 +70,7 @@ public final class SimulatedDisk {
   private Runnable syncListener = () -> {};
   private int operationsBeforeFault;
   private int syncsBeforeFailure = -1;
+  private boolean hasFlippedBit;
   private @Nullable Runnable scheduledFault;
 
   SimulatedDisk(RandomGenerator random) {
@@ -109,6 +110,12 @@ public final class SimulatedDisk {
   /** Damages one byte of a synced file. */
   public void flipDurableBit(Path file, long offset) {
     ((FileNode) requireNonNull(new DurableView(() -> root).findNode(file))).flipBit(offset);
+    hasFlippedBit = true;
+  }
+
+  /** Returns whether {@link #flipDurableBit} was ever called. */
+  public boolean hasFlippedBit() {
+    return hasFlippedBit;
   }
 
   /** Runs {@code listener} inside each sync. */

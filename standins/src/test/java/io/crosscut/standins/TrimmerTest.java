@@ -297,7 +297,9 @@ final class TrimmerTest {
   private static void assertNothingRetained(SimulatedStandin standin) throws IOException {
     assertThat(standin.listStoredBlobIds())
         .containsExactlyInAnyOrderElementsOf(standin.listLiveBlobIds());
-    assertThat(standin.listNames("log")).filteredOn(name -> name.endsWith(".log")).hasSize(1);
+    assertThat(standin.listNames("log"))
+        .filteredOn(name -> !name.endsWith(".spare") && !name.equals("synced"))
+        .hasSize(1);
     assertThat(standin.listNames("log"))
         .filteredOn(name -> name.endsWith(".spare"))
         .hasSizeLessThanOrEqualTo(3);

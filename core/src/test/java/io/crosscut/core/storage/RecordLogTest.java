@@ -33,7 +33,7 @@ class RecordLogTest {
       assertThat(log.getFingerprint())
           .isEqualTo(fingerprint)
           .isEqualTo(reader.readFingerprint(log.getEndPosition()));
-      assertThat(LogFormat.listBasePositions(disk, directory)).hasSize(4);
+      assertThat(disk.listNames(directory)).filteredOn(name -> !name.equals("synced")).hasSize(4);
     }
   }
 

@@ -97,7 +97,7 @@ class SegmentReuseTest {
       }
       log.trimBefore(log.getEndPosition());
       List<String> names =
-          disk.listNames(directory).stream().filter(name -> name.contains(".log")).toList();
+          disk.listNames(directory).stream().filter(name -> !name.equals("synced")).toList();
       assertThat(names).hasSize(SpareSegments.MAX_COUNT + 1);
       Path link = Files.createLink(copyDirectory.resolve("link"), directory.resolve(names.get(0)));
       byte[] expectedContent = Files.readAllBytes(link);

@@ -1,5 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
+import static io.crosscut.systemtests.simulation.Checks.requireTrue;
+
 import io.crosscut.core.frame.DeltaManifest;
 import io.crosscut.core.frame.FrameSetId;
 import io.crosscut.core.frame.IntervalSet;
@@ -134,8 +136,11 @@ final class LogImage {
         && frames.values().stream().anyMatch(frame -> frame.position() == damagedPosition);
   }
 
-  /** Reads what was synced or deleted since the last call, and returns whether deltas were lost. */
-  boolean scanLog() throws IOException {
+  /**
+   * Reads what was synced or deleted since the last call, and returns whether deltas were lost.
+   * Invalid bytes before a later segment fail the run unless {@code mayHaveDamage}.
+   */
+  boolean scanLog(boolean mayHaveDamage) throws IOException {
     // After damage, a node replaces its last segment if that is empty.
     reader.close();
     long previousStart = startPosition;
@@ -150,7 +155,11 @@ final class LogImage {
       if (reader.findNextSegment(scannedPosition).isEmpty()) {
         break;
       }
-      // Only damage leaves invalid bytes before a later segment.
+      requireTrue(
+          mayHaveDamage,
+          "P1: %s has a hole at position %d without any damage",
+          directory,
+          scannedPosition);
       scannedPosition++;
     }
     if (scannedPosition > previousEnd) {

@@ -49,7 +49,7 @@ final class TightDiskScenarioTest extends Scenario {
   /** The backlog fits only if the cuts from before the outage have made room for it. */
   @Test
   void expiresCutsDuringAnOutageToMakeRoomForTheBacklog() {
-    startSystem(30_000, 1200, 6_600_000L);
+    startSystem(30_000, 1200, 6_000_000L);
     for (int round = 0; round < 2; round++) {
       simulation.runFor(Duration.ofSeconds(17));
       List<String> primaryHosts = system.getPrimary().hosts;

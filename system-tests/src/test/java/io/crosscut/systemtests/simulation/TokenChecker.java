@@ -55,10 +55,9 @@ final class TokenChecker {
   }
 
   void checkReading(WatermarkReader.Reading reading) {
-    if (!reading.confirmed() || platform.clock().getMonotonicNanos() - nextCheckNanos < 0) {
+    if (!reading.confirmed()) {
       return;
     }
-    nextCheckNanos = platform.clock().getMonotonicNanos() + INTERVAL_NANOS;
     SavedHistory history =
         new SavedHistory(
             reading.watermark(),
@@ -70,28 +69,32 @@ final class TokenChecker {
                 .reduce(Topology.NONE, Topology::getNewest),
             reading.getRetention(),
             reading.getLostCuts());
-    List<Sample> samples = listSamples(history);
+    List<Sample> samples = listMissingSamples(history);
+    if (platform.clock().getMonotonicNanos() - nextCheckNanos >= 0) {
+      nextCheckNanos = platform.clock().getMonotonicNanos() + INTERVAL_NANOS;
+      addRandomSamples(samples);
+    }
     List<CompletableFuture<WaitResult>> results =
         TokenEvaluator.evaluateTokens(
             samples.stream().map(Sample::token).toList(), history, reader);
     for (int index = 0; index < samples.size(); index++) {
       Sample sample = samples.get(index);
       CompletableFuture<WaitResult> result = results.get(index);
-      // The check runs in a task of its own, because the future would swallow its exception.
-      var _ =
-          result.whenComplete(
-              (_, _) -> platform.loop().execute(() -> checkResult(sample, result.join())));
+      if (result.isDone()) {
+        checkResult(sample, result.join());
+      } else {
+        // The check runs in a task of its own, because the future would swallow its exception.
+        var _ =
+            result.whenComplete(
+                (_, _) -> platform.loop().execute(() -> checkResult(sample, result.join())));
+      }
     }
   }
 
-  /**
-   * Returns the oldest and the newest missing write of each lineage, and one random write with the
-   * writes of clones that it depends on.
-   */
-  private List<Sample> listSamples(SavedHistory history) {
+  /** Returns the oldest and the newest missing write of each lineage. */
+  private List<Sample> listMissingSamples(SavedHistory history) {
     List<Sample> samples = new ArrayList<>();
-    List<ExpectedSource> sources = List.copyOf(checker.expected.getSources());
-    for (ExpectedSource source : sources) {
+    for (ExpectedSource source : checker.expected.getSources()) {
       Lineage.Prefix saved =
           checker.savedCuts.getContent(history.findNewestEpoch(source.timeline)).get(source);
       for (Lineage lineage = source.firstLineage;
@@ -105,6 +108,12 @@ final class TokenChecker {
         }
       }
     }
+    return samples;
+  }
+
+  /** Adds one random write, with the writes of clones that it depends on. */
+  private void addRandomSamples(List<Sample> samples) {
+    List<ExpectedSource> sources = List.copyOf(checker.expected.getSources());
     ExpectedSource source = sources.get(platform.random().nextInt(sources.size()));
     List<Write> writes = source.getLineage().writes;
     if (!writes.isEmpty()) {
@@ -119,7 +128,6 @@ final class TokenChecker {
         }
       }
     }
-    return samples;
   }
 
   private static void addSamples(List<Sample> samples, ExpectedSource source, Write write) {
