@@ -62,6 +62,8 @@ class HostResolverTest {
 
   @AfterEach
   void stopServer() throws IOException {
+    // A lookup that blocks the event loop must fail the test, and not hang its clean-up.
+    var _ = answers.offer(Optional.empty());
     loop.close();
     group.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly();
     ports.close();

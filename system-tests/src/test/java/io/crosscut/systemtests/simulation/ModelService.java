@@ -58,7 +58,6 @@ final class ModelService {
   private ControlBlock control;
   private FlushedState revealedState;
   private boolean committing;
-  private boolean sealed;
   private boolean startedEmpty;
 
   ModelService(
@@ -90,15 +89,14 @@ final class ModelService {
                 }));
   }
 
-  /** Returns whether the seal has refused the latest write. */
+  /** Returns whether the service runs and is sealed, even if nobody writes to it. */
   boolean isSealed() {
-    return sealed;
+    return log != null && control.load(ControlBlock.Field.SEALED) != 0;
   }
 
   /** Returns whether the service runs, and is sealed or serves no stream. */
   boolean refusesWrites() {
-    return log != null
-        && (log.getServedStreamCount() == 0 || control.load(ControlBlock.Field.SEALED) != 0);
+    return isSealed() || (log != null && log.getServedStreamCount() == 0);
   }
 
   int getStreamCount() {
@@ -162,7 +160,6 @@ final class ModelService {
     commitThread.submit(
         () -> tryAppendWrite(pending, token),
         appended -> {
-          sealed = !appended;
           if (appended) {
             queuedWrites.add(pending);
             commitWrites();

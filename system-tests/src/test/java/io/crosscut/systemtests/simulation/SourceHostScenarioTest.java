@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.simulation.SimulatedClusters;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,8 +66,11 @@ final class SourceHostScenarioTest extends Scenario {
     awaitFreshCut();
   }
 
+  /**
+   * The offset must not depend on the schedule, because recovery corrects a length or a trailer.
+   */
   private void damageMarker(long epoch) throws IOException {
-    assertThat(SourceHostFaults.tryDamageMarker(region, source, epoch, simulation.getRandom()))
+    assertThat(SourceHostFaults.tryDamageMarker(region, source, epoch, new SplittableRandom(1)))
         .isTrue();
   }
 

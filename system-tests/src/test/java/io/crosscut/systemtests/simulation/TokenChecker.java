@@ -194,12 +194,19 @@ final class TokenChecker {
 
   /** Returns whether a token can be unproven although its writes are in cut {@code cutEpoch}. */
   private boolean mayLackEvidence(Sample sample, long cutEpoch) {
-    return sample.token().coverage() == Coverage.EXACT
+    return (sample.token().coverage() == Coverage.EXACT && mayHaveBase())
         || checker.expected.getRetention().floorEpoch() >= cutEpoch
         || checker.expected.getTopology().sources().stream()
             .anyMatch(source -> !source.breaks().isEmpty())
         || checker.expected.getSources().stream()
             .anyMatch(source -> source.getLineage().runCount > SourceRun.MAX_LISTED_COUNT);
+  }
+
+  /** A base has no fingerprints of the commits in it. */
+  private boolean mayHaveBase() {
+    return checker.expected.getRetention().floorEpoch() > 0
+        || checker.expected.getTopology().sources().stream()
+            .anyMatch(source -> source.generations().getLast().firstEpoch() > 1);
   }
 
   private List<StandbyClient> getNodes(int group) {
