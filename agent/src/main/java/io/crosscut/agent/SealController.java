@@ -54,10 +54,11 @@ final class SealController {
     }
     // A second agent of the same service must not undo the seal of its writer.
     unrequestedCount =
-        groups.getProcess().elected && isKnownUnrequested()
-            ? Math.min(unrequestedCount + 1, UPDATES_BEFORE_UNSEALING)
-            : 0;
+        groups.getProcess().elected && isKnownUnrequested() ? unrequestedCount + 1 : 0;
     if (!sealIfRequested() && unrequestedCount == UPDATES_BEFORE_UNSEALING) {
+      // The writer repeats this, because a second agent can have sealed the source meanwhile.
+      unrequestedCount = 0;
+      sealed = null;
       setSealed(false);
     }
     return listRequestIds();

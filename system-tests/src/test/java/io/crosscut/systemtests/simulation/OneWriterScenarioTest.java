@@ -248,6 +248,26 @@ final class OneWriterScenarioTest extends Scenario {
     assertThat(second.isRefused()).isTrue();
   }
 
+  /** The writer hears no standby during the seal request, so only the second agent seals. */
+  @Test
+  void writerRemovesTheSealOfASecondAgent() {
+    simulation.runFor(FAULT_DURATION);
+    SimulatedProcess writer = getAgentNode(source).getProcess();
+    writer.pause();
+    simulation.getNetwork().resetConnections(List.of(host.getName()), system.listHosts());
+    Runnable cancellation = operator.getOperator().requestSeal();
+    SourceCopy second = SourceCopy.startSecondAgent(region, source, "/data/second");
+    system.runUntil("the source is sealed", region.getService(source.name)::refusesWrites, TIMEOUT);
+    second.stop();
+    cancellation.run();
+    simulation.runFor(FAULT_DURATION);
+
+    writer.resume();
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(region.getService(source.name).refusesWrites()).isFalse();
+  }
+
   @Test
   void refusedAgentReplacesTheWriterAfterItsRestart() throws IOException {
     SourceCopy second = SourceCopy.startSecondAgent(region, source, "/data/second");
