@@ -78,6 +78,9 @@ public final class WatermarkReader {
     }
   }
 
+  private static final String RECOVERING_DETAIL =
+      "still catching up with its peers; start them or, if both are lost, use 'crosscut restore'";
+
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PERSIST_WAIT = Duration.ofSeconds(1);
 
@@ -227,7 +230,7 @@ public final class WatermarkReader {
                         failures.add(requireNonNullElse(failure.getCause(), failure).getMessage());
                       } else if (report.recovering()
                           || !report.watermark().includes(query.knownWatermark())) {
-                        failures.add(node.getName() + ": still catching up with its peers");
+                        failures.add(node.getName() + ": " + RECOVERING_DETAIL);
                       } else {
                         reports.put(node.getName(), report);
                       }

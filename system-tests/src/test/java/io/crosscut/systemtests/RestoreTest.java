@@ -232,6 +232,7 @@ class RestoreTest {
       assertThat(result.path("digest").asString()).isEqualTo(finalDigest);
       assertThat(result.path("newer_cuts_may_exist").asBoolean()).isTrue();
       assertThat(runCommand("status", "--max-age", "1h").exitCode()).isNotZero();
+      assertThat(runCommand("status").errorOutput()).contains("'crosscut restore'");
     } finally {
       cluster.startNodes(standbys.subList(1, standbys.size()));
       awaitStandbys();
