@@ -174,7 +174,7 @@ final class ProcessDisk implements Disk {
     public void sync() throws IOException {
       offerPreemption();
       beginModification();
-      disk.syncFile(getFile());
+      disk.syncFile(getFile(), process != null);
     }
 
     @Override

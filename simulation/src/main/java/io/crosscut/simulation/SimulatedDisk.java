@@ -203,10 +203,10 @@ public final class SimulatedDisk {
     unsyncedNameChanges.add(change);
   }
 
-  void syncFile(FileNode file) throws IOException {
+  void syncFile(FileNode file, boolean mayFail) throws IOException {
     syncCount++;
     syncListener.run();
-    if (syncsBeforeFailure >= 0 && syncsBeforeFailure-- == 0) {
+    if (mayFail && syncsBeforeFailure >= 0 && syncsBeforeFailure-- == 0) {
       file.failSync(random);
       throw new IOException(SYNC_FAILURE_MESSAGE);
     }
