@@ -155,7 +155,7 @@ final class DiskLossFaults {
       }
       return false;
     }
-    if (system.checker.getAnnouncedEpoch() <= snapshot.openEpoch || !isLossDetectable(source)) {
+    if (!snapshot.precedesCut(system.checker.getAnnouncedEpoch()) || !isLossDetectable(source)) {
       return false;
     }
     try {

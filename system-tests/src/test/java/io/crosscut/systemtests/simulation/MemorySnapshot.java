@@ -15,8 +15,7 @@ import java.util.Optional;
  * memory. It lacks the processes, which start again in the same boot.
  */
 final class MemorySnapshot {
-  /** Only the markers of a later cut expose the rollback for certain. */
-  final long openEpoch;
+  private final long journaledEpoch;
 
   private final PrimaryRegion region;
   private final ExpectedSource source;
@@ -30,7 +29,11 @@ final class MemorySnapshot {
     this.region = region;
     this.source = source;
     host = region.getHost(source);
-    openEpoch = region.findOpenEpoch();
+    try {
+      journaledEpoch = region.readLastMarkerEpoch(source);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     disk = host.getDisk().takeSnapshot();
     block = findBlock(region, source).orElseThrow();
     for (ControlBlock.Field field : ControlBlock.Field.values()) {
@@ -43,6 +46,13 @@ final class MemorySnapshot {
     return findBlock(region, source)
         .filter(block -> block.load(ControlBlock.Field.SERVED_STREAM_COUNT) > 0)
         .isPresent();
+  }
+
+  /**
+   * Returns whether the snapshot lacks the marker of cut {@code epoch}, which exposes a rollback.
+   */
+  boolean precedesCut(long epoch) {
+    return epoch > Math.max(journaledEpoch + 1, values.get(ControlBlock.Field.OPEN_EPOCH));
   }
 
   boolean hasCurrentBlock() {

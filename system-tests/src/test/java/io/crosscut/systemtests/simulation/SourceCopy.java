@@ -133,6 +133,13 @@ final class SourceCopy {
     region.shareRequests(source, enabled && service != null ? service : null);
   }
 
+  /** Gives the agent the standbys of a group that the operator has added. */
+  void updateConfig() {
+    if (agent != null) {
+      agentProcess.getPlatform().loop().execute(() -> agent.updateConfig(region.config));
+    }
+  }
+
   boolean hasOwnWrites() {
     return service != null
         && history.getLineage().breakCount > 0

@@ -59,6 +59,12 @@ final class SourceCopyFaults {
         false);
   }
 
+  /** Returns an epoch that has not ended yet. Coordinators that have just restarted show none. */
+  private long findProbeEpoch() {
+    long openEpoch = system.getPrimary().findOpenEpoch();
+    return openEpoch > system.checker.getSavedEpoch() ? openEpoch : Long.MAX_VALUE;
+  }
+
   private Fault superviseCopy(ExpectedSource source, SourceCopy copy, boolean takesRequests) {
     RunningCopy started = new RunningCopy(source, copy, takesRequests);
     running = started;
@@ -77,7 +83,7 @@ final class SourceCopyFaults {
     long heardSinceNanos = system.simulation.getNowNanos();
 
     long probeStartNanos = heardSinceNanos;
-    long probeEpoch = system.getPrimary().findOpenEpoch();
+    long probeEpoch = findProbeEpoch();
 
     RunningCopy(ExpectedSource source, SourceCopy copy, boolean takesRequests) {
       this.source = source;
@@ -91,7 +97,7 @@ final class SourceCopyFaults {
       if (system.checker.getAnnouncedEpoch() > probeEpoch) {
         heardSinceNanos = probeStartNanos;
         probeStartNanos = nowNanos;
-        probeEpoch = system.getPrimary().findOpenEpoch();
+        probeEpoch = findProbeEpoch();
       }
       boolean isPromoted = !system.getPrimary().sources.contains(source);
       boolean awaitsReport = copy.hasOwnWrites() && countReports() == earlierReportCount;
@@ -102,6 +108,7 @@ final class SourceCopyFaults {
         copy.stop();
         running = null;
       } else {
+        copy.updateConfig();
         copy.setReceivesRequests(takesRequests && !ended && copy.isRefused());
         system.simulation.schedule(POLL_INTERVAL_NANOS, this::pollCopy);
       }
