@@ -37,6 +37,11 @@ record StandbyCatalogHost(
   }
 
   @Override
+  public boolean isRecovering() {
+    return !gate.isOpen();
+  }
+
+  @Override
   public boolean holdsCut(long epoch) {
     Holdings holdings = writer.getHoldings();
     // A fenced node adopts no watermark, but still receives the topology that precedes one.

@@ -10,6 +10,7 @@ import io.crosscut.core.protocol.DecisionProtocol.AcknowledgeBreaks;
 import io.crosscut.core.protocol.DecisionProtocol.CatalogView;
 import io.crosscut.core.protocol.DecisionProtocol.CheckCut;
 import io.crosscut.core.protocol.DecisionProtocol.CheckPromotion;
+import io.crosscut.core.protocol.DecisionProtocol.CheckRecovered;
 import io.crosscut.core.protocol.DecisionProtocol.CheckSeal;
 import io.crosscut.core.protocol.DecisionProtocol.CommitPromotion;
 import io.crosscut.core.protocol.DecisionProtocol.Confirmed;
@@ -138,14 +139,16 @@ public final class DecisionSession {
   /**
    * An announced watermark is on two catalog nodes, so one of any two fenced ones has it. They come
    * first, because their fence spreads to the other groups even if this process ends. Nothing is
-   * fenced unless every group answers.
+   * fenced unless two nodes of every group can confirm the fence.
    */
   private CompletableFuture<Watermark> fenceQuorum(PromotionRequest request) {
     SealEvidence seal = request.seal();
     Fence fence = new Fence(request.timeline(), seal == null ? null : seal.sealIds());
     Set<Integer> otherGroups = standbysByGroup.tailMap(ClusterConfig.CATALOG_GROUP, false).keySet();
-    Operation check = seal == null ? new CheckPromotion(0) : new CheckSeal(request.timeline() - 1);
-    return callGroups(otherGroups, check, request.timeout())
+    CheckSeal checkSeal = new CheckSeal(request.timeline() - 1);
+    return confirmInAllGroups(new CheckRecovered(), request.timeout())
+        .thenCompose(
+            _ -> callGroups(seal == null ? Set.of() : otherGroups, checkSeal, request.timeout()))
         .thenCompose(_ -> callNodes(() -> fence, Fenced.class, QUORUM, request.timeout()))
         .thenCompose(
             nodes -> callGroups(otherGroups, fence, request.timeout()).thenApply(_ -> nodes))

@@ -90,6 +90,9 @@ public sealed interface DecisionProtocol extends Message {
    */
   record Fence(int timeline, @Nullable List<Long> sealIds) implements Operation {}
 
+  /** Answered by {@link Confirmed} if the node has recovered, as its reply to a fence requires. */
+  record CheckRecovered() implements Operation {}
+
   /** Answered by {@link Confirmed} if the node holds the cut. */
   record CheckCut(long epoch) implements Operation {}
 

@@ -16,6 +16,9 @@ public interface CatalogHost {
   /** Returns the newest saved cut that this node and a peer are known to have persisted. */
   long getAnnouncedEpoch();
 
+  /** Returns whether this node has yet to compare its disk with its peers. */
+  boolean isRecovering();
+
   boolean holdsCut(long epoch);
 
   /** Returns the highest floor that keeps an intact cut. */

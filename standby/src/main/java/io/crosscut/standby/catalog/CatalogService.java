@@ -11,6 +11,7 @@ import io.crosscut.core.protocol.DecisionProtocol;
 import io.crosscut.core.protocol.DecisionProtocol.CancelSeal;
 import io.crosscut.core.protocol.DecisionProtocol.CheckCut;
 import io.crosscut.core.protocol.DecisionProtocol.CheckPromotion;
+import io.crosscut.core.protocol.DecisionProtocol.CheckRecovered;
 import io.crosscut.core.protocol.DecisionProtocol.CheckSeal;
 import io.crosscut.core.protocol.DecisionProtocol.Confirmed;
 import io.crosscut.core.protocol.DecisionProtocol.DecisionReply;
@@ -35,6 +36,10 @@ import java.util.stream.Stream;
  */
 public final class CatalogService {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final Unavailable RECOVERING =
+      new Unavailable(
+          "is recovering, and needs both peers if its disk is empty, old or damaged (if one is lost"
+              + " for good, use 'crosscut restore')");
 
   private final CatalogHost host;
   private final FenceController fenceController;
@@ -115,6 +120,7 @@ public final class CatalogService {
         fenceController.cancelSeal(requesterId);
         callback.accept(new Confirmed());
       }
+      case CheckRecovered _ -> callback.accept(host.isRecovering() ? RECOVERING : new Confirmed());
       case CheckCut(long epoch) ->
           callback.accept(
               host.holdsCut(epoch)

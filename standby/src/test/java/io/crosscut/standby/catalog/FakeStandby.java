@@ -15,6 +15,7 @@ final class FakeStandby implements CatalogHost {
 
   Topology topology = Topology.NONE;
   boolean sealRequested;
+  boolean recovering;
   boolean worthCompacting = true;
   Duration syncLatency = Duration.ofMillis(5);
   Retention retention = Retention.NONE;
@@ -69,6 +70,11 @@ final class FakeStandby implements CatalogHost {
   }
 
   @Override
+  public boolean isRecovering() {
+    return recovering;
+  }
+
+  @Override
   public boolean holdsCut(long epoch) {
     return epoch <= heldEpoch;
   }
@@ -109,7 +115,9 @@ final class FakeStandby implements CatalogHost {
     runAfterSync(
         () -> {
           timeline = Math.max(timeline, newTimeline);
-          callback.accept(watermark);
+          if (!recovering) {
+            callback.accept(watermark);
+          }
         });
   }
 

@@ -125,6 +125,25 @@ class PromotionTest {
   }
 
   @Test
+  void nothingIsFencedWhileOneOfTheLastTwoNodesIsRecovering() {
+    startCatalog(1);
+    catalog.standbys.get(NAMES.get(0)).process.kill();
+    FakeStandby damaged = catalog.standbys.get(NAMES.get(1));
+    damaged.recovering = true;
+
+    CompletableFuture<Promotion> promotion = startPromotion(catalog.startOperator(), 1, null);
+    simulation.runFor(TIMEOUT.multipliedBy(2));
+    assertThat(countStandbys(standby -> standby.getTimeline() == 1)).isEqualTo(3);
+    assertThatThrownBy(() -> promotion.getNow(null))
+        .hasMessageContaining(NAMES.get(1) + ": is recovering")
+        .hasMessageContaining("crosscut restore");
+
+    damaged.recovering = false;
+    assertThat(catalog.awaitResult(startPromotion(catalog.startOperator(), 1, null)).timeline())
+        .isEqualTo(2);
+  }
+
+  @Test
   void timelineCannotBeSkipped() {
     startCatalog(1);
     assertThatThrownBy(
