@@ -126,6 +126,11 @@ public final class MoveLinks {
     }
 
     @Override
+    public boolean isRepairPending(RepairRequest request) {
+      return connection.isPending(request);
+    }
+
+    @Override
     public boolean tryRequestRepair(RepairRequest request) {
       return connection.trySendRequest(request);
     }

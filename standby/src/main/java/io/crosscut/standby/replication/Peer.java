@@ -170,8 +170,13 @@ public final class Peer implements RepairSource {
   }
 
   @Override
+  public boolean isRepairPending(RepairRequest request) {
+    return repairConnections.stream().anyMatch(connection -> connection.isPending(request));
+  }
+
+  @Override
   public boolean tryRequestRepair(RepairRequest request) {
-    return repairConnections.stream().noneMatch(connection -> connection.isPending(request))
+    return !isRepairPending(request)
         && repairConnections
             .get(Math.floorMod(repairRotation++, REPAIR_CONNECTION_COUNT))
             .trySendRequest(request);

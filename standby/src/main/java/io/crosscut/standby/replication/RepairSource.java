@@ -8,6 +8,9 @@ import io.crosscut.core.protocol.ReplicationProtocol.RepairRequest;
 public interface RepairSource {
   String getName();
 
+  /** Returns whether an open connection owes a reply for the stripe of {@code request}. */
+  boolean isRepairPending(RepairRequest request);
+
   /** Returns false if the node is unreachable, or still owes a reply for the same stripe. */
   boolean tryRequestRepair(RepairRequest request);
 }

@@ -1,5 +1,6 @@
 package io.crosscut.standby.replication;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -79,6 +80,7 @@ public final class Repairer {
     final int index;
     int peerRotation;
     @Nullable RepairSource requestedFrom;
+    @Nullable RepairRequest request;
     long requestedAtNanos;
     boolean storing;
 
@@ -259,12 +261,14 @@ public final class Repairer {
     Inventory inventory = writer.getHoldings().getSequence(sequence).inventory();
     // A node that is full and behind the floor can free space only after it has a newer base.
     boolean hasSpace = sequence.isBase() ? !budget.isExhausted() : !budget.isFull();
+    RepairRequest request =
+        new RepairRequest(sequence, inventory, repair.overdueThroughEpoch, stripe.index);
     if (hasSpace
         && hasRequestCapacity(repair)
         && inventory.getCompleteThrough() < repair.overdueThroughEpoch
-        && peer.tryRequestRepair(
-            new RepairRequest(sequence, inventory, repair.overdueThroughEpoch, stripe.index))) {
+        && peer.tryRequestRepair(request)) {
       stripe.requestedFrom = peer;
+      stripe.request = request;
       stripe.requestedAtNanos = clock.getMonotonicNanos();
     }
   }
@@ -283,8 +287,10 @@ public final class Repairer {
         .count();
   }
 
+  /** A request is lost with its connection, as the first one to a peer that has rebooted is. */
   private boolean isAwaitingReply(Stripe stripe) {
     return stripe.requestedFrom != null
+        && stripe.requestedFrom.isRepairPending(requireNonNull(stripe.request))
         && clock.getMonotonicNanos() - stripe.requestedAtNanos < REPLY_TIMEOUT_NANOS;
   }
 }
