@@ -103,3 +103,61 @@ The other changes follow an API or add assertions. The latency checks of P5 did 
 
 That reader changed one check after a failure. In a rehearsal with a hold, `epoch_sequence_broken` reported the expired epochs between the held cut and the oldest
 cut. It now starts at the oldest cut; `cut_vanished` already judges the epochs below. A new test has both cases, and another reader accepted the change.
+
+## After the fixes for wrong answers
+
+A model that had written none of them read every change since cffb1d6 to an existing test, checker, workload or mutant. No existing workload
+changed, and no test file was deleted. [fault-tests.md](fault-tests.md) lists the new tests.
+
+### Weaker, and restored
+
+| Change | What it let pass | Now |
+|---|---|---|
+| `LogImage` skipped invalid bytes before a later segment | A hole that the product itself left counted as durable | Such a hole fails the run unless a bit of that disk was flipped |
+| `TokenChecker` ran every 200 ms | A wrong confirmation by a cut that no check met | Missing writes are checked on every confirmed reading again |
+| `TrimmerTest`, `SegmentReuseTest` and `RecordLogTest` counted only segments | Any stray file in a log's directory | They exempt only `synced` |
+| `TightDiskScenarioTest`: the outage case got 6.6 MB instead of 6 MB after a failure | Later compaction | 6 MB again. It passes, and fails without either of two fixes |
+
+### Accepted
+
+| Change | Verdict |
+|---|---|
+| `TightDiskScenarioTest`: 5 MB instead of 3.4 MB for the reserve | The test was wrong: 3.4 MB is below the documented three times the live data, and still fails. At 5 MB it fails without its fix |
+| `SlowStandbyScenarioTest` allows a window of 1.5 s, not 1 s | **It records a miss of P4.** The windows are 1.13 and 1.16 s. The test proves bounded queues, not freshness; `slow-standbys.toml` keeps 1 s, and [misses it](slow-receivers.md) |
+| `RecordLogTest`, `StrandedWritesTest` and `CutRulesTest` used damage for a tear or an old disk | Stricter. The old inputs are now damage, which `LogDamageTest` and a new assertion of `StrandedWritesTest` require |
+| `RestoreTest` waits for a readable watermark, not for a dry run | As strict: a dry run now succeeds before the node has caught up |
+| `CutSelectorTest`, `ConfigFilesTest`, `CausalContextTest`, `SnapshotTest`, `ObjectStoreTest` | They follow the product. Each input that left one case has its new result asserted: a refusal, a duration, or only whole blocks of an upload |
+| `StatusBuilderTest` expects the greater age | Stricter, with the same tolerance |
+| `TokenRulesTest` and `AuditTest` confirm tokens of a stale or final cut | They follow the product: proofs replace freshness. `WaitTest` and `TokenChecker` cover the rollback that the old rule was for |
+| `LifeCycleTest` also deletes `placed-epoch` to cause a break | The old fault is no break any more. `SourceHostTest` and the seeded runs require that |
+| `SimulatedOperator` treats a lease below the floor as a hold | As strict: the cut must stay restorable, and a floor that had passed it cannot be required to stop |
+| `PromiseChecker` allows a lower retention | Only after the operator's command. An edited file allows nothing |
+| `ForgedTokenTest` sends its old cases past the verification | As strict: that is a service of 1.0.0, and the assertions are unchanged |
+| `SavedCuts` and `ExpectedSource` | Stricter: a lost journal no longer excuses a break or a cut that is not closed |
+| `ModelService` may refuse an honest token | A new excuse, limited to forged epochs and those of a service that [lost its key](epoch-authentication.md) |
+| `RestoreCheck` exempts cuts that are reported as lost | Each must need a destroyed frame, and be absent from a whole group. Reports are judged only at the end of a run, and get 1 s to settle |
+| The edited mutants | Each has the same effect on the moved code |
+
+### Restrictions of the seeded faults
+
+Three restrictions were lifted for an experiment, with a few selected fault types.
+
+| Restriction | Without it |
+|---|---|
+| No coordinator disk is lost beside an unrefused copy | 500 seeds passed. It stays, because the [limit](one-writer.md#what-remains) is real |
+| No copy starts after a lost or damaged journal | 450 seeds passed |
+| An image takes writes only once it is refused | 419 of 420 passed. In the other, the source was down, and the image wrote and stopped. The returning source flagged those cuts, but only after they were saved |
+| One suspended catalog node in a run; one bit in a segment | Not tried. Both hide documented limits |
+| A source is rolled back only if its old state lacks an announced marker | Not tried. `WaitTest` and one scenario cover the other rollbacks |
+| No further loss in a group after damage to a file; no promotion after every copy of a frame is destroyed | Not tried. The checker cannot judge them. The final check of each standby, and `DamageTest`, cover a part |
+
+### Changes by this reader
+
+They have had no second reader.
+
+- Seed 42 never converged. `ModelService` remembered that its last write was refused, and an idle source got no further write. The check now reads the seal, so it also covers idle sources.
+- `TokenChecker` allowed any exact token to be unproven. It now requires that a base can exist.
+- `SourceHostScenarioTest` drew its damaged offset from the simulation's generator, and failed after an unrelated change. It has its own generator.
+- `HostResolverTest` hung in its clean-up when it should have failed.
+
+`UnreadRepliesTest` timed out once on two cores at a load average near 100. It passed 62 further runs, 23 of them on two cores. The cause is unknown.
