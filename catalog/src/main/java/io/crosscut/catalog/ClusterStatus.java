@@ -6,6 +6,7 @@ import io.crosscut.core.config.Role;
 import io.crosscut.core.frame.IntervalSet;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.CatalogProtocol.StorageReport;
+import io.crosscut.core.protocol.LostCuts;
 import io.crosscut.core.protocol.Retention;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
 import io.crosscut.core.protocol.ShippingProtocol.RefusedCopy;
@@ -221,12 +222,13 @@ public record ClusterStatus(
     }
 
     /** Returns the status of the standby that has sent the detailed {@code report}. */
-    static NodeStatus ofStandby(StandbyConfig standby, NodeReport report, Duration epochInterval) {
+    static NodeStatus ofStandby(
+        StandbyConfig standby, NodeReport report, LostCuts lostCuts, Duration epochInterval) {
       StorageReport storage = report.storage();
       return new NodeStatus(
           standby.name(),
           Role.STANDBY,
-          formatState(report, epochInterval),
+          formatState(report, lostCuts, epochInterval),
           standby.getGroup(),
           storage.usedBytes(),
           storage.limitBytes(),
@@ -237,17 +239,20 @@ public record ClusterStatus(
       return state.name().toLowerCase(Locale.ROOT);
     }
 
-    /** Returns the state of the standby that has sent the detailed {@code report}. */
-    public static String formatState(NodeReport report, Duration epochInterval) {
+    /**
+     * Returns the state of the standby that has sent the detailed {@code report}. No peer can
+     * repair {@code lostCuts}, so lacking them is no lag.
+     */
+    public static String formatState(NodeReport report, LostCuts lostCuts, Duration epochInterval) {
       if (report.recovering()) {
         return "recovering";
       }
       if (report.storage().full()) {
         return "full";
       }
-      long lagEpochs =
-          Math.max(
-              0, report.watermark().epoch() - report.storage().missingCuts().findFirstPresent(0));
+      long missingEpoch =
+          report.storage().missingCuts().subtract(lostCuts.getEpochs()).findFirstPresent(0);
+      long lagEpochs = Math.max(0, report.watermark().epoch() - missingEpoch);
       return report.storage().catalogRecovering()
               || lagEpochs * epochInterval.toMillis() > StatusBuilder.OVERDUE_MARGIN_MS
           ? "repairing"

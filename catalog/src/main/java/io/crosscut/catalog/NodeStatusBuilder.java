@@ -8,6 +8,7 @@ import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.config.Role;
 import io.crosscut.core.protocol.CatalogProtocol.NodeReport;
 import io.crosscut.core.protocol.EpochProtocol.CoordinatorReport;
+import io.crosscut.core.protocol.LostCuts;
 import io.crosscut.core.protocol.ShippingProtocol.AgentState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,11 +22,16 @@ import java.util.function.BinaryOperator;
 final class NodeStatusBuilder {
   private final ClusterConfig config;
   private final Map<String, NodeReport> reportsByNode;
+  private final LostCuts lostCuts;
   private final Map<String, CoordinatorReport> coordinators = new HashMap<>();
 
   NodeStatusBuilder(ClusterConfig config, Map<String, NodeReport> reportsByNode) {
     this.config = config;
     this.reportsByNode = reportsByNode;
+    lostCuts =
+        reportsByNode.values().stream()
+            .map(report -> report.storage().lostCuts())
+            .reduce(LostCuts.NONE, LostCuts::unite);
     BinaryOperator<CoordinatorReport> selectNewest =
         BinaryOperator.maxBy(
             Comparator.comparingLong(CoordinatorReport::term)
@@ -92,6 +98,6 @@ final class NodeStatusBuilder {
             null,
             null,
             null)
-        : NodeStatus.ofStandby(standby, report, config.getEpochInterval());
+        : NodeStatus.ofStandby(standby, report, lostCuts, config.getEpochInterval());
   }
 }

@@ -60,6 +60,7 @@ class StatusBuilderTest {
     Long provenAgeMs = 2000L;
     int timeline = 1;
     boolean full;
+    IntervalSet missingCuts = IntervalSet.EMPTY;
     LostCuts lostCuts = LostCuts.NONE;
     AgentReport databaseAgent = SHIPPING;
     AgentReport queueAgent = SHIPPING;
@@ -75,7 +76,7 @@ class StatusBuilderTest {
               1,
               1,
               new Retention(1, 4, List.of(2L), List.of()),
-              IntervalSet.EMPTY,
+              missingCuts,
               0,
               1,
               full,
@@ -254,6 +255,22 @@ class StatusBuilderTest {
     assertThat(status.restorable().heldEpochs()).isEmpty();
     assertThat(status.restorable().lost())
         .containsExactly(new LostRange("db-0", 2, 2), new LostRange("db-0", 9, 10));
+  }
+
+  @Test
+  void standbyThatLacksOnlyLostCutsIsNotRepairing() {
+    addReports(1, report -> report.missingCuts = IntervalSet.ofRange(4, 5));
+    addReports(
+        2,
+        report -> {
+          report.missingCuts = IntervalSet.ofRange(4, 4);
+          report.lostCuts = new LostCuts(Map.of("db-0", report.missingCuts));
+        });
+
+    assertThat(buildStatus().nodes())
+        .filteredOn(node -> node.role() == Role.STANDBY)
+        .extracting(NodeStatus::state)
+        .containsExactly("repairing", NodeStatus.UP, NodeStatus.UP);
   }
 
   private static DefineSources defineSources(int queueGroup) {

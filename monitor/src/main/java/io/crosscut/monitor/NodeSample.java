@@ -25,7 +25,7 @@ record NodeSample(String state, Consumer<Meters> roleMetrics) {
   static NodeSample ofStandby(NodeReport report, Duration epochInterval) {
     StorageReport storage = report.storage();
     return new NodeSample(
-        NodeStatus.formatState(report, epochInterval),
+        NodeStatus.formatState(report, storage.lostCuts(), epochInterval),
         meters -> {
           meters.addGauge("crosscut_standby_used_bytes", "Stored backup data", storage.usedBytes());
           meters.addGauge(
