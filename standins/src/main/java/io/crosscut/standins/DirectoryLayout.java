@@ -33,8 +33,12 @@ record DirectoryLayout(String service, List<String> streams, boolean isRestored)
    */
   static DirectoryLayout update(Disk disk, StandinConfig standin) throws IOException {
     Path directory = standin.dataDirectory();
+    // A damaged file may have been a restored directory's. The empty service forces the rewrite.
+    DirectoryLayout replacement = new DirectoryLayout("", standin.streams(), true);
     DirectoryLayout stored =
-        read(disk, directory).orElse(new DirectoryLayout(standin.service(), List.of(), false));
+        AtomicFiles.readValueOrReplacement(
+                disk, directory.resolve(FILE_NAME), FORMAT, DirectoryLayout.class, replacement)
+            .orElse(new DirectoryLayout(standin.service(), List.of(), false));
     if (Collections.indexOfSubList(standin.streams(), stored.streams()) != 0) {
       throw new UsageException(
           "data_directory "

@@ -32,7 +32,8 @@ public final class RoutingGuard {
       throws IOException {
     Path file = standin.dataDirectory().resolve(FILE_NAME);
     Map<String, Integer> storedCounts =
-        AtomicFiles.readValue(disk, file, FORMAT, StoredRouting.class)
+        AtomicFiles.readValueOrReplacement(
+                disk, file, FORMAT, StoredRouting.class, new StoredRouting(Map.of()))
             .map(StoredRouting::hashedCountsByPrefix)
             .orElse(Map.of());
     checkCounts(storedCounts, directory);

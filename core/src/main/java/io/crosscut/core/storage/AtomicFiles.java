@@ -63,6 +63,20 @@ public final class AtomicFiles {
     return readValue(disk, path, format, type, MAX_CORRECTED_BYTES);
   }
 
+  /**
+   * Acts like {@link #readValue}, but returns {@code replacement} and logs a warning if the file
+   * has other damage. The caller must then write the file again.
+   */
+  public static <T> Optional<T> readValueOrReplacement(
+      Disk disk, Path path, FileFormat format, Class<T> type, T replacement) throws IOException {
+    try {
+      return readValue(disk, path, format, type);
+    } catch (CorruptDataException e) {
+      LOGGER.warn("{}; it is rebuilt, but check the disk", e.getMessage());
+      return Optional.of(replacement);
+    }
+  }
+
   /** Acts like {@link #readValue} without correcting, for a value that peers can supply. */
   public static <T> Optional<T> readUndamagedValue(
       Disk disk, Path path, FileFormat format, Class<T> type) throws IOException {

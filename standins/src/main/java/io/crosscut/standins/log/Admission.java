@@ -16,8 +16,10 @@ record Admission(int streamCount, long epoch) {
   private static final String FILE_NAME = "admission";
 
   static Admission read(Disk disk, Path dataDirectory) throws IOException {
-    return AtomicFiles.readValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, Admission.class)
-        .orElse(new Admission(0, 0));
+    Admission none = new Admission(0, 0);
+    return AtomicFiles.readValueOrReplacement(
+            disk, dataDirectory.resolve(FILE_NAME), FORMAT, Admission.class, none)
+        .orElse(none);
   }
 
   void write(Disk disk, Path dataDirectory) throws IOException {

@@ -92,7 +92,6 @@ public final class CommitLog implements Closeable {
     segmentBytes =
         Math.clamp(standin.getBacklogLimitBytes() / MIN_SEGMENTS_PER_BACKLOG, 1, MAX_SEGMENT_BYTES);
     admission = Admission.read(disk, dataDirectory);
-    history = LogHistory.read(disk, dataDirectory).orElse(LogHistory.EMPTY);
     lastTimestamp = checkpoint.timestamp();
     log =
         recoverLog(
@@ -102,6 +101,7 @@ public final class CommitLog implements Closeable {
             checkpoint,
             record -> lastTimestamp = record.timestamp());
     try (LogReader reader = new LogReader(disk, getLogDirectory(dataDirectory))) {
+      history = recoverHistory(checkpoint);
       log.reuseSegments();
       control = openControlBlock(config, name, controlBlocks, reader);
       seal = new Seal(disk, dataDirectory, control);
@@ -122,7 +122,7 @@ public final class CommitLog implements Closeable {
    */
   public static void adoptRestoredDirectory(Disk disk, Path dataDirectory, int streamCount)
       throws IOException {
-    if (LogHistory.read(disk, dataDirectory).isEmpty()) {
+    if (!LogHistory.exists(disk, dataDirectory)) {
       new Admission(streamCount, 0).write(disk, dataDirectory);
       LogHistory.RESTORED.write(disk, dataDirectory);
     }
@@ -143,7 +143,7 @@ public final class CommitLog implements Closeable {
       LogRecord.Visitor visitor)
       throws IOException {
     long trimPosition =
-        LogHistory.read(disk, dataDirectory).orElse(LogHistory.EMPTY).trimPosition();
+        LogHistory.readIfIntact(disk, dataDirectory).orElse(LogHistory.EMPTY).trimPosition();
     if (checkpoint.position() < trimPosition) {
       throw new CorruptDataException(
           "the state store in "
@@ -335,6 +335,35 @@ public final class CommitLog implements Closeable {
   }
 
   /**
+   * Replaces a lost history with one new run that precedes position 0. No earlier marker matches
+   * it, and the agent seeds from a snapshot instead of the log, which may have been trimmed.
+   */
+  private LogHistory recoverHistory(Checkpoint checkpoint) throws IOException {
+    Optional<LogHistory> stored = LogHistory.readIfIntact(disk, dataDirectory);
+    if (stored.isPresent()
+        || (log.getEndPosition() == 0 && !LogHistory.exists(disk, dataDirectory))) {
+      return stored.orElse(LogHistory.EMPTY);
+    }
+    LOGGER.error(
+        "the file 'history' in {} is damaged or absent, so the backup cannot verify the log; {}"
+            + " serves, and its backup resumes after 'crosscut reseed'",
+        dataDirectory,
+        name);
+    return new LogHistory(
+        List.of(new LogHistory.Run(-1, createRunId(0, 0))), checkpoint.position());
+  }
+
+  private long createRunId(long lastRunId, long blockRunId) {
+    UUID bootId = clock.getBootId();
+    return LongStream.of(
+            bootId.getMostSignificantBits(),
+            bootId.getLeastSignificantBits(),
+            clock.getMonotonicNanos(),
+            lastRunId)
+        .reduce(blockRunId, Hashes::extendChain);
+  }
+
+  /**
    * Returns this boot's block. Replaces one that a run with another control directory has left
    * outdated, and keeps one that proves a loss.
    */
@@ -363,14 +392,7 @@ public final class CommitLog implements Closeable {
 
   /** Publishes the recovered log under a new run id. */
   private Checkpoint startRun(ClusterConfig config, String name) throws IOException {
-    UUID bootId = clock.getBootId();
-    long runId =
-        LongStream.of(
-                bootId.getMostSignificantBits(),
-                bootId.getLeastSignificantBits(),
-                clock.getMonotonicNanos(),
-                history.getLastRunId())
-            .reduce(control.load(Field.RUN_ID), Hashes::extendChain);
+    long runId = createRunId(history.getLastRunId(), control.load(Field.RUN_ID));
     boolean continuesBlock =
         control.load(Field.READY) != 0 && LogHistory.isLastRunOf(disk, dataDirectory, control);
     if (continuesBlock) {

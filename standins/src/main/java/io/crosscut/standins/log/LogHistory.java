@@ -1,5 +1,6 @@
 package io.crosscut.standins.log;
 
+import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.source.SourceRun;
 import io.crosscut.core.storage.AtomicFiles;
@@ -38,6 +39,19 @@ public record LogHistory(List<Run> runs, long trimPosition) {
     return AtomicFiles.readValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, LogHistory.class);
   }
 
+  /** Acts like {@link #read}, but is also empty if the file is damaged. */
+  static Optional<LogHistory> readIfIntact(Disk disk, Path dataDirectory) throws IOException {
+    try {
+      return read(disk, dataDirectory);
+    } catch (CorruptDataException _) {
+      return Optional.empty();
+    }
+  }
+
+  static boolean exists(Disk disk, Path dataDirectory) throws IOException {
+    return disk.exists(dataDirectory.resolve(FILE_NAME));
+  }
+
   void write(Disk disk, Path dataDirectory) throws IOException {
     AtomicFiles.writeValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, this);
   }
@@ -63,7 +77,7 @@ public record LogHistory(List<Run> runs, long trimPosition) {
     while (true) {
       long runId = control.load(Field.RUN_ID);
       long startingRunId = control.load(Field.STARTING_RUN_ID);
-      long lastRunId = read(disk, dataDirectory).orElse(EMPTY).getLastRunId();
+      long lastRunId = readIfIntact(disk, dataDirectory).orElse(EMPTY).getLastRunId();
       if (lastRunId != 0 && (lastRunId == runId || lastRunId == startingRunId)) {
         return true;
       }
