@@ -36,6 +36,12 @@ three know within moments.
 A wrong guess was to report only the cuts that two consecutive readings lack. Cuts that had been saved on top of the damage just before it
 was found then looked intact for 250 ms. A node now reports the whole range if any of it has lasted.
 
+Seed 609265 showed that "all three" was too strict. One standby had returned with an old disk and lacked deltas that its peers had
+compacted into the damaged base. It could never have "the deltas", so it never asked for a base, and no cut was saved again. A node now
+also reports a state that has stayed below the floor for 3 s, and the agent reseeds when two nodes lack a base and the third reports either.
+Two nodes alone do not suffice, because the third may be sending them an intact base. Nor do three nodes below the floor: that is
+possible without damage in a group that a source has just moved to.
+
 ## What remains
 
 A hold on a lost cut has no base, so the standbys keep the log from there on, which one seed found. Deleting it automatically was rejected:

@@ -9,10 +9,12 @@ import io.crosscut.core.config.NodeConfig.StandbyConfig;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.SessionProtocol.Hello;
 import io.crosscut.core.protocol.ShippingProtocol.Acknowledgement;
+import io.crosscut.core.protocol.ShippingProtocol.BaseState;
 import io.crosscut.core.topology.Placement;
 import io.crosscut.core.topology.Placement.Assignment;
 import io.crosscut.core.topology.SourceHistory;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -122,12 +124,15 @@ final class ReplicaGroups {
                     >= QUORUM);
   }
 
-  /** Returns whether all nodes of the current group set {@link Acknowledgement#needsNewBase}. */
+  /**
+   * Returns whether two nodes of the current group lack a base, and the third has none for them.
+   */
   boolean isBaseLost() {
-    return getCurrentGroup().listAcknowledgements().stream()
-            .filter(Acknowledgement::needsNewBase)
-            .count()
-        == ClusterConfig.GROUP_SIZE;
+    List<BaseState> states =
+        getCurrentGroup().listAcknowledgements().stream().map(Acknowledgement::baseState).toList();
+    return states.size() == ClusterConfig.GROUP_SIZE
+        && !states.contains(BaseState.USABLE)
+        && Collections.frequency(states, BaseState.MISSING) >= QUORUM;
   }
 
   boolean isConfigured(int group) {

@@ -199,7 +199,7 @@ final class AgentService {
                   ? 0
                   : budget.getWindowBytes(),
               stored && budget.needsReseed(source),
-              losses.needsNewBase(sequence),
+              losses.getBaseState(sequence),
               sealRequestId,
               !gate.isOpen()));
     }

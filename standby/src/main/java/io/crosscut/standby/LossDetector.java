@@ -10,6 +10,7 @@ import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.LostCuts;
 import io.crosscut.core.protocol.ReplicationProtocol.MissingCuts;
+import io.crosscut.core.protocol.ShippingProtocol.BaseState;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.standby.store.Holdings;
 import io.crosscut.standby.store.SequenceSnapshot;
@@ -34,12 +35,15 @@ final class LossDetector {
   /** Long enough for nodes to complete a base from each other's frames. */
   private static final int INTERVALS_BEFORE_RESEED = 12;
 
+  /** The node's state of a generation has ended at {@code heldEpoch} for so many intervals. */
+  private record Stall(BaseState state, long heldEpoch, int intervalCount) {}
+
   private final String nodeName;
   private final StoreWriter writer;
   private final RecoveryGate gate;
   private final Consumer<MissingCuts> sender;
   private final RecentReports<MissingCuts> reports;
-  private Map<SequenceId, Integer> baselessIntervalCounts = Map.of();
+  private Map<SequenceId, Stall> stalls = Map.of();
   private Map<Integer, List<LostCuts>> reportsByGroup = Map.of();
   private LostCuts lostCuts = LostCuts.NONE;
   private @Nullable LostCuts previousCuts;
@@ -101,12 +105,12 @@ final class LossDetector {
     return intact.isEmpty() ? Long.MAX_VALUE : intact.getLast();
   }
 
-  /**
-   * Returns whether this node has the deltas of {@code generation}, but no intact state that they
-   * continue. The agent itself notices a missing delta, and sends it again if it can.
-   */
-  boolean needsNewBase(SequenceId generation) {
-    return baselessIntervalCounts.getOrDefault(generation, 0) >= INTERVALS_BEFORE_RESEED;
+  /** The agent itself notices a delta that two nodes lack, and sends it again if it can. */
+  BaseState getBaseState(SequenceId generation) {
+    Stall stall = stalls.get(generation);
+    return stall != null && stall.intervalCount() >= INTERVALS_BEFORE_RESEED
+        ? stall.state()
+        : BaseState.USABLE;
   }
 
   private void runInterval() {
@@ -118,7 +122,7 @@ final class LossDetector {
             .topologyVersion()
             .isNewerThan(holdings.getTopology().getVersion())) {
       sendReport(holdings);
-      countBaselessIntervals(holdings);
+      updateStalls(holdings);
     }
     if (holdings.view().getGroup() == ClusterConfig.CATALOG_GROUP) {
       combineReports();
@@ -180,22 +184,41 @@ final class LossDetector {
     return nodes.stream().reduce(LostCuts::intersect).orElseThrow();
   }
 
-  private void countBaselessIntervals(Holdings holdings) {
-    Map<SequenceId, Integer> counts = new HashMap<>();
+  private void updateStalls(Holdings holdings) {
+    Map<SequenceId, Stall> updated = new HashMap<>();
     for (SourceHistory source : holdings.view().listAssignedSources()) {
       SequenceId generation = source.getCurrentSequence();
-      SequenceSnapshot content = holdings.getSequence(generation);
-      boolean hadBase =
-          holdings.getWatermark().epoch() >= generation.generation()
-              || !content.corruptEpochs().isEmpty();
-      // A broken chain is a divergence, which only an operator may accept.
-      if (hadBase
-          && content.brokenEpochs().isEmpty()
-          && Math.max(holdings.getHeldEpochs(source).getLast(), generation.generation() - 1)
-              < holdings.getCompleteThrough(generation)) {
-        counts.put(generation, baselessIntervalCounts.getOrDefault(generation, 0) + 1);
+      long heldEpoch =
+          Math.max(holdings.getHeldEpochs(source).getLast(), generation.generation() - 1);
+      BaseState state = computeBaseState(holdings, generation, heldEpoch);
+      if (state != BaseState.USABLE) {
+        Stall previous = stalls.get(generation);
+        boolean unchanged =
+            previous != null && previous.state() == state && previous.heldEpoch() == heldEpoch;
+        updated.put(
+            generation,
+            new Stall(
+                state, heldEpoch, unchanged ? requireNonNull(previous).intervalCount() + 1 : 1));
       }
     }
-    baselessIntervalCounts = counts;
+    stalls = updated;
+  }
+
+  private static BaseState computeBaseState(
+      Holdings holdings, SequenceId generation, long heldEpoch) {
+    SequenceSnapshot content = holdings.getSequence(generation);
+    boolean hadBase =
+        holdings.getWatermark().epoch() >= generation.generation()
+            || !content.corruptEpochs().isEmpty();
+    // A broken chain is a divergence, which only an operator may accept.
+    if (!hadBase || !content.brokenEpochs().isEmpty()) {
+      return BaseState.USABLE;
+    }
+    if (heldEpoch < holdings.getCompleteThrough(generation)) {
+      return BaseState.MISSING;
+    }
+    return heldEpoch < holdings.getRetention().floorEpoch()
+        ? BaseState.BELOW_FLOOR
+        : BaseState.USABLE;
   }
 }

@@ -76,6 +76,16 @@ public sealed interface ShippingProtocol extends Message {
     }
   }
 
+  /** Whether a standby has been unable to advance its state of a source for several seconds. */
+  enum BaseState {
+    /** The node has a state that later deltas can continue. */
+    USABLE,
+    /** Its state ends below the floor, and the next delta is absent, so it needs a peer's base. */
+    BELOW_FLOOR,
+    /** It has the deltas, but no intact state that they continue. */
+    MISSING
+  }
+
   /**
    * From a standby to an agent that sends reports or has subscribed to a base, periodically.
    *
@@ -92,7 +102,6 @@ public sealed interface ShippingProtocol extends Message {
    * @param windowBytes what the agent may have in flight without filling the reserve for compaction
    * @param requestsReseed the node is full of data that completes no cut, and that a new generation
    *     would let it delete
-   * @param needsNewBase the node has the deltas, but no intact state that they continue
    * @param sealRequestId identifies the node's request to seal the source; 0 if there is none
    * @param recovering the node has not caught up with its peers, so it may lack a watermark or a
    *     fence
@@ -109,7 +118,7 @@ public sealed interface ShippingProtocol extends Message {
       boolean requestsDirectFrames,
       long windowBytes,
       boolean requestsReseed,
-      boolean needsNewBase,
+      BaseState baseState,
       long sealRequestId,
       boolean recovering)
       implements ShippingProtocol {}

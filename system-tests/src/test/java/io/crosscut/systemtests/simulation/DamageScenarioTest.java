@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -124,9 +125,37 @@ final class DamageScenarioTest extends Scenario {
     Runnable release = operator.getOperator().leaseCut(system.checker.getAnnouncedEpoch());
     simulation.runFor(FAULT_DURATION);
     destroyFrame(1, frame -> frame.sequence().isBase());
+
+    awaitReseedAfterLoss(release);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reseedsWhenABaseIsDamagedAndTheThirdStandbyLacksExpiredDeltas(boolean wiped) {
+    startSystem(ClusterLayout.ONE_GROUP);
+    system.getNode("standby-2").getProcess().kill();
+    simulation.runFor(FAULT_DURATION);
+    Runnable release = operator.getOperator().leaseCut(system.checker.getAnnouncedEpoch());
+    simulation.runFor(FAULT_DURATION);
+    assertThat(
+            system.lostCopies.tryDestroyFrame(
+                List.of("standby-0", "standby-1"),
+                frame -> frame.sequence().isBase() && frame.sequence().source().equals("source-0")))
+        .isTrue();
+    if (wiped) {
+      simulation.getHost("standby-2").wipeDisk();
+      system.checker.recordDiskLoss("standby-2");
+    }
+    system.getNode("standby-2").startIfStopped();
+    operator.getOperator().verifyStandbys();
+
+    awaitReseedAfterLoss(release);
+  }
+
+  private void awaitReseedAfterLoss(Runnable releaseLease) {
     system.runUntil(
         "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
-    release.run();
+    releaseLease.run();
 
     system.runUntil(
         "the source is reseeded", () -> getHistory(getSource(0)).generations().size() > 1, TIMEOUT);
