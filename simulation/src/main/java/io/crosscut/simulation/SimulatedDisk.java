@@ -70,7 +70,7 @@ public final class SimulatedDisk {
   private Runnable syncListener = () -> {};
   private int operationsBeforeFault;
   private int syncsBeforeFailure = -1;
-  private boolean hasFlippedBit;
+  private boolean mayHaveInvalidBytes;
   private @Nullable Runnable scheduledFault;
 
   SimulatedDisk(RandomGenerator random) {
@@ -110,12 +110,12 @@ public final class SimulatedDisk {
   /** Damages one byte of a synced file. */
   public void flipDurableBit(Path file, long offset) {
     ((FileNode) requireNonNull(new DurableView(() -> root).findNode(file))).flipBit(offset);
-    hasFlippedBit = true;
+    mayHaveInvalidBytes = true;
   }
 
-  /** Returns whether {@link #flipDurableBit} was ever called. */
-  public boolean hasFlippedBit() {
-    return hasFlippedBit;
+  /** Returns whether a bit was ever flipped, or a write may have been torn. */
+  public boolean mayHaveInvalidBytes() {
+    return mayHaveInvalidBytes;
   }
 
   /** Runs {@code listener} inside each sync. */
@@ -172,6 +172,7 @@ public final class SimulatedDisk {
   }
 
   void losePower() {
+    mayHaveInvalidBytes = true;
     if (random.nextBoolean()) {
       unsyncedNameChanges.stream()
           .filter(_ -> random.nextBoolean())
@@ -207,6 +208,7 @@ public final class SimulatedDisk {
     syncCount++;
     syncListener.run();
     if (mayFail && syncsBeforeFailure >= 0 && syncsBeforeFailure-- == 0) {
+      mayHaveInvalidBytes = true;
       file.failSync(random);
       throw new IOException(SYNC_FAILURE_MESSAGE);
     }

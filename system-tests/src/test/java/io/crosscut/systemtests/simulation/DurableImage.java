@@ -116,12 +116,12 @@ final class DurableImage implements LogImage.Listener {
     }
     scannedSyncCount = disk.getSyncCount();
     List<String> baseNames = durableView.listNames(basesDirectory);
-    boolean lostDeltas = deltas.scanLog(disk.hasFlippedBit());
+    boolean lostDeltas = deltas.scanLog(disk.mayHaveInvalidBytes());
     if (bases.keySet().retainAll(baseNames) || lostDeltas) {
       heldCuts = null;
     }
     for (String name : baseNames) {
-      bases.computeIfAbsent(name, BaseImage::new).log.scanLog(disk.hasFlippedBit());
+      bases.computeIfAbsent(name, BaseImage::new).log.scanLog(disk.mayHaveInvalidBytes());
     }
   }
 

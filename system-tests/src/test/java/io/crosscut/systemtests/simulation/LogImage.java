@@ -138,7 +138,8 @@ final class LogImage {
 
   /**
    * Reads what was synced or deleted since the last call, and returns whether deltas were lost.
-   * Invalid bytes before a later segment fail the run unless {@code mayHaveDamage}.
+   * Invalid bytes before a later segment fail the run unless {@code mayHaveDamage}. A torn write
+   * counts, because recovery takes one that lacks only a single set bit for damage.
    */
   boolean scanLog(boolean mayHaveDamage) throws IOException {
     // After damage, a node replaces its last segment if that is empty.
