@@ -88,9 +88,12 @@ simulation. **Not repeated** means that it read the test, and that only the auth
 - A loss window under 1 s beside a slow standby. The [bound is 1.5 s](test-changes.md#accepted).
 - The age while DNS is slow, and the memory of a replay of many trims. Both are tested only through their mechanism.
 
-## Found by reading, and not fixed
+## Found by the review
 
-- After a power loss, one flipped bit passes for a torn tail if its entry is beyond `synced` and has a sector of zeros. Telling them apart needs a longer checksum.
-- A stand-in's `history` lists every run that wrote. After an estimated 120 restarts it exceeds 4 KiB, and one damaged byte is no longer corrected.
+| Fault | State |
+|---|---|
+| After a power loss, a flipped bit passed for a torn tail if its entry had a sector of zeros | Fixed; `LogDamageTest` failed before |
+| A stand-in's `history` outgrows the 4 KiB within which a byte is corrected | The stand-in now starts without it; `DamagedMetadataTest`, not repeated |
+| A returning source lets cuts be saved before its report of a clone's writes is committed | **Open.** A promotion in that interval takes an unflagged cut. Standbys could pause their confirmations, as they do for an old disk, but the clone must not be able to stop the backup |
 
 Two certificate tests depend on speed: they must connect within the 8 or 15 s for which their certificate is valid. Both passed on two cores at a load average near 100.

@@ -37,7 +37,8 @@ An entry that is one bit from its fingerprint and checksum was written completel
   would stop a stand-in after a plain power loss. The rest of the entry proves its content, so recovery rewrites the field,
   which is right for either cause.
 - A bit of the body is located by a 32-bit CRC. One in 4,000 bodies of 128 KiB with wider errors would match a wrong bit, so the body
-  is reported and never corrected. A sector of zeros rules the verdict out, which leaves that chance to torn entries of reused segments.
+  is reported and never corrected. A torn entry has the same chance to be reported as damage.
+  Any sector of zeros first ruled the verdict out, which hid every flipped bit of an entry that has one. Now only a bit inside such a sector counts as torn.
 
 **What remains.** After a power loss, wider damage or truncation beyond the last position that reached the disk looks like a torn write. That
 is up to 128 commits on a standby, which syncs the file in the background, and the kernel's writeback delay of about 30 s elsewhere. Such a

@@ -113,7 +113,7 @@ changed, and no test file was deleted. [fault-tests.md](fault-tests.md) lists th
 
 | Change | What it let pass | Now |
 |---|---|---|
-| `LogImage` skipped invalid bytes before a later segment | A hole that the product itself left counted as durable | Such a hole fails the run unless a bit of that disk was flipped |
+| `LogImage` skipped invalid bytes before a later segment | A hole that the product itself left counted as durable | Such a hole fails the run unless that disk had a flipped bit, a power loss or a failed fsync |
 | `TokenChecker` ran every 200 ms | A wrong confirmation by a cut that no check met | Missing writes are checked on every confirmed reading again |
 | `TrimmerTest`, `SegmentReuseTest` and `RecordLogTest` counted only segments | Any stray file in a log's directory | They exempt only `synced` |
 | `TightDiskScenarioTest`: the outage case got 6.6 MB instead of 6 MB after a failure | Later compaction | 6 MB again. It passes, and fails without either of two fixes |
@@ -156,6 +156,9 @@ Three restrictions were lifted for an experiment, with a few selected fault type
 They have had no second reader.
 
 - Seed 42 never converged. `ModelService` remembered that its last write was refused, and an idle source got no further write. The check now reads the seal, so it also covers idle sources.
+- The check for holes first excused only flipped bits, and failed seeds 623092, 626912 and 639346. In each, recovery took a torn entry
+  for damage, because its unwritten bytes were zeros but for one bit. That is the safe verdict, so the check was wrong. It now also excuses
+  a disk that may have torn a write, and is therefore still weaker than at cffb1d6, where no entry after a hole counted.
 - `TokenChecker` allowed any exact token to be unproven. It now requires that a base can exist.
 - `SourceHostScenarioTest` drew its damaged offset from the simulation's generator, and failed after an unrelated change. It has its own generator.
 - `HostResolverTest` hung in its clean-up when it should have failed.

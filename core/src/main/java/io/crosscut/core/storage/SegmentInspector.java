@@ -83,16 +83,13 @@ final class SegmentInspector {
       return false;
     }
     Candidate stored = readCandidate(position, length);
-    if (hasZeroSector(position, stored.body())) {
-      return false;
-    }
     int syndrome = CrcSyndromes.INITIAL_SYNDROME;
     for (long bit = 0; bit < (long) length * Byte.SIZE; bit++) {
       syndrome = CrcSyndromes.computeNextSyndrome(syndrome);
       if (stored.fingerprint()
           == LogFormat.computeFingerprint(
               previousFingerprint, length, stored.bodyChecksum() ^ syndrome)) {
-        return true;
+        return !isInZeroSector(position, stored.body(), length - 1 - (int) (bit / Byte.SIZE));
       }
     }
     return false;
@@ -142,18 +139,15 @@ final class SegmentInspector {
     return fitsInFile(position, length) && readCandidate(position, length).isValid(position);
   }
 
-  private boolean hasZeroSector(long position, byte[] body) {
-    long bodyOffset =
-        LogFormat.getFileOffset(basePosition, position) + LogFormat.ENTRY_HEADER_BYTES;
-    byte[] zeros = new byte[SECTOR_BYTES];
-    for (int start = Math.floorMod(-bodyOffset, SECTOR_BYTES);
-        start + SECTOR_BYTES <= body.length;
-        start += SECTOR_BYTES) {
-      if (Arrays.equals(body, start, start + SECTOR_BYTES, zeros, 0, SECTOR_BYTES)) {
-        return true;
-      }
-    }
-    return false;
+  /** Such a sector may never have been written, although it differs by only one bit. */
+  private boolean isInZeroSector(long position, byte[] body, int index) {
+    long offset =
+        LogFormat.getFileOffset(basePosition, position) + LogFormat.ENTRY_HEADER_BYTES + index;
+    int start = index - Math.floorMod(offset, SECTOR_BYTES);
+    return start >= 0
+        && start + SECTOR_BYTES <= body.length
+        && Arrays.equals(
+            body, start, start + SECTOR_BYTES, new byte[SECTOR_BYTES], 0, SECTOR_BYTES);
   }
 
   private boolean fitsInFile(long position, int length) {

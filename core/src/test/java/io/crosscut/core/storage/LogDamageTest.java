@@ -72,6 +72,35 @@ class LogDamageTest {
   }
 
   @Test
+  void sectorOfZerosExcusesOnlyABitInsideIt() throws IOException {
+    int bodyOffset = content.length + LogFormat.ENTRY_HEADER_BYTES;
+    int setBitOffset = 1024;
+    byte[] body = new byte[2000];
+    body[0] = 7;
+    body[setBitOffset - bodyOffset] = 1;
+    try (RecordLog log = new RecordLog(disk, directory, SEGMENT_BYTES, 0, _ -> {})) {
+      log.append(body);
+      log.sync();
+    }
+    byte[] intact = Files.readAllBytes(segment);
+    Files.delete(directory.resolve("synced"));
+
+    for (int offset :
+        List.of(bodyOffset, setBitOffset - 1, setBitOffset + 512, bodyOffset + body.length - 1)) {
+      byte[] damaged = intact.clone();
+      damaged[offset] ^= 1;
+      Files.write(segment, damaged);
+      assertThatThrownBy(this::recoverBodies, "offset %d", offset)
+          .isInstanceOf(DamagedLogException.class);
+    }
+
+    // A power loss that omits this sector leaves the same bytes.
+    intact[setBitOffset] = 0;
+    Files.write(segment, intact);
+    assertThat(recoverBodies()).containsExactlyElementsOf(bodies);
+  }
+
+  @Test
   void reportsTruncationAndZerosAtEveryOffset() throws IOException {
     for (int size = 0; size < content.length; size++) {
       Files.write(segment, Arrays.copyOf(content, size));
