@@ -42,6 +42,9 @@ also reports a state that has stayed below the floor for 3 s, and the agent rese
 Two nodes alone do not suffice, because the third may be sending them an intact base. Nor do three nodes below the floor: that is
 possible without damage in a group that a source has just moved to.
 
+Catalog nodes first intersected the reports only on their own 250 ms timers. `DamageScenarioTest` then saw one node report a loss while the
+leader, which had the same reports, moved the floor past the last intact cut. A report of missing cuts is now combined on arrival.
+
 ## What remains
 
 A hold on a lost cut has no base, so the standbys keep the log from there on, which one seed found. Deleting it automatically was rejected:

@@ -65,8 +65,12 @@ final class LossDetector {
     platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::runInterval);
   }
 
+  /** A loss limits the floor at once, because another catalog node may already report it. */
   void acceptReport(String node, MissingCuts report) {
     reports.addReport(node, report);
+    if (!report.cuts().equals(LostCuts.NONE)) {
+      combineReports();
+    }
   }
 
   /**
