@@ -53,7 +53,7 @@ public record Promoter(
       throws IOException, InterruptedException {
     try (CatalogClient catalog = new CatalogClient(config);
         DecisionClient decisions = new DecisionClient(config)) {
-      boolean committed = checkPreconditions(catalog, decisions.readCatalog(), timeline);
+      boolean committed = checkPreconditions(catalog, readCatalog(decisions), timeline);
       try (PromotedDirectory directory = new PromotedDirectory(outputDirectory, config, timeline)) {
         if (!committed) {
           directory.applyNewestCut(catalog, decisions);
@@ -81,6 +81,18 @@ public record Promoter(
             Duration.ofNanos(System.nanoTime() - startedAtNanos).toMillis() / 1000.0,
             configFile);
       }
+    }
+  }
+
+  private static CatalogView readCatalog(DecisionClient decisions) throws IOException {
+    try {
+      return decisions.readCatalog();
+    } catch (CatalogUnavailableException e) {
+      throw new IOException(
+          e.getMessage()
+              + ". This command has fenced nothing; start the other standbys or, if they are lost,"
+              + " use 'crosscut restore'",
+          e);
     }
   }
 

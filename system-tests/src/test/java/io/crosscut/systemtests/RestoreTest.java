@@ -233,6 +233,9 @@ class RestoreTest {
       assertThat(result.path("newer_cuts_may_exist").asBoolean()).isTrue();
       assertThat(runCommand("status", "--max-age", "1h").exitCode()).isNotZero();
       assertThat(runCommand("status").errorOutput()).contains("'crosscut restore'");
+      assertThat(
+              runCommand("promote", "--output", outputDirectory.resolve("promoted")).errorOutput())
+          .contains("has fenced nothing", "'crosscut restore'");
     } finally {
       cluster.startNodes(standbys.subList(1, standbys.size()));
       awaitStandbys();
