@@ -40,6 +40,9 @@ final class SimulatedSystem {
               "io.crosscut.coordinator",
               "io.crosscut.core.epoch",
               "io.crosscut.core.net",
+              "io.crosscut.core.source",
+              "io.crosscut.core.storage",
+              "io.crosscut.core.writer",
               "io.crosscut.standby",
               "io.crosscut.standins.backlog",
               "io.crosscut.standins.log")
