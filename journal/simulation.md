@@ -283,3 +283,10 @@ was running. The guessed case was never observed, and that change was discarded.
 `RetransmissionScenarioTest` and a fixed run of seed 367312 both fail without the fixes. Both depend on timing: the scenario hit the bug with one of six delays, and a seed's schedule changes with the code.
 
 On 5ce24c9 all 100,000 passed: 9.5 billion events and 8.6 million cuts. The fixes were made for this range.
+
+## A verification before the end of a write
+
+Seed 612490 was a test error. A simulated task writes at once and then waits out its syncs, so on a slow disk the checker saw a base, and a
+fault damaged it, a second before the standby's event loop listed it. The final `verify` fell into that second: it had no base to read, and
+correctly reported cuts 54 to 65 as missing. The run now waits for the standbys' pending tasks before it verifies. No limit or check changed.
+On the same schedule the verification finds the damage, and the node repairs it.

@@ -8,6 +8,8 @@ import io.crosscut.core.platform.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -30,6 +32,7 @@ public final class SimulatedProcess {
   private final String name;
   private final Platform platform;
   private final Queue<Runnable> suspendedTasks = new ArrayDeque<>();
+  private final List<SimulatedWorker> workers = new ArrayList<>();
   private boolean running = true;
   private boolean paused;
   private @Nullable Throwable failure;
@@ -66,6 +69,14 @@ public final class SimulatedProcess {
 
   public boolean isPaused() {
     return running && paused;
+  }
+
+  /**
+   * Returns whether a worker task that started at or before {@code nanos} still awaits its
+   * callback. Its writes are already durable, but the event loop does not have its result.
+   */
+  public boolean hasPendingTaskStartedBy(long nanos) {
+    return running && workers.stream().anyMatch(worker -> worker.hasTaskStartedBy(nanos));
   }
 
   /** Returns the exception that stopped the process, if one did. */
@@ -186,7 +197,8 @@ public final class SimulatedProcess {
 
     @Override
     public Worker createWorker(String workerName) {
-      return new SimulatedWorker(SimulatedProcess.this, simulation.getRandom());
+      workers.add(new SimulatedWorker(SimulatedProcess.this, simulation.getRandom()));
+      return workers.getLast();
     }
   }
 }

@@ -18,6 +18,9 @@ final class SimulatedWorker implements Worker {
   /** The head is the task in progress. */
   private final Queue<Runnable> tasks = new ArrayDeque<>();
 
+  /** {@code Long.MAX_VALUE} unless a task has started and its callback has not. */
+  private long taskStartNanos = Long.MAX_VALUE;
+
   SimulatedWorker(SimulatedProcess process, RandomGenerator random) {
     this.process = process;
     this.random = random;
@@ -29,6 +32,10 @@ final class SimulatedWorker implements Worker {
     if (tasks.size() == 1) {
       scheduleNextTask();
     }
+  }
+
+  boolean hasTaskStartedBy(long nanos) {
+    return taskStartNanos <= nanos;
   }
 
   /** Part of a sync's latency precedes the task, so that power loss can overtake a slow write. */
@@ -50,6 +57,7 @@ final class SimulatedWorker implements Worker {
   private <T> void runTask(Task<T> task, Consumer<T> callback) {
     SimulatedDisk disk = process.getHost().getDisk();
     long syncCountBefore = disk.getSyncCount();
+    taskStartNanos = process.getSimulation().getNowNanos();
     T result;
     try {
       result = process.getSimulation().runWorkerTask(process, task);
@@ -59,6 +67,7 @@ final class SimulatedWorker implements Worker {
     runAfterSyncs(
         disk.getSyncCount() - syncCountBefore,
         () -> {
+          taskStartNanos = Long.MAX_VALUE;
           tasks.remove();
           if (!tasks.isEmpty()) {
             scheduleNextTask();

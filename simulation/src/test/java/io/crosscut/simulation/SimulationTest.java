@@ -75,6 +75,35 @@ class SimulationTest {
   }
 
   @Test
+  void reportsAWorkerTaskAsPendingUntilItsSyncsEnd() {
+    Simulation simulation = new Simulation(1);
+    SimulatedHost host = simulation.getHost("host");
+    host.getDisk().setSyncLatency(SECOND);
+    List<Long> startNanos = new ArrayList<>();
+    SimulatedProcess process =
+        host.startProcess(
+            "writer",
+            platform ->
+                platform
+                    .loop()
+                    .createWorker("disk")
+                    .submit(
+                        () -> {
+                          platform.disk().createDirectories(Path.of("/data"));
+                          platform.disk().syncDirectory(Path.of("/data"));
+                          return startNanos.add(simulation.getNowNanos());
+                        },
+                        _ -> {}));
+
+    simulation.runFor(SECOND);
+    assertThat(process.hasPendingTaskStartedBy(startNanos.getFirst())).isTrue();
+    assertThat(process.hasPendingTaskStartedBy(startNanos.getFirst() - 1)).isFalse();
+
+    simulation.runFor(SECOND.multipliedBy(5));
+    assertThat(process.hasPendingTaskStartedBy(simulation.getNowNanos())).isFalse();
+  }
+
+  @Test
   void replaysTheSameSeed() {
     List<Fixture> runs = List.of(new Fixture(1), new Fixture(1), new Fixture(2));
     runs.forEach(Fixture::sendPings);

@@ -258,6 +258,7 @@ final class SeededRun {
     if (trace.stream().anyMatch(line -> line.contains("_DAMAGE"))) {
       // A verification reads only complete deltas, and the damaged frame's may still lack others.
       system.runUntilReplicated(system.checker.getSavedEpoch(), TIMEOUT);
+      awaitPendingWrites();
       Set<String> unverifiedStandbys = new HashSet<>(system.getLayout().listStandbys());
       for (String standby : system.getLayout().listStandbys()) {
         operator
@@ -270,6 +271,20 @@ final class SeededRun {
       system.runUntil("every standby has verified its store", unverifiedStandbys::isEmpty, TIMEOUT);
       simulation.runFor(OBSERVATION_TIME);
     }
+  }
+
+  /**
+   * The checker sees a write at the start of its syncs, and a verification only after their end.
+   */
+  private void awaitPendingWrites() {
+    long nowNanos = simulation.getNowNanos();
+    system.runUntil(
+        "the standbys' holdings include the writes that the checker has seen",
+        () ->
+            system.getLayout().listStandbys().stream()
+                .noneMatch(
+                    name -> system.getNode(name).getProcess().hasPendingTaskStartedBy(nowNanos)),
+        TIMEOUT);
   }
 
   private boolean hasThreeWorkingCoordinators() {
