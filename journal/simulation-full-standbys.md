@@ -62,3 +62,10 @@ A review asked whether resuming with a reseed and a gap, and only while all thre
 Scenarios now cover the last two points. One gap is avoidable in principle: in a plain catch-up, when the late sources' backlog for the
 epochs that the others have already shipped exceeds three quarters of the limit less what those take. Deleting segments from the middle of
 the log would avoid it. That adds a second way to delete data to the store, to save restore points of an outage longer than the retention, and was not built.
+
+## A request from an outdated poll
+
+In seed 609355, a full group got space at 8,274 ms and learned of a source's move to it at 8,340 ms. Its limit still came from the previous
+poll, so it had that source reseeded, although it was never full while it stored it. The checker was right, and the new `isFull` was not the
+cause. A node now requests a reseed only of a generation that it already stored when the last poll started, which covers moved, added and
+just reseeded sources, and delays a needed request by one poll. On the same schedule the source keeps its generation.

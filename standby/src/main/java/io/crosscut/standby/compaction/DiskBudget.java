@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.core.config.NodeConfig.StandbyConfig;
+import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.platform.Worker;
 import io.crosscut.core.topology.Generation;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.standby.StoreWriter;
+import io.crosscut.standby.store.GroupView;
 import io.crosscut.standby.store.Holdings;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,12 +54,16 @@ public final class DiskBudget {
   private boolean compacting;
   private long blockedPollCount;
 
+  /** The durable topology from before the poll that set {@code limitBytes}. */
+  private GroupView polledView;
+
   public DiskBudget(
       Platform platform, StandbyConfig self, Duration epochInterval, StoreWriter writer) {
     clock = platform.clock();
     epochIntervalNanos = epochInterval.toNanos();
     savedAtNanos = clock.getMonotonicNanos();
     this.writer = writer;
+    polledView = writer.getHoldings().view();
     configuredLimitBytes = getConfiguredLimitBytes(self);
     setLimitBytes(configuredLimitBytes);
     Worker thread = platform.loop().createWorker("disk-budget");
@@ -69,9 +75,10 @@ public final class DiskBudget {
               if (!polling) {
                 polling = true;
                 long usedBytes = getUsedBytes();
+                GroupView view = writer.getHoldings().view();
                 thread.submit(
                     () -> platform.disk().getFreeBytes(self.dataDirectory()),
-                    freeBytes -> updateLimit(usedBytes, freeBytes));
+                    freeBytes -> updateLimit(view, usedBytes, freeBytes));
               }
             });
   }
@@ -153,9 +160,21 @@ public final class DiskBudget {
    */
   public boolean needsReseed(SourceHistory source) {
     return blockedPollCount >= BLOCKED_POLLS_BEFORE_RESEED
+        && wasStoredAtLastPoll(source.getCurrentSequence())
         && isBlockedByUnsavedData()
         && (source.generations().getLast().cause() != Generation.Cause.STANDBYS_FULL
             || writer.getHoldings().listGenerations().contains(source.getCurrentSequence()));
+  }
+
+  /**
+   * Space may have been added between the last poll and a later move or start of {@code sequence}.
+   */
+  private boolean wasStoredAtLastPoll(SequenceId sequence) {
+    return polledView.listSources().stream()
+            .map(SourceHistory::getCurrentSequence)
+            .anyMatch(sequence::equals)
+        && polledView.getShare(sequence).lastStoredEpoch()
+            >= Math.max(1, writer.getRetention().floorEpoch());
   }
 
   void setCompacting(boolean value) {
@@ -233,8 +252,9 @@ public final class DiskBudget {
     return Math.min(MAX_BATCH_BYTES, limitBytes / BATCHES_PER_LIMIT);
   }
 
-  private void updateLimit(long usedBytes, long freeBytes) {
+  private void updateLimit(GroupView view, long usedBytes, long freeBytes) {
     polling = false;
+    polledView = view;
     setLimitBytes(usedBytes + Math.min(freeBytes, configuredLimitBytes - usedBytes));
     if (writer.getHoldings().getWatermark().epoch() != lastSavedEpoch) {
       lastSavedEpoch = writer.getHoldings().getWatermark().epoch();

@@ -89,12 +89,34 @@ final class FullStandbyScenarioTest extends Scenario {
         .isEqualTo(IntervalSet.ofRange(1, system.checker.getAnnouncedEpoch()));
   }
 
-  /** Returns a held cut from before the outage of the first agent. */
+  /** The standbys receive the move before their next poll applies the raised limit. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 100})
+  void doesNotReseedASourceThatArrivesAfterSpaceIsAdded(int pollOffsetMs) {
+    startOutage(ClusterLayout.create(2, 1, 2, 1), null, 3);
+    system.getNode("agent-2").getProcess().kill();
+    SimulatedClusters.STANDBYS.forEach(name -> system.setDiskLimit(name, 1_000_000));
+    simulation.runFor(FAULT_DURATION.plusMillis(pollOffsetMs));
+    assertThat(operator.tryMoveSource(getSource(1), 1)).isTrue();
+    system.runUntil(
+        "a standby has the move", () -> getHistory(getSource(1)).placement().isMoving(), TIMEOUT);
+
+    SimulatedClusters.STANDBYS.forEach(name -> system.setDiskLimit(name, Long.MAX_VALUE));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(getHistory(getSource(1)).generations()).hasSize(1);
+  }
+
   private long startOutage(ClusterLayout layout, Long backlogLimitBytes) {
+    return startOutage(layout, backlogLimitBytes, 2);
+  }
+
+  /** Returns a held cut from before the outage of the first agent. */
+  private long startOutage(ClusterLayout layout, Long backlogLimitBytes, int sourceCount) {
     startSystem(
         new SystemParameters(
             100,
-            2,
+            sourceCount,
             1,
             false,
             false,
