@@ -38,3 +38,10 @@ kept the load average between 40 and 60 on 32 cores, so only the counts mean muc
 |---|---|---|
 | 1.0.0 | 16, 14, 15 | 44.2, 61.7, 45.3 |
 | With the fixes | 0, 0, 3 | 34.9, 34.8, 43.9 |
+
+## Full peers of a leader with space
+
+The catalog's leader counted the expiry votes of other groups, but used its own for its two peers. A test of another fix left the leader
+with a larger disk by accident: both peers stayed full, and no cut was saved for the remaining 15 s at a retention of 0.5 s. `PeerState` now carries
+the leader's floor candidate, and a full peer requests it. A peer that is only short of space does not, so equal disks keep the leader's pace.
+The price is a short stall while the smaller disks compact: a loss window of 1.2 s in the scenario.

@@ -8,6 +8,7 @@ import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.GroupProtocol.CatalogUpdate;
 import io.crosscut.core.protocol.GroupProtocol.ExpiryVote;
 import io.crosscut.core.protocol.GroupProtocol.GroupProgress;
+import io.crosscut.core.protocol.ReplicationProtocol.FloorProposal;
 import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
 import io.crosscut.core.protocol.TopologyProtocol.PatchTopology;
 import io.crosscut.core.protocol.TopologyProtocol.TopologyUpdate;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -35,6 +37,7 @@ final class GroupService {
   private final StoreWriter writer;
   private final LinkScheduler scheduler;
   private final Supplier<List<Integer>> sealedTimelines;
+  private final LongPredicate needsFloor;
   private final RecentReports<GroupProgress> reports;
   private final RecentReports<PeerState> peerStates;
   private final ClosedCutTracker closedCuts = new ClosedCutTracker();
@@ -50,7 +53,9 @@ final class GroupService {
       Platform platform,
       StoreWriter writer,
       LinkScheduler scheduler,
-      Supplier<List<Integer>> sealedTimelines) {
+      Supplier<List<Integer>> sealedTimelines,
+      LongPredicate needsFloor) {
+    this.needsFloor = needsFloor;
     this.sealedTimelines = sealedTimelines;
     this.writer = writer;
     this.scheduler = scheduler;
@@ -93,10 +98,29 @@ final class GroupService {
     return highestEpoch;
   }
 
+  FloorProposal createFloorProposal() {
+    long candidateEpoch =
+        peerStates.listRecent().values().stream()
+            .mapToLong(peer -> peer.floor().candidateEpoch())
+            .reduce(0, Math::max);
+    boolean requested =
+        candidateEpoch > writer.getRetention().floorEpoch() && needsFloor.test(candidateEpoch);
+    return new FloorProposal(floorCandidate, requested ? candidateEpoch : 0);
+  }
+
+  private boolean isFloorRequestedByPeer() {
+    long floorEpoch = writer.getRetention().floorEpoch();
+    return peerStates.listRecent().values().stream()
+        .anyMatch(
+            peer ->
+                peer.retention().floorEpoch() == floorEpoch
+                    && peer.floor().requestedEpoch() > floorEpoch);
+  }
+
   /**
-   * Offers {@code floorEpoch} to the other groups, and returns whether to commit it. All groups
-   * then rewrite their bases, so a node that has space must not cause more writing than expiry
-   * frees.
+   * Offers {@code floorEpoch} to the peers and the other groups, and returns whether to commit it.
+   * All groups then rewrite their bases, so a node that has space must not cause more writing than
+   * expiry frees.
    */
   boolean isExpiryDue(long floorEpoch, ExpiryVote ownVote) {
     floorCandidate = floorEpoch;
@@ -110,7 +134,9 @@ final class GroupService {
         Stream.concat(
                 Collections.nCopies(ClusterConfig.GROUP_SIZE, ownVote).stream(), votes.stream())
             .reduce(ExpiryVote.NONE, ExpiryVote::add);
-    return total.urgent() || (total.requested() && total.gainBytes() >= 0);
+    return total.urgent()
+        || isFloorRequestedByPeer()
+        || (total.requested() && total.gainBytes() >= 0);
   }
 
   /** Passes on the watermark and the topology of the last batch. */

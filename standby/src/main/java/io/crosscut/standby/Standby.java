@@ -32,6 +32,7 @@ import io.crosscut.core.protocol.GroupProtocol.GroupProgress;
 import io.crosscut.core.protocol.GroupProtocol.ListSequences;
 import io.crosscut.core.protocol.GroupProtocol.SequenceList;
 import io.crosscut.core.protocol.Message;
+import io.crosscut.core.protocol.ReplicationProtocol.FloorProposal;
 import io.crosscut.core.protocol.ReplicationProtocol.HeldRange;
 import io.crosscut.core.protocol.ReplicationProtocol.MissingCuts;
 import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
@@ -115,7 +116,13 @@ public final class Standby {
     gate = new RecoveryGate(platform.loop(), writer, config.listPeers(self).size());
     losses = new LossDetector(platform, self.name(), writer, gate, this::sendMissingCuts);
     LinkScheduler scheduler = new LinkScheduler(platform.clock(), config.getEpochInterval());
-    groups = new GroupService(platform, writer, scheduler, this::listSealedTimelines);
+    groups =
+        new GroupService(
+            platform,
+            writer,
+            scheduler,
+            this::listSealedTimelines,
+            floorEpoch -> budget.isFull() && compactor.isWorthCompacting(floorEpoch));
     agents =
         new AgentService(
             platform,
@@ -203,6 +210,7 @@ public final class Standby {
     sharedWatermark = writer.getHoldings().getWatermark();
     sharedClaims = writer.getClaims();
     long closedEpoch = ClosedCutTracker.findClosedEpoch(writer.getHoldings());
+    FloorProposal floor = groups.createFloorProposal();
     peers
         .values()
         .forEach(
@@ -212,6 +220,7 @@ public final class Standby {
                     sharedClaims,
                     closedEpoch,
                     repairer.isCatchingUp(),
+                    floor,
                     peers.values()));
   }
 

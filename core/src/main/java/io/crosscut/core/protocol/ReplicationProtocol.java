@@ -30,8 +30,17 @@ public sealed interface ReplicationProtocol extends Message {
       long closedEpoch,
       long forwardingDelayNanos,
       long otherForwardingDelayNanos,
-      boolean catchingUp)
+      boolean catchingUp,
+      FloorProposal floor)
       implements ReplicationProtocol {}
+
+  /**
+   * Lets a full catalog node expire cuts although the leader has space.
+   *
+   * @param candidateEpoch the floor that the sender last offered as the catalog's leader, or 0
+   * @param requestedEpoch a peer's candidate that would free space on the full sender, or 0
+   */
+  record FloorProposal(long candidateEpoch, long requestedEpoch) {}
 
   /** The restorable cuts that the sender lacks. To each catalog node, from a node of any group. */
   record MissingCuts(int group, LostCuts cuts) implements ReplicationProtocol {}

@@ -9,6 +9,7 @@ import io.crosscut.core.net.Endpoint;
 import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Platform;
 import io.crosscut.core.protocol.Message;
+import io.crosscut.core.protocol.ReplicationProtocol.FloorProposal;
 import io.crosscut.core.protocol.ReplicationProtocol.HeldRange;
 import io.crosscut.core.protocol.ReplicationProtocol.MissingCuts;
 import io.crosscut.core.protocol.ReplicationProtocol.PeerState;
@@ -83,6 +84,7 @@ public final class Peer implements RepairSource {
       List<HeldRange> claims,
       long closedEpoch,
       boolean selfCatchingUp,
+      FloorProposal floor,
       Collection<Peer> peers) {
     if (stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES) {
       NodeState state = holdings.getState();
@@ -104,7 +106,8 @@ public final class Peer implements RepairSource {
                   .filter(other -> !other.equals(this))
                   .mapToLong(other -> other.forwarder.getDelayNanos())
                   .reduce(0, Math::max),
-              selfCatchingUp));
+              selfCatchingUp,
+              floor));
     }
   }
 

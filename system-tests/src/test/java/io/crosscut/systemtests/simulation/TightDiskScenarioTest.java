@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Standbys with little more space than the live data and the retention need. */
 final class TightDiskScenarioTest extends Scenario {
@@ -61,7 +63,28 @@ final class TightDiskScenarioTest extends Scenario {
     }
   }
 
+  /**
+   * In one case the catalog's leader has the large disk, and would wait for twice the retention.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void expiresCutsWhenOnlyTwoStandbysAreFull(int largeStandbyIndex) {
+    startSystem(30_000, 1200, null, 30.0);
+    STANDBYS.stream()
+        .filter(name -> !name.equals(STANDBYS.get(largeStandbyIndex)))
+        .forEach(name -> system.setDiskLimit(name, 5_500_000));
+
+    simulation.runFor(Duration.ofSeconds(80));
+
+    assertThat(getMaxLossWindow()).isLessThan(Duration.ofSeconds(2));
+  }
+
   private void startSystem(int valueBytes, int maxThinkTimeMs, Long diskLimitBytes) {
+    startSystem(valueBytes, maxThinkTimeMs, diskLimitBytes, 2.0);
+  }
+
+  private void startSystem(
+      int valueBytes, int maxThinkTimeMs, Long diskLimitBytes, double retentionS) {
     startSystem(
         new SystemParameters(
             100,
@@ -74,7 +97,7 @@ final class TightDiskScenarioTest extends Scenario {
             valueBytes,
             1,
             100_000_000,
-            2.0,
+            retentionS,
             diskLimitBytes,
             null,
             false,
