@@ -12,7 +12,7 @@ the data would have fitted. The simulator had small *limits* but never a small *
 
 | Cause | How it showed | Fix | Without that fix alone |
 |---|---|---|---|
-| A segment was a 64th of `disk_limit_bytes`, or 512 MB without one. Only whole segments are freed, and the active one never | A loss window of 60 s on a 4 MB disk | Each poll sizes segments from the effective limit. An oversized segment ends at the next write, so a stuck store of 1.0.0 recovers too | Not run separately |
+| A segment was a 64th of `disk_limit_bytes`, or 512 MB without one. Only whole segments are freed, and the active one never | A loss window of 60 s on a 4 MB disk | Each poll sizes segments from the effective limit. An oversized segment ends at the next write. A store that 1.0.0 has already filled [stays full](fault-reproductions-standbys.md#what-remains) | Not run separately |
 | The base that compaction was writing counted as data, and also raised the reserve that exists for it | `full` began with a compaction and ended with it | Bases that are being built or are replaced count against the reserve | Both timing cases fail |
 | An idle standby left expired cuts in place during an outage, and the backlog then arrived at the link's speed | `full` 0.3 s after the link returned | The half-full rule and the pacer use the stored bytes plus an estimate of the backlog | The outage case fails |
 | The leader judged a floor by its durable state, which still had the previous floor, and moved it again by a few cuts | Floors 219 and 222; every base was rewritten twice, for 18 s instead of 9 | No new floor until the last is durable | Not run separately |
