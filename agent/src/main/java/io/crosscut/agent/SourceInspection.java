@@ -6,6 +6,7 @@ import io.crosscut.core.protocol.WriterProtocol.Candidate;
 import io.crosscut.core.protocol.WriterProtocol.LastWriter;
 import io.crosscut.core.protocol.WriterProtocol.Rival;
 import io.crosscut.core.protocol.WriterProtocol.WriterVote;
+import io.crosscut.core.source.LostWrites;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.Source;
 import io.crosscut.core.source.SourceDivergedException;
@@ -25,13 +26,15 @@ import org.jspecify.annotations.Nullable;
  * @param trimmedEpoch see {@link Candidate#trimmedEpoch}
  * @param lacksMarker the journal lacks a marker that a standby has
  * @param lostPredecessors the earlier writers of this generation whose tails the log lacks
+ * @param lostWrites see {@link Source#listLostWrites}
  */
 record SourceInspection(
     @Nullable Marker tail,
     long trimmedEpoch,
     boolean lacksMarker,
     List<LastWriter> lostPredecessors,
-    List<ComparedRival> rivals) {
+    List<ComparedRival> rivals,
+    List<LostWrites> lostWrites) {
 
   /** A rival, and whether the log contains its tail and its start marker. */
   record ComparedRival(Rival rival, Marker tail, boolean containsTail, boolean containsStart) {}
@@ -84,10 +87,16 @@ record SourceInspection(
     long trimmedEpoch = context.journal().getFirstEpoch() - 1;
     try {
       return new SourceInspection(
-          source.readTail(), trimmedEpoch, lacksMarker, lostPredecessors, rivals);
+          source.readTail(),
+          trimmedEpoch,
+          lacksMarker,
+          lostPredecessors,
+          rivals,
+          source.listLostWrites());
     } catch (SourceDivergedException | SourceTrimmedException unreadable) {
       // A source that has lost records itself contains nobody's tail.
-      return new SourceInspection(null, trimmedEpoch, lacksMarker, lostPredecessors, List.of());
+      return new SourceInspection(
+          null, trimmedEpoch, lacksMarker, lostPredecessors, List.of(), List.of());
     }
   }
 

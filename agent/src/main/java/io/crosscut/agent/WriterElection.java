@@ -22,6 +22,7 @@ import io.crosscut.core.source.MarkerEntry;
 import io.crosscut.core.topology.SourceHistory;
 import io.crosscut.core.topology.TopologyChange;
 import io.crosscut.core.topology.TopologyChange.ReportCopy;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -174,7 +175,11 @@ final class WriterElection {
     if (history == null) {
       return List.of();
     }
-    List<ReportCopy> reports = copies.listReports(history);
+    List<ReportCopy> reports = new ArrayList<>(copies.listReports(history));
+    // The clients of the writer also present their proofs to an old image, which lacks them.
+    if (priority == Priority.WRITER && inspection != null) {
+      LostWritesReports.findReport(inspection.lostWrites(), history).ifPresent(reports::add);
+    }
     // The reports come first, so that the cuts that depend on a copy's writes are flagged
     // throughout.
     return reports.isEmpty() && priority == Priority.WRITER

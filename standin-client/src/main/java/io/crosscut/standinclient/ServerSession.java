@@ -92,6 +92,7 @@ final class ServerSession implements Closeable {
   private final AtomicLong callCount = new AtomicLong();
   private final StreamTable streams;
   private final InetSocketAddress address;
+  private final RecentProofs recentProofs;
   private final long sessionId = SESSION_IDS.nextLong() | 1;
   private final CausalContext context;
   private final Duration outageTimeout;
@@ -127,10 +128,12 @@ final class ServerSession implements Closeable {
   ServerSession(
       StreamTable streams,
       InetSocketAddress address,
+      RecentProofs recentProofs,
       CausalContext context,
       Duration outageTimeout) {
     this.streams = streams;
     this.address = address;
+    this.recentProofs = recentProofs;
     this.context = context;
     this.outageTimeout = outageTimeout;
   }
@@ -292,7 +295,7 @@ final class ServerSession implements Closeable {
       lastResentSequence = lastSentSequence;
       listPendingRequests().forEach(sent -> channel.sendFrame(sent.request().frame()));
     }
-    ReplyObserver observer = new ReplyObserver();
+    ReplyObserver observer = new ReplyObserver(recentProofs);
     try {
       awaitEnd(
           channel.receiveFrames(
@@ -416,7 +419,8 @@ final class ServerSession implements Closeable {
                 sessionId,
                 lastSentSequence,
                 sentAfterPosition,
-                /* requestsProofs= */ true)
+                /* requestsProofs= */ true,
+                recentProofs.listProofs())
             .performOn(new FrameSocket(socket));
     if (!hasWriteToResend()) {
       sentAfterPosition = position;

@@ -18,6 +18,7 @@ final class SessionPool implements Closeable {
   private final Duration outageTimeout;
   private final Map<String, ServerSession> sessionsByStream = new ConcurrentHashMap<>();
   private final Map<InetSocketAddress, ServerSession> sessionsByAddress = new HashMap<>();
+  private final Map<InetSocketAddress, RecentProofs> proofsByAddress = new ConcurrentHashMap<>();
   private final Set<ServerSession> dedicatedSessions = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
 
@@ -65,7 +66,8 @@ final class SessionPool implements Closeable {
   }
 
   private ServerSession createSession(InetSocketAddress address) {
-    return new ServerSession(streams, address, context, outageTimeout);
+    RecentProofs proofs = proofsByAddress.computeIfAbsent(address, key -> new RecentProofs());
+    return new ServerSession(streams, address, proofs, context, outageTimeout);
   }
 
   @Override

@@ -78,6 +78,7 @@ final class StandinClientTest {
       CompletableFuture<WriteResult> first = client.getDatabase().put(0, "a", new byte[1]);
       CompletableFuture<WriteResult> second = client.getDatabase().put(0, "b", new byte[1]);
       Handshake handshake;
+      CompletableFuture<WriteResult> third;
       try (FrameSocket connection = acceptConnection()) {
         handshake = answerHandshake(connection);
         answerOpenStream(connection, Reply::startSuccess);
@@ -86,8 +87,9 @@ final class StandinClientTest {
         connection.sendFrames(
             List.of(Reply.finishFrame(Reply.startSuccess(2).writeLong(99).writeLong(0), clock)));
         assertThat(first.join()).isEqualTo(new WriteResult("db/0", 99));
+        // Before the connection ends, so that the next handshake counts it as sent.
+        third = client.getDatabase().delete(0, "c");
       }
-      CompletableFuture<WriteResult> third = client.getDatabase().delete(0, "c");
       try (FrameSocket connection = acceptConnection()) {
         assertThat(answerHandshake(connection))
             .isEqualTo(
@@ -97,7 +99,8 @@ final class StandinClientTest {
                     handshake.sessionId(),
                     4,
                     LOG_POSITION,
-                    /* requestsProofs= */ true));
+                    /* requestsProofs= */ true,
+                    List.of()));
         assertThat(Request.decode(connection.readFrame()).sequence()).isEqualTo(3);
         Request request = Request.decode(connection.readFrame());
         assertThat(request.firstPendingSequence()).isEqualTo(3);

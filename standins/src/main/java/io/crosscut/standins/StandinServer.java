@@ -9,6 +9,7 @@ import io.crosscut.core.storage.DataDirectory;
 import io.crosscut.standinclient.ServiceDirectory;
 import io.crosscut.standinclient.wire.FrameLoop;
 import io.crosscut.standins.backlog.Trimmer;
+import io.crosscut.standins.log.ClientEvidence;
 import io.crosscut.standins.log.CommitLog;
 import io.crosscut.standins.log.ControlBlockDirectory;
 import io.crosscut.standins.log.MappedControlBlockDirectory;
@@ -42,6 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class StandinServer implements Closeable {
   private static final int ACCEPT_BACKLOG = 1024;
   private static final long ADMISSION_INTERVAL_MS = 20;
+  private static final long EVIDENCE_INTERVAL_MS = 20;
   private static final long PACER_INTERVAL_MS = 50;
   private static final long TRIM_INTERVAL_MS = 100;
   private static final long COLLECTOR_INTERVAL_MS = 1000;
@@ -113,6 +115,10 @@ public final class StandinServer implements Closeable {
     resources.add(
         new PeriodicTask(
             "standin-trimmer", TRIM_INTERVAL_MS, this::trimBacklog, failure::complete));
+    ClientEvidence evidence = new ClientEvidence(config, name, clock, disk, controlBlocks, log);
+    resources.add(
+        new PeriodicTask(
+            "standin-evidence", EVIDENCE_INTERVAL_MS, evidence::runChecks, failure::complete));
     resources.add(
         new ConnectionListener(
             serverSocket,
@@ -124,7 +130,8 @@ public final class StandinServer implements Closeable {
                 service,
                 loop,
                 commitThread,
-                log)));
+                log,
+                evidence)));
   }
 
   /** Locks and recovers the data directory, and returns once the server accepts requests. */

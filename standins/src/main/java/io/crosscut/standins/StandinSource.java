@@ -8,6 +8,7 @@ import io.crosscut.core.platform.Clock;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.protocol.EpochKey;
 import io.crosscut.core.source.BlobObject;
+import io.crosscut.core.source.LostWrites;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.RecordSink;
 import io.crosscut.core.source.Source;
@@ -268,6 +269,14 @@ public final class StandinSource implements Source {
   @Override
   public void retainUnsavedFrom(@Nullable Marker savedMarker) {
     getLog().setSavedPosition(PublishedLog.getPosition(savedMarker));
+    if (savedMarker != null) {
+      getLog().setSavedEpoch(savedMarker.epoch());
+    }
+  }
+
+  @Override
+  public List<LostWrites> listLostWrites() throws IOException {
+    return getLog().listLostWrites();
   }
 
   @Override

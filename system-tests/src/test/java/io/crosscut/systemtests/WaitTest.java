@@ -1,5 +1,6 @@
 package io.crosscut.systemtests;
 
+import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +17,7 @@ import io.crosscut.core.config.NodeConfig.StandinConfig;
 import io.crosscut.core.epoch.TopologyClient;
 import io.crosscut.core.system.SystemDisk;
 import io.crosscut.core.tls.TlsDirectory;
+import io.crosscut.core.topology.HistoryBreak;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standins.ServiceDirectories;
 import io.crosscut.supervisor.ClusterReadiness;
@@ -77,12 +79,16 @@ class WaitTest {
   }
 
   @Test
-  void confirmsNoTokenThatNamesAWriteOfAnUnnoticedRollback() throws Exception {
+  void refusesTheTokensOfAnUnnoticedRollbackAndFlagsCutsOnceAClientReconnects() throws Exception {
     try (StandinClient writer = createClient();
         StandinClient reader = createClient();
-        StandinClient importer = createClient()) {
+        StandinClient importer = createClient();
+        CatalogClient catalog = new CatalogClient(config)) {
       String savedToken = writeRow(writer.createScope(), "saved", 1);
       backup.awaitSaved(savedToken, TIMEOUT);
+      waitUntil(
+          "the service has stored a saved epoch",
+          () -> Files.exists(database.dataDirectory().resolve("saved-epoch")));
 
       // Without its agent, no evidence of the lost write leaves the host.
       List<LocalNode> agent =
@@ -100,23 +106,61 @@ class WaitTest {
       Files.move(oldDisk, database.dataDirectory());
       deleteControlBlock();
       cluster.startNodes(service);
-      String laterToken = writeRow(writer, "at-a-higher-position", 10_000);
       importer.getCausalContext().importToken(lostToken);
-      String importerToken = writeRow(importer, "after-the-import", 1);
+      String importerToken = writeRow(importer, "after-the-import", 10_000);
       cluster.startNodes(agent);
 
-      assertThat(backup.awaitSaved(writeRow(writer.createScope(), "new", 1), TIMEOUT).flagged())
-          .isFalse();
+      // No client with a proof of the lost write has reconnected yet.
+      assertThat(saveNewRow(importer).flagged()).isFalse();
       backup.awaitSaved(savedToken, TIMEOUT);
-      for (String token :
-          List.of(lostToken, laterToken, importerToken, reader.getCausalContext().exportToken())) {
-        assertThatThrownBy(() -> backup.awaitSaved(token, TIMEOUT))
-            .isInstanceOfSatisfying(
-                NotSavedException.class,
-                failure -> assertThat(failure.getReason()).isEqualTo(Reason.HISTORY_BREAK))
-            .hasMessageContaining("lacks the token's writes");
-      }
+      List.of(lostToken, importerToken, reader.getCausalContext().exportToken())
+          .forEach(this::assertRefusedAsLost);
+      StandinClient publisher = writer.createScope();
+      publisher.getQueue().publish(SampleData.TOPIC, "lost", new byte[1]).join();
+      long dependentEpoch =
+          backup.awaitSaved(publisher.getCausalContext().exportToken(), TIMEOUT).epoch();
+
+      assertRefusedAsLost(writeRow(writer, "at-a-higher-position", 10_000));
+
+      waitUntil("the loss is reported", () -> !listBreaks(catalog).isEmpty());
+      HistoryBreak loss = listBreaks(catalog).getFirst();
+      assertThat(loss.lastClosedEpoch())
+          .isPositive()
+          .isLessThan(CausalToken.parse(lostToken).timestamp().epoch());
+      assertThat(catalog.readCaveats(dependentEpoch, List.of()).breaks()).containsExactly(loss);
+      assertThat(saveNewRow(writer).flagged()).isTrue();
+      waitUntil(
+          "the last closed cut is held",
+          () -> catalog.getStatus().restorable().heldEpochs().contains(loss.lastClosedEpoch()));
+
+      // The writer and the reader present the same proof to restarted processes.
+      CrosscutProcess.runCommand(directory, "acknowledge", "--config", cluster.getConfigFile());
+      cluster.killNodes(agent);
+      cluster.killNodes(service);
+      cluster.startNodes(service);
+      assertThat(reader.getDatabase().get("lost").join()).isEmpty();
+      writeRow(writer, "after-the-acknowledgement", 1);
+      cluster.startNodes(agent);
+      CrosscutProcess.awaitSavedCut(catalog, saveNewRow(writer).epoch() + 20);
+      assertThat(saveNewRow(writer).flagged()).isFalse();
+      assertThat(listBreaks(catalog)).containsExactly(loss);
     }
+  }
+
+  private SavedCut saveNewRow(StandinClient client) throws NotSavedException, InterruptedException {
+    return backup.awaitSaved(writeRow(client.createScope(), "new", 1), TIMEOUT);
+  }
+
+  private void assertRefusedAsLost(String token) {
+    assertThatThrownBy(() -> backup.awaitSaved(token, TIMEOUT))
+        .isInstanceOfSatisfying(
+            NotSavedException.class,
+            failure -> assertThat(failure.getReason()).isEqualTo(Reason.HISTORY_BREAK))
+        .hasMessageContaining("lacks the token's writes");
+  }
+
+  private List<HistoryBreak> listBreaks(CatalogClient catalog) throws IOException {
+    return catalog.getTopology().findSource(1, database.name()).orElseThrow().breaks();
   }
 
   @Test

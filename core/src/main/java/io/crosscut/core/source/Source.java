@@ -140,6 +140,14 @@ public interface Source extends Closeable {
    */
   default void retainUnsavedFrom(@Nullable Marker savedMarker) {}
 
+  /**
+   * Lists the losses that the service has learned of from its clients. An element stays unchanged,
+   * also after a restart, until a client proves a further lost write.
+   */
+  default List<LostWrites> listLostWrites() throws IOException {
+    return List.of();
+  }
+
   /** Makes the service refuse or accept writes. The setting survives restarts and reboots. */
   void setSealed(boolean sealed) throws IOException;
 

@@ -3,14 +3,16 @@ package io.crosscut.standinclient.wire;
 import io.crosscut.client.LogRun;
 import io.crosscut.client.WriteProof;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The end of a server's log, which covers the data of every reply until the next such frame. It has
  * the form of a reply to {@link #SEQUENCE}, and is sent only if the {@link Handshake} asks for it.
  *
  * @param runs the newest runs of the log in a connection's first frame; empty in the others
+ * @param signedProof the signed form of {@code proof}; null while the server has no key
  */
-public record ProofFrame(WriteProof proof, List<LogRun> runs) {
+public record ProofFrame(WriteProof proof, List<LogRun> runs, @Nullable SignedProof signedProof) {
   public static final long SEQUENCE = -1;
 
   /** Starts the frame, which {@link Reply#finishFrame} completes. The clock has the epoch. */
@@ -21,7 +23,12 @@ public record ProofFrame(WriteProof proof, List<LogRun> runs) {
             .writeLong(proof.runId())
             .writeLong(proof.position())
             .writeLong(proof.fingerprint());
-    return frame.writeList(runs, run -> frame.writeLong(run.runId()).writeLong(run.endPosition()));
+    frame.writeList(runs, run -> frame.writeLong(run.runId()).writeLong(run.endPosition()));
+    frame.writeBoolean(signedProof != null);
+    if (signedProof != null) {
+      signedProof.writeSignature(frame);
+    }
+    return frame;
   }
 
   /**
@@ -29,14 +36,20 @@ public record ProofFrame(WriteProof proof, List<LogRun> runs) {
    */
   public static ProofFrame decode(Reply frame, long connectionId) {
     FrameReader fields = frame.fields();
-    return new ProofFrame(
+    WriteProof proof =
         new WriteProof(
             fields.readKey(),
             fields.readLong(),
             fields.readLong(),
             fields.readLong(),
             frame.clock().epoch(),
-            connectionId),
-        fields.readList(() -> new LogRun(fields.readLong(), fields.readLong())));
+            connectionId);
+    return new ProofFrame(
+        proof,
+        fields.readList(() -> new LogRun(fields.readLong(), fields.readLong())),
+        fields.readBoolean()
+            ? SignedProof.readSignature(
+                proof.runId(), proof.position(), proof.fingerprint(), fields)
+            : null);
   }
 }

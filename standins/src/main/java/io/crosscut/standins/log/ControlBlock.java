@@ -58,7 +58,11 @@ public interface ControlBlock {
     /** The service's copy of {@code EPOCH_SECRET_LOW}, once it has made that key durable. */
     DURABLE_EPOCH_SECRET_LOW,
     /** One more than the {@code HISTORY_VERSION} that the agent has compared with the backup. */
-    CONFIRMED_HISTORY_VERSION
+    CONFIRMED_HISTORY_VERSION,
+    /** The epoch of the marker at {@code SAVED_POSITION}; 0 until an agent has stored one. */
+    SAVED_EPOCH,
+    /** Stored after the {@link LostWritesFile}, and changes with it; 0 if that is empty. */
+    LOST_WRITES_HASH
   }
 
   long load(Field field);

@@ -4,6 +4,7 @@ import io.crosscut.core.codec.CorruptDataException;
 import io.crosscut.core.config.NodeConfig;
 import io.crosscut.core.platform.Disk;
 import io.crosscut.core.protocol.EpochKey;
+import io.crosscut.core.source.LostWrites;
 import io.crosscut.core.source.Marker;
 import io.crosscut.core.source.RecordSink;
 import io.crosscut.core.source.Source.MarkerProgress;
@@ -33,6 +34,8 @@ public final class PublishedLog implements Closeable {
   private final PlacedEpochFile placedEpoch;
   private final LogReader reader;
   private LogHistory history = LogHistory.EMPTY;
+  private List<LostWrites> lostWrites = List.of();
+  private long observedLostWritesHash;
   private long observedRunId;
   private long observedTrimPosition;
 
@@ -160,6 +163,23 @@ public final class PublishedLog implements Closeable {
 
   public void setSavedPosition(long position) {
     control.store(Field.SAVED_POSITION, position + 1);
+  }
+
+  public void setSavedEpoch(long epoch) {
+    control.store(Field.SAVED_EPOCH, epoch);
+  }
+
+  /** See {@link Source#listLostWrites}. */
+  public List<LostWrites> listLostWrites() throws IOException {
+    long hash = control.load(Field.LOST_WRITES_HASH);
+    if (hash != observedLostWritesHash) {
+      lostWrites =
+          LostWritesFile.read(disk, dataDirectory).branches().stream()
+              .map(LostWritesFile.Branch::writes)
+              .toList();
+      observedLostWritesHash = hash;
+    }
+    return lostWrites;
   }
 
   /** See {@link Source#readMarkerProgress}. */

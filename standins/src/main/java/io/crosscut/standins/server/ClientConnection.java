@@ -75,6 +75,7 @@ final class ClientConnection {
                 : null;
         ExecutorService readThreads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
+        server.evidence().submitProofs(handshake.proofs());
         queueReplies(
             List.of(Reply.startSuccess(0).writeLong(server.log().getCheckpoint().position())));
         socket.flushFrames();
@@ -226,7 +227,8 @@ final class ClientConnection {
     WriteProof proof = server.log().readProof();
     if (proof.position() != provenPosition) {
       List<LogRun> runs = provenPosition < 0 ? server.log().listRuns() : List.of();
-      queueReplies(List.of(new ProofFrame(proof, runs).startFrame()));
+      ProofFrame frame = new ProofFrame(proof, runs, server.evidence().signProof(proof));
+      queueReplies(List.of(frame.startFrame()));
       provenPosition = proof.position();
     }
   }

@@ -1,6 +1,7 @@
 package io.crosscut.standins.server;
 
 import io.crosscut.standinclient.wire.FrameLoop;
+import io.crosscut.standins.log.ClientEvidence;
 import io.crosscut.standins.log.CommitLog;
 import io.crosscut.standins.service.Service;
 import java.util.Map;
@@ -19,4 +20,5 @@ public record ServerContext(
     Service service,
     FrameLoop loop,
     CommitThread commitThread,
-    CommitLog log) {}
+    CommitLog log,
+    ClientEvidence evidence) {}
