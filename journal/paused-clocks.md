@@ -34,6 +34,9 @@ Only the chosen ones were built.
 - A rebooted node proves nothing until the next cut. If it answered first, the age would alternate between a value and null for a whole outage.
   The reader waits up to 50 ms for the third node, only when it has exactly one proof.
 
+A wrong guess: counting epochs from the saved cut. A restarted agent's backlog carries no new evidence, so the age is still measured from an old
+record while the saved epoch rises. The count then fell until it matched the wrong age, 22.0 s at a window of 22.1 s. It now starts at the evidence's epoch.
+
 ## What remains
 
 If both answering nodes omit time and hear no coordinator, nobody in the standby region has a better clock. The seeded runs suspend

@@ -32,7 +32,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -212,28 +211,29 @@ final class ReportService {
 
   /** The epoch was opened after this node's clock showed the reading that its record echoes. */
   private void recordAge(long nowNanos) {
+    EpochRecord evidence = getUsableWatermark().ageEvidence();
     ages.setOrigin(
         nowNanos,
-        Optional.ofNullable(getUsableWatermark().ageEvidence())
-            .flatMap(evidence -> evidence.findReading(nodeName, platform.clock().getBootId()))
-            .filter(_ -> !losses.getLostCuts().getEpochs().contains(getUsableWatermark().epoch()))
-            .filter(reading -> isConsistentAge(nowNanos - reading.monotonicNanos()))
-            .map(reading -> OptionalLong.of(reading.monotonicNanos()))
-            .orElse(OptionalLong.empty()));
+        evidence == null
+            ? OptionalLong.empty()
+            : evidence.findReading(nodeName, platform.clock().getBootId()).stream()
+                .mapToLong(ClockReading::monotonicNanos)
+                .filter(originNanos -> isConsistentAge(nowNanos - originNanos, evidence.epoch()))
+                .findAny());
   }
 
   /**
    * Returns false if this node's clock has omitted time, as far as the epoch count shows. Each
-   * epoch from {@code savedEpoch + 1} to the open one has lasted an interval, except that a late
+   * epoch from {@code firstEpoch} to the open one has lasted an interval, except that a late
    * proposal or a new leader shortens one.
    */
-  private boolean isConsistentAge(long elapsedNanos) {
+  private boolean isConsistentAge(long elapsedNanos, long firstEpoch) {
     long openEpoch =
         coordinators.getReports().values().stream()
             .mapToLong(CoordinatorReport::openEpoch)
             .max()
             .orElse(0);
-    long endedEpochCount = openEpoch - (getUsableWatermark().epoch() + 1);
+    long endedEpochCount = openEpoch - firstEpoch;
     return elapsedNanos >= 0
         && ClockReading.addDriftMargin(elapsedNanos) / epochIntervalNanos
             >= endedEpochCount - MAX_SHORTENED_EPOCHS;
