@@ -8,16 +8,16 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 
 | Area | Entries |
 |---|---|
-| Backup path | [shipping](shipping.md), [age-evidence](age-evidence.md), [warm-spare](warm-spare.md), [one-writer](one-writer.md), [burst-priority](burst-priority.md), [direct-frames](direct-frames.md) |
+| Backup path | [shipping](shipping.md), [age-evidence](age-evidence.md), [paused-clocks](paused-clocks.md), [warm-spare](warm-spare.md), [one-writer](one-writer.md), [burst-priority](burst-priority.md), [direct-frames](direct-frames.md) |
 | Speed | [standby-write-path](standby-write-path.md), [segment-reuse](segment-reuse.md), [burst-page-cache](burst-page-cache.md), [compression](compression.md), [wire-codec](wire-codec.md), [transport-cost](transport-cost.md), [standby-memory](standby-memory.md), [comparisons](comparisons.md) |
 | Scale | [replica-groups](replica-groups.md), [scale-out](scale-out.md) |
 | Faults | [overload](overload.md), [separate-machines](separate-machines.md), [fault-recovery](fault-recovery.md), [log-damage](log-damage.md), [failed-fsync](failed-fsync.md), [source-damage](source-damage.md), [lost-cuts](lost-cuts.md), [reconnection](reconnection.md), [slow-receivers](slow-receivers.md), [listeners-and-names](listeners-and-names.md) |
-| Life cycle | [generations](generations.md), [compaction](compaction.md), [compaction-pacing](compaction-pacing.md), [compaction-throughput](compaction-throughput.md), [seeding-speed](seeding-speed.md), [verify-speed](verify-speed.md), [source-trimming](source-trimming.md), [catalog-time](catalog-time.md), [topology-changes](topology-changes.md) |
+| Life cycle | [generations](generations.md), [compaction](compaction.md), [compaction-pacing](compaction-pacing.md), [tight-disks](tight-disks.md), [compaction-throughput](compaction-throughput.md), [seeding-speed](seeding-speed.md), [verify-speed](verify-speed.md), [source-trimming](source-trimming.md), [catalog-time](catalog-time.md), [topology-changes](topology-changes.md) |
 | Restore and failover | [restore-resume](restore-resume.md), [restore-speed](restore-speed.md), [restore-redesign](restore-redesign.md), [restore-at-20-gb](restore-at-20-gb.md), [promotion](promotion.md), [old-source-disks](old-source-disks.md) |
 | Operations | [monitoring](monitoring.md), [drills-and-stranded-writes](drills-and-stranded-writes.md), [saved-tokens](saved-tokens.md), [write-proofs](write-proofs.md), [client-evidence](client-evidence.md), [packaging](packaging.md), [operator-slips](operator-slips.md), [closed-cut-holds](closed-cut-holds.md), [cut-reports](cut-reports.md) |
 | Reviews | [design-review](design-review.md), [design-review-backup](design-review-backup.md), [test-changes](test-changes.md), [fault-tests](fault-tests.md), [test-command](test-command.md) |
 | Coordinators | [raft-library](raft-library.md), [restart-gate](restart-gate.md), [coordinator-incarnations](coordinator-incarnations.md) |
 | Security | [mutual-tls](mutual-tls.md), [epoch-authentication](epoch-authentication.md), [fuzzing](fuzzing.md) |
 | Stand-ins | [commit path](standin-commit-path.md), [state store](standin-state-store.md), [transfers](standin-transfers.md), [sessions](standin-sessions.md), [resent-writes](resent-writes.md), [control-block-deletion](control-block-deletion.md), [live-service](live-service.md), [empty-source-disk](empty-source-disk.md) |
-| Checks | [checker](checker.md), [outside-check](outside-check.md), [write-stall](write-stall.md), [separate-copies](separate-copies.md), [simulation](simulation.md), [simulation-groups](simulation-groups.md), [simulation-full-standbys](simulation-full-standbys.md), [user-check](user-check.md), [unseen-workloads](unseen-workloads.md), [design-review](design-review.md), [fault-reproductions-sources](fault-reproductions-sources.md) |
+| Checks | [checker](checker.md), [outside-check](outside-check.md), [fault-reproductions-standbys](fault-reproductions-standbys.md), [write-stall](write-stall.md), [separate-copies](separate-copies.md), [simulation](simulation.md), [simulation-groups](simulation-groups.md), [simulation-full-standbys](simulation-full-standbys.md), [user-check](user-check.md), [unseen-workloads](unseen-workloads.md), [design-review](design-review.md), [fault-reproductions-sources](fault-reproductions-sources.md) |
 | Test tools | [load-generator](load-generator.md), [link-emulator](link-emulator.md), [benchmark-runner](benchmark-runner.md), [fault-emulation](fault-emulation.md), [jvm-options](jvm-options.md) |

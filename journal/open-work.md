@@ -3,9 +3,28 @@
 This list is for whoever continues. Delete each item when it is done. Repeat the [outside check](outside-check.md) and the
 [100,000 seeds](simulation.md) after any change to the protocol, with a new range of seeds.
 
+## Wrong answers and stops that remain
+
+Fix these before any restructuring or speed work. [fault-tests.md](fault-tests.md) lists the faults that are fixed, with their tests.
+
+| | Fault | Next step |
+|---|---|---|
+| 1 | **A wait can confirm a lost write:** a process-wide token whose proof was merged, after a snapshot *with memory* that no backup node noticed. A scope is exact | Carry the epochs of the merged proofs in the token, and refuse it if a break lies among them ([client-evidence.md](client-evidence.md), [write-proofs.md](write-proofs.md)) |
+| 2 | A client's evidence of a rollback is not used if it never contacts that server again, if the log at that position is deleted, or after a later break | The same journal entry. It also has no simulator scenario or mutant |
+| 3 | An image takes writes while its source is down, and stops. Cuts that depend on them are saved before `ReportCopy` commits, so a promotion just then is unflagged | Have standbys keep the report, so that a promotion sees it ([test-changes.md](test-changes.md)) |
+| 4 | A service that loses `epoch-key` while its agent is down makes others refuse its honest tokens, and accepts forged ones | [fault-reproductions-sources.md](fault-reproductions-sources.md) |
+| 5 | A deleted `identity` stops a backup node. A stand-in without `admission` waits for its agent (by reading), and without `history` too it needs `reseed` | The same |
+| 6 | Coordinators that lose their log accept the promise of a copy that is not yet refused. The seeds exclude that schedule | [one-writer.md](one-writer.md) |
+| 7 | After a power loss, damage of several bits in the newest writes still passes for a torn tail | [log-damage.md](log-damage.md) |
+| 8 | After a move, a cut that is lost in the old group is refused although the new group has a copy | [lost-cuts.md](lost-cuts.md) |
+| 9 | Misleading text: five messages in [fault-reproductions-sources.md](fault-reproductions-sources.md); a standby outside group 1 reports `repairing` for lost cuts; a reseed after a skipped epoch has the cause `OPERATOR_REQUEST` | |
+
+Without a test: the launcher's retry of the start-up training, and `EpochFeed.isRebuilding`. The reviewer's own changes to the checkers, and
+the later changes to `WaitTest`, `OneWriterTest` and `TightDiskScenarioTest`, have no second reader. The [outside check](outside-check.md) predates all of these fixes.
+
 ## Limits and unexplained results
 
-1. A source disk that is rolled back can go unnoticed in [three cases](../docs/guarantees.md#limits-with-an-old-source-disk).
+1. One standby with a capped network raises the window above 1 s: 4.7 s in `slow-standbys.toml` at a quarter of the peak, and 1.2 s in `SlowStandbyScenarioTest`.
 2. A compromised agent can stop the backup with a forged topology. It cannot redefine a saved cut.
 3. The statistical P5 checks fail now and then on noisy machines ([write-stall.md](write-stall.md), [outside-check.md](outside-check.md)). No direct wait was ever measured.
 4. One run at a load average of 90 saved no cut for 19 s after a power loss ([unseen-workloads.md](unseen-workloads.md)). That file also lists three misleading messages.
@@ -13,6 +32,7 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 5. A congested network between standbys can look like a failure and start [direct frames](direct-frames.md), at up to 1.27 link bytes for each payload byte.
 6. Emulated power loss never reaches a [reused log segment](segment-reuse.md). The simulation and real power loss do.
 7. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes. Run it for hours, and try `TrimNativeHeapInterval` as for the other nodes.
+8. `UnreadRepliesTest` timed out once on two cores at a load average of 100, and then passed 62 times.
 
 ## Speed
 
