@@ -82,6 +82,8 @@ would erase that evidence. The first idea, comparing the standby's marker with `
 - *Tails in memory suffice.* A power loss of the primary region during a link outage erased them. Witnesses store them once a second.
 - *A host that lacks the newest marker was rolled back after it.* It may have taken writes all along with its agent down, while a clone was the writer. Witnesses now keep the last writer
   of the former location, and the break starts there. The price: returning to the old host after a migration flags the cuts since that migration.
+- *Status need only name the sources that lack the next epoch.* Two swapped agents can stop at different epochs. Status then gave the remedy for one of them, and
+  `OneWriterTest` timed out. It now names every refused agent.
 
 ## What remains
 

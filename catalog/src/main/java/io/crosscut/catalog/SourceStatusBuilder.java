@@ -114,6 +114,12 @@ final class SourceStatusBuilder {
         : describeAgent(source, agent, nextEpoch);
   }
 
+  Optional<String> findRefusal() {
+    return findAgentReport()
+        .filter(report -> report.state() == AgentState.REFUSED)
+        .map(AgentReport::detail);
+  }
+
   Optional<String> findDivergence() {
     if (history.state() == SourceHistory.State.DIVERGED) {
       return history.findCurrentBreak().map(HistoryBreak::detail);

@@ -340,8 +340,12 @@ final class StatusBuilder {
   private Optional<String> findBlockingReason(
       SourceStatusBuilder source, long nextEpoch, boolean primaryHeard) {
     long holderCount = source.countHolders(nextEpoch);
-    if (source.getHistory().getFirstEpoch() > nextEpoch || holderCount >= QUORUM) {
+    if (source.getHistory().getFirstEpoch() > nextEpoch) {
       return Optional.empty();
+    }
+    if (holderCount >= QUORUM) {
+      // A refused agent blocks a later cut, even if its predecessor has shipped nextEpoch.
+      return source.findRefusal();
     }
     Optional<String> groupProblem =
         findGroupProblem(source.getHistory().placement().getGroupAt(nextEpoch));

@@ -143,6 +143,19 @@ class StatusBuilderTest {
   }
 
   @Test
+  void namesARefusedAgentWhoseSourceHasShippedTheNextEpoch() {
+    addReports(
+        2,
+        report -> {
+          report.databaseAgent = createAgentReport(AgentState.REFUSED, "assigned db-0", 0);
+          report.queueAgent = createAgentReport(AgentState.REFUSED, "assigned queue-0", 0);
+        });
+    assertThat(buildStatus().blockingStreams())
+        .extracting(BlockingStream::reason)
+        .containsExactly("assigned db-0", "assigned db-0", "assigned queue-0");
+  }
+
+  @Test
   void lagOfAWorkingSourceDoesNotGrowWithTheAgeOfTheCut() {
     addReports(
         2,
