@@ -164,3 +164,13 @@ They have had no second reader.
 - `HostResolverTest` hung in its clean-up when it should have failed.
 
 `UnreadRepliesTest` timed out once on two cores at a load average near 100. It passed 62 further runs, 23 of them on two cores. The cause is unknown.
+
+### The outage case of `TightDiskScenarioTest`
+
+This change has had no second reader. The case failed 7 of 10 seeds, because random clients set the sizes. In five, the live data and the
+backlog exceeded the 4.5 MB at which a standby is full, and the backlog cannot expire on arrival. The other two met a
+[brief `full` during a deletion](tight-disks.md#what-remains).
+
+It now writes 48 keys at a fixed rate, and starts an outage of 26 s instead of 35 s when 150 cuts are stored. The limit and the check for
+`full` are the same. It also requires that the cuts expire during the outage, because without the backlog estimate a compaction can still
+finish before the whole backlog arrives: the check for `full` alone caught 3 of 6 seeds. It passes 40 of 40 seeds, and fails 10 of 10 without the estimate.

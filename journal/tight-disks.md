@@ -29,6 +29,11 @@ the data would have fitted. The simulator had small *limits* but never a small *
 Retention counts from a cut's announcement, so a backlog cannot expire until `retention_s` after it arrives. Counting from the cut's end
 would let a backlog of any size pass through a small disk. But a cut could then vanish as soon as it is listed, which breaks the documented promise.
 
+## What remains
+
+A new base counts as data once it is complete, and the deltas that it replaces count until they are deleted. If the live data has grown,
+a standby near the threshold is `full` in between. Two simulated runs showed that; each ended at the first report, so the duration is not measured.
+
 ## Real processes
 
 `bounded-disk.toml` with a retention of 8 s, a limit of 460 MB and the link down from 26 to 56 s, alternating with 1.0.0. Other work

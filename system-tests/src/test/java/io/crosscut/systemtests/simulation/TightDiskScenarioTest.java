@@ -3,9 +3,12 @@ package io.crosscut.systemtests.simulation;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.client.HybridTimestamp;
 import io.crosscut.simulation.SimulatedDisk;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Standbys with little more space than the live data and the retention need. */
 final class TightDiskScenarioTest extends Scenario {
   private static final long DISK_BYTES = 4_000_000;
+  private static final int KEY_COUNT = 48;
+  private static final int VALUE_BYTES = 30_000;
+  private static final Duration WRITE_INTERVAL = Duration.ofMillis(400);
 
   @Test
   void expiresCutsOnAFileSystemThatIsSmallerThanTheLimit() {
@@ -48,15 +54,23 @@ final class TightDiskScenarioTest extends Scenario {
     assertNeverFull(Duration.ofSeconds(30));
   }
 
-  /** The backlog fits only if the cuts from before the outage have made room for it. */
+  /**
+   * A standby is full at 4.5 MB. The backlog of 2 MB fits beside the 1.5 MB of live data, but not
+   * beside the further 1.2 MB of the 150 cuts that are stored when the outage starts.
+   */
   @Test
   void expiresCutsDuringAnOutageToMakeRoomForTheBacklog() {
-    startSystem(30_000, 1200, 6_000_000L);
+    startSystem(0, 0, 1, 6_000_000L, 2.0);
+    writeAtFixedRate(0);
+    simulation.runFor(WRITE_INTERVAL.multipliedBy(KEY_COUNT));
     for (int round = 0; round < 2; round++) {
-      simulation.runFor(Duration.ofSeconds(17));
+      Duration timeout = Duration.ofSeconds(60);
+      system.runUntil("under 100 cuts are stored", () -> countStoredCuts() < 100, timeout);
+      system.runUntil("150 cuts are stored", () -> countStoredCuts() >= 150, timeout);
       List<String> primaryHosts = system.getPrimary().hosts;
       simulation.getNetwork().partition(primaryHosts, STANDBYS);
-      simulation.runFor(Duration.ofSeconds(35));
+      simulation.runFor(Duration.ofSeconds(26));
+      assertThat(countStoredCuts()).as("stored cuts at the end of the outage").isLessThan(50);
       simulation.getNetwork().healAll();
 
       assertNeverFull(TIMEOUT);
@@ -69,7 +83,7 @@ final class TightDiskScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void expiresCutsWhenOnlyTwoStandbysAreFull(int largeStandbyIndex) {
-    startSystem(30_000, 1200, null, 30.0);
+    startSystem(2, 30_000, 1200, null, 30.0);
     STANDBYS.stream()
         .filter(name -> !name.equals(STANDBYS.get(largeStandbyIndex)))
         .forEach(name -> system.setDiskLimit(name, 5_500_000));
@@ -80,11 +94,11 @@ final class TightDiskScenarioTest extends Scenario {
   }
 
   private void startSystem(int valueBytes, int maxThinkTimeMs, Long diskLimitBytes) {
-    startSystem(valueBytes, maxThinkTimeMs, diskLimitBytes, 2.0);
+    startSystem(2, valueBytes, maxThinkTimeMs, diskLimitBytes, 2.0);
   }
 
   private void startSystem(
-      int valueBytes, int maxThinkTimeMs, Long diskLimitBytes, double retentionS) {
+      int clientCount, int valueBytes, int maxThinkTimeMs, Long diskLimitBytes, double retentionS) {
     startSystem(
         new SystemParameters(
             100,
@@ -92,7 +106,7 @@ final class TightDiskScenarioTest extends Scenario {
             2,
             false,
             false,
-            2,
+            clientCount,
             maxThinkTimeMs,
             valueBytes,
             1,
@@ -104,6 +118,22 @@ final class TightDiskScenarioTest extends Scenario {
             false),
         ClusterLayout.ONE_GROUP,
         2);
+  }
+
+  /** Overwrites the keys in turn, so that no size depends on the simulation's seed. */
+  private void writeAtFixedRate(int writeIndex) {
+    ExpectedSource source = getSource(writeIndex % 2);
+    ByteBuffer key = ByteBuffer.allocate(Integer.BYTES).putInt(0, writeIndex % KEY_COUNT);
+    byte[] value = new byte[VALUE_BYTES];
+    new Random(writeIndex).nextBytes(value);
+    Write write =
+        BlobDamageFaults.createWrite(source, writer -> writer.put(key, ByteBuffer.wrap(value)));
+    system.getPrimary().getService(source.name).submitWrite(write, HybridTimestamp.ZERO, _ -> {});
+    simulation.schedule(WRITE_INTERVAL.toNanos(), () -> writeAtFixedRate(writeIndex + 1));
+  }
+
+  private long countStoredCuts() {
+    return system.checker.getSavedEpoch() - system.checker.expected.getRetention().floorEpoch();
   }
 
   private void editDisks(Consumer<SimulatedDisk> editor) {
