@@ -105,12 +105,16 @@ public final class ExpiryRules {
   }
 
   /**
-   * Returns whether the log of a node without deltas has grown by its watermarks, which no expiry
-   * frees.
+   * Returns whether the log is large although it has no unexpired frame, so that no expiry will
+   * trim it. It then contains watermarks, or a segment that an earlier expiry did not delete.
    */
   boolean hasUnusedLog() {
-    return holdings.deltas().sequences().isEmpty()
-        && holdings.deltas().byteCount() > MAX_UNUSED_LOG_BYTES;
+    return holdings.deltas().byteCount() > MAX_UNUSED_LOG_BYTES
+        && holdings.deltas().sequences().values().stream()
+            .allMatch(
+                content ->
+                    content.getStoredEpochs().isEmpty()
+                        && content.inventory().partialSets().isEmpty());
   }
 
   private boolean isObsolete(SequenceId base) {

@@ -186,9 +186,6 @@ public final class FrameStore implements Closeable {
             getAssembler(sequence).expireThrough(epoch);
           }
         });
-    if (assemblers.isEmpty()) {
-      log.startSegment();
-    }
     long oldestStoredPosition =
         assemblers.values().stream()
             .map(DeltaAssembler::createSnapshot)
@@ -201,6 +198,10 @@ public final class FrameStore implements Closeable {
         assemblers.values().stream()
             .mapToLong(DeltaAssembler::findOldestNeededPosition)
             .reduce(oldestStoredPosition, Math::min);
+    if (position == log.getEndPosition()) {
+      // No frame is needed, but trimBefore never deletes the active segment.
+      log.startSegment();
+    }
     regions.trimBefore(position);
     assemblers.values().forEach(assembler -> assembler.discardFramesBefore(position));
     changedSequences.addAll(assemblers.keySet());
