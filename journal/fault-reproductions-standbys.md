@@ -51,9 +51,9 @@ with a pause of 3 s and a real rollback as the break.
 
 ## What remains
 
-- **A store that 1.0.0 has already filled stays full after the upgrade.** It used 419 of 500 MB for 10 MB of live data, and saved no cut in
+- **A store that 1.0.0 has already filled stayed full after the upgrade.** It used 419 of 500 MB for 10 MB of live data, and saved no cut in
   2.5 minutes without load. Its newest cut restored. In a second run a new segment had begun, but the old one of 429 MB was not deleted.
-  Growing the file systems to 800 MB made the backup `healthy` at once, and use fell to 10 MB. Why the segment is kept was not found.
+  Growing the file systems to 800 MB made the backup `healthy` at once, and use fell to 10 MB. It has since been [fixed](tight-disks.md#a-store-that-100-has-filled).
 - Of 300 seeds at `0cc5405`, 7100099 reported cuts as lost although no frame was destroyed, and 7100280 did not converge; it has forged
   epochs and cancelled switchovers. Both pass at `86add50`, but their schedules may differ there. Neither was explained.
 - A standby outside group 1 does not know which cuts are lost, so its own health endpoint should still say `repairing` for them.

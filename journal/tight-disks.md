@@ -12,7 +12,7 @@ the data would have fitted. The simulator had small *limits* but never a small *
 
 | Cause | How it showed | Fix | Without that fix alone |
 |---|---|---|---|
-| A segment was a 64th of `disk_limit_bytes`, or 512 MB without one. Only whole segments are freed, and the active one never | A loss window of 60 s on a 4 MB disk | Each poll sizes segments from the effective limit. An oversized segment ends at the next write. A store that 1.0.0 has already filled [stays full](fault-reproductions-standbys.md#what-remains) | Not run separately |
+| A segment was a 64th of `disk_limit_bytes`, or 512 MB without one. Only whole segments are freed, and the active one never | A loss window of 60 s on a 4 MB disk | Each poll sizes segments from the effective limit. An oversized segment ends at the next write. A store that 1.0.0 has already filled needed [another fix](#a-store-that-100-has-filled) | Not run separately |
 | The base that compaction was writing counted as data, and also raised the reserve that exists for it | `full` began with a compaction and ended with it | Bases that are being built or are replaced count against the reserve | Both timing cases fail |
 | An idle standby left expired cuts in place during an outage, and the backlog then arrived at the link's speed | `full` 0.3 s after the link returned | The half-full rule and the pacer use the stored bytes plus an estimate of the backlog | The outage case fails |
 | The leader judged a floor by its durable state, which still had the previous floor, and moved it again by a few cuts | Floors 219 and 222; every base was rewritten twice, for 18 s instead of 9 | No new floor until the last is durable | Not run separately |
@@ -50,3 +50,16 @@ The catalog's leader counted the expiry votes of other groups, but used its own 
 with a larger disk by accident: both peers stayed full, and no cut was saved for the remaining 15 s at a retention of 0.5 s. `PeerState` now carries
 the leader's floor candidate, and a full peer requests it. A peer that is only short of space does not, so equal disks keep the leader's pace.
 The price is a short stall while the smaller disks compact: a loss window of 1.2 s in the scenario.
+
+## A store that 1.0.0 has filled
+
+Such a store stayed `full` after the upgrade, with one segment of 429 MB for 10 MB of live data. Only an expiry trims the log, and 1.0.0 had
+already expired every delta while that segment was active. No later expiry came, because a full node stores nothing. The agents waited in
+`starting_generation` for space. The simulator's case missed it, because its standbys end the segment before the last expiry.
+
+`ExpiryRules.hasUnusedLog` applied only to a log without sequences. It now applies to any log without an unexpired frame, and an expiry
+that needs no frame ends the active segment. That also covers a crash between an expiry's checkpoint and its deletion. Chunks of an
+incomplete upload still retain the log, because repeated trimming could keep a large upload from ever completing.
+
+Two cases of `UnusedLogTest` failed before. In one run on real processes, three such standbys on 500 MB were `healthy` 1 s after the start,
+with a gap from the reseed. After another restart they used 14 to 17 MB. `verify` and a restore of the newest cut succeeded.
