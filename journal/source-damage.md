@@ -62,6 +62,12 @@ To notice the replacement, the first design scanned the log for a later mutation
 trimmed before the damaged blob is reached, and it reseeds too early: a snapshot is the *flushed* state, up to 10 s old, and would
 contain the object again. The agent therefore asks the flushed state itself, once a second, whether the key still has that blob.
 
+A state from before the put also lacks the blob, so the answer counts only from some log position on. At first that was the marker of
+the blob's epoch, which is later than necessary. In seed 710783 the put was at position 59,409 and the delete at 63,466, the flush
+reached 115,049, and the marker was at 115,755. The agent ignored the flushed delete and waited 10 s more for the next flush, with no cut
+saved, which exceeded the convergence timeout. Each object now carries the position of its own commit, so the first flush after the
+replacement suffices. Scanning the unflushed log for the put would also work, but reads up to 128 MiB for each check; it was not built.
+
 Saving later cuts without a reseed would need gaps inside a generation, and a restore that tolerates absent blobs. It was not built, so
 replacing one object of a large source costs a whole seeding.
 

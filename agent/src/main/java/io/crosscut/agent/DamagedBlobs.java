@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.crosscut.core.frame.SequenceId;
 import io.crosscut.core.frame.Transfer.BlobTransfer;
 import io.crosscut.core.source.BlobObject;
-import io.crosscut.core.source.Marker;
-import io.crosscut.core.source.MarkerJournal;
 import io.crosscut.core.source.SourceDamagedException;
 import java.io.IOException;
 import java.util.Collection;
@@ -176,21 +174,12 @@ final class DamagedBlobs {
             () -> checking = false);
   }
 
-  /** Runs on the source thread. A state from before a blob's record says nothing about the blob. */
+  /** Runs on the source thread. */
   private List<UUID> listObsoleteIds(List<BlobTransfer> transfers) throws IOException {
-    MarkerJournal journal = context.journal();
-    Marker marker = null;
-    if (!sequence.isBase()) {
-      long epoch = transfers.stream().mapToLong(BlobTransfer::epoch).max().orElseThrow();
-      if (epoch > journal.getLastEpoch()) {
-        return List.of();
-      }
-      marker = journal.readEntry(Math.max(epoch, journal.getFirstEpoch())).marker();
-    }
     try {
       return context
           .source()
-          .listObsoleteBlobs(transfers.stream().map(BlobTransfer::object).toList(), marker);
+          .listObsoleteBlobs(transfers.stream().map(BlobTransfer::object).toList());
     } catch (SourceDamagedException e) {
       LOGGER.error("{}", e.getMessage());
       return List.of();

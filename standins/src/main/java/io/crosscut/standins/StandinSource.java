@@ -320,15 +320,14 @@ public final class StandinSource implements Source {
   }
 
   @Override
-  public List<UUID> listObsoleteBlobs(List<BlobObject> objects, @Nullable Marker marker)
-      throws IOException {
+  public List<UUID> listObsoleteBlobs(List<BlobObject> objects) throws IOException {
     List<UUID> blobIds = new ArrayList<>();
     try (SnapshotPin pin = SnapshotPin.create(disk, standin.dataDirectory(), clock);
         StateReader state =
             stateReaders.openReader(standin.dataDirectory(), pin.createDirectory())) {
       for (BlobObject object : objects) {
-        if (state.getPosition() >= PublishedLog.getPosition(marker)
-            && !state.containsObject(object)) {
+        // A state from before the object's commit lacks it even if it is live.
+        if (state.getPosition() >= object.commitPosition() && !state.containsObject(object)) {
           blobIds.add(object.blob().id());
         }
       }

@@ -32,6 +32,10 @@ public final class DeltaEncoder implements RecordSink {
   private long recordCount;
   private long recordBytes;
   private long blobBytes;
+
+  /** The number of leading {@link #transfers} that precede the last commit. */
+  private int committedTransferCount;
+
   private Compression compression = Compression.LZ4;
 
   /** Starts with the delta after {@code previous}, or with the sequence's first if it is null. */
@@ -85,6 +89,13 @@ public final class DeltaEncoder implements RecordSink {
   @Override
   public void acceptCommit(long position, long fingerprint) {
     commits.addCommit(position, fingerprint);
+    for (; committedTransferCount < transfers.size(); committedTransferCount++) {
+      if (transfers.get(committedTransferCount) instanceof BlobTransfer blob) {
+        transfers.set(
+            committedTransferCount,
+            new BlobTransfer(blob.epoch(), blob.object().withCommitPosition(position), 0));
+      }
+    }
   }
 
   /** Sets the runs that the next manifest lists. */
@@ -140,6 +151,7 @@ public final class DeltaEncoder implements RecordSink {
   public List<Transfer> takeTransfers() {
     List<Transfer> taken = List.copyOf(transfers);
     transfers.clear();
+    committedTransferCount = 0;
     return taken;
   }
 

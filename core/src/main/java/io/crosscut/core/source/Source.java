@@ -180,9 +180,6 @@ public interface Source extends Closeable {
   /**
    * Returns the blob ids of those {@code objects} that were overwritten or deleted, so that no
    * later snapshot has them.
-   *
-   * @param marker follows the records of all {@code objects}; null if they are from a snapshot
    */
-  List<UUID> listObsoleteBlobs(List<BlobObject> objects, @Nullable Marker marker)
-      throws IOException;
+  List<UUID> listObsoleteBlobs(List<BlobObject> objects) throws IOException;
 }

@@ -15,6 +15,6 @@ class BlobObjectTest {
   }
 
   private static String formatKey(byte[] key) {
-    return new BlobObject(0, key, new BlobReference(new UUID(0, 0), 0, new byte[0])).formatKey();
+    return new BlobObject(0, key, new BlobReference(new UUID(0, 0), 0, new byte[0]), 0).formatKey();
   }
 }
