@@ -71,6 +71,12 @@ replacement suffices. Scanning the unflushed log for the put would also work, bu
 Saving later cuts without a reseed would need gaps inside a generation, and a restore that tolerates absent blobs. It was not built, so
 replacing one object of a large source costs a whole seeding.
 
+A missing blob is damage unless the log is trimmed past the position from which the agent still reads. Seeds 771301 and 756909 reseeded
+with the cause `BACKLOG_DROPPED` although nothing that the agent needed was trimmed. The newest delta that two standbys have can move back,
+as after a disk loss, and `retainFrom` then lowered that position below the trim position. The agent therefore did not name the damaged
+object. The trimmer's release of shipped blobs was a wrong guess. `retainFrom` now only raises the position, as it does for the service;
+only a cursor or a snapshot lowers it.
+
 ## The log and the state store
 
 A log block that fails its checksum is reported as a divergence, as before: the service cannot replay it either. One read had no check.

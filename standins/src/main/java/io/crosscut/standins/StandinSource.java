@@ -262,8 +262,10 @@ public final class StandinSource implements Source {
   @Override
   public void retainFrom(Marker marker) throws IOException {
     getLog().checkNotDiverged();
-    neededPosition = PublishedLog.getPosition(marker);
-    getLog().setRetainPosition(Math.max(neededPosition, getLog().getRetainPosition()));
+    long position = PublishedLog.getPosition(marker);
+    // The marker moves back when a standby loses deltas, but no open cursor does.
+    neededPosition = Math.max(neededPosition, position);
+    getLog().setRetainPosition(Math.max(position, getLog().getRetainPosition()));
   }
 
   @Override

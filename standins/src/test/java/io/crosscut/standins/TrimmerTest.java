@@ -233,6 +233,27 @@ final class TrimmerTest {
         .isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void missingBlobIsNotTrimmingAfterRetainFromAnOlderMarker(boolean restartsAgent)
+      throws IOException {
+    Marker olderMarker = standin.retainedMarker;
+    var _ = standin.source.openCursor(olderMarker);
+    writeAndRelease(standin);
+    assertThat(standin.log.getTrimPosition()).isGreaterThan(olderMarker.positions()[0]);
+    if (restartsAgent) {
+      standin.restartAgent();
+      var _ = standin.source.openCursor(standin.retainedMarker);
+    }
+    standin.source.retainFrom(olderMarker);
+    standin.writeAndTrim(1);
+    Disk disk = standin.host.getDisk().openDirectly();
+    disk.delete(standin.directory.resolve("blobs/" + standin.acknowledgedBlobId));
+
+    assertThat(standin.source.readBlob(standin.acknowledgedBlobId, 0, ByteBuffer.allocate(1)))
+        .isFalse();
+  }
+
   @Test
   void snapshotPinsOnlyItsOwnBlobsUntilItsAgentEnds() throws IOException {
     List<UUID> expectedBlobIds = new ArrayList<>(standin.listLiveBlobIds());
