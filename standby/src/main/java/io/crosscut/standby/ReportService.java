@@ -214,7 +214,7 @@ final class ReportService {
     EpochRecord evidence = getUsableWatermark().ageEvidence();
     ages.setOrigin(
         nowNanos,
-        evidence == null
+        evidence == null || losses.getLostCuts().getEpochs().contains(getUsableWatermark().epoch())
             ? OptionalLong.empty()
             : evidence.findReading(nodeName, platform.clock().getBootId()).stream()
                 .mapToLong(ClockReading::monotonicNanos)
