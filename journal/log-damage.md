@@ -74,3 +74,11 @@ Rule 11 kept a restarted standby from answering until it had compared with a pee
 on its disk names cuts that were saved; only "newest" is in doubt. If no other catalog node is reachable, `restore` and `cuts` now use that
 watermark and say that newer cuts may exist. Status, `wait`, `follow` and `promote` do not. Opening the gate after a timeout was rejected:
 two old disks could then confirm a watermark together.
+
+## Expiry can delete a damaged frame
+
+Seed 771750 failed P1 because of the checker. The only frame of a delta was damaged on one standby, while the peer with the other copy was down
+and the third was stale. The scrub made the delta incomplete. Bases then replaced every intact delta, so expiry deleted the segment. No readable
+data was lost: the intact frames of an incomplete delta keep their segments. The checker counts a damaged frame as a copy, because it is the one
+tolerated fault, but it took the deletion for a second loss. Now the cuts that only this deletion removes count like those of a lost disk, until
+they are repaired. Deleting an intact frame or a base that a cut needs fails as before. Damage to an entry that is no frame has no such rule.

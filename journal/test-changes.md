@@ -174,3 +174,8 @@ backlog exceeded the 4.5 MB at which a standby is full, and the backlog cannot e
 It now writes 48 keys at a fixed rate, and starts an outage of 26 s instead of 35 s when 150 cuts are stored. The limit and the check for
 `full` are the same. It also requires that the cuts expire during the outage, because without the backlog estimate a compaction can still
 finish before the whole backlog arrives: the check for `full` alone caught 3 of 6 seeds. It passes 40 of 40 seeds, and fails 10 of 10 without the estimate.
+
+### The deletion of a damaged frame
+
+This change has had no second reader. The check for two durable copies took it for a second loss:
+see [Expiry can delete a damaged frame](log-damage.md#expiry-can-delete-a-damaged-frame).

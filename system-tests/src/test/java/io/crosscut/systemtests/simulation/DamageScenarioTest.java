@@ -152,6 +152,47 @@ final class DamageScenarioTest extends Scenario {
     awaitReseedAfterLoss(release);
   }
 
+  /** Standby 4 has the only intact copy of the last cut, and is down until the log is trimmed. */
+  @Test
+  void repairsACutAfterExpiryHasDeletedItsDamagedFrame() throws IOException {
+    startSystem(
+        ClusterLayout.ONE_GROUP.addGroup().moveSource("source-0", 2).moveSource("source-1", 2), 0);
+    Runnable release = operator.getOperator().leaseCut(system.checker.getAnnouncedEpoch());
+    system.getNode("standby-5").getProcess().kill();
+    simulation.runFor(FAULT_DURATION);
+    system.getPrimary().coordinatorHosts.forEach(name -> simulation.getHost(name).losePower());
+    simulation.runFor(Duration.ofMillis(100));
+    long epoch = system.checker.getSavedEpoch();
+    // The bases of the held cut replace all intact deltas of the damaged source.
+    operator.getOperator().holdCut(epoch - 1);
+    // A restart writes a checkpoint.
+    SimulatedNode victim = system.getNode("standby-3");
+    victim.getProcess().kill();
+    victim.startIfStopped();
+    simulation.runFor(FAULT_DURATION);
+    system.getNode("standby-4").getProcess().kill();
+    DurableImage image = system.checker.getImage(victim.name);
+    LogImage log = image.listLogs().getFirst();
+    // Without clients a delta has one frame, so no intact frame keeps its segment.
+    log.damageFrame(
+        victim.host.getDisk(),
+        log.listCheckpointedFrames().stream()
+            .filter(frame -> frame.set().getEpoch() == epoch)
+            .findFirst()
+            .orElseThrow());
+    operator.getOperator().verifyStandbys();
+    simulation.runFor(Duration.ofMillis(100));
+
+    release.run();
+    system.runUntil(
+        "the damaged frame is deleted", () -> !image.getHeldCuts().contains(epoch), TIMEOUT);
+
+    assertThat(system.checker.getGroupOf(victim.name).isRepaired()).isFalse();
+    system.getNode("standby-4").startIfStopped();
+    system.getNode("standby-5").startIfStopped();
+    system.runUntilReplicated(epoch, TIMEOUT);
+  }
+
   private void awaitReseedAfterLoss(Runnable releaseLease) {
     system.runUntil(
         "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
@@ -166,6 +207,10 @@ final class DamageScenarioTest extends Scenario {
   }
 
   private void startSystem(ClusterLayout layout) {
+    startSystem(layout, 2);
+  }
+
+  private void startSystem(ClusterLayout layout, int clientCount) {
     startSystem(
         new SystemParameters(
             100,
@@ -173,7 +218,7 @@ final class DamageScenarioTest extends Scenario {
             2,
             false,
             false,
-            2,
+            clientCount,
             28,
             100,
             1,

@@ -109,10 +109,18 @@ final class DurableImage implements LogImage.Listener {
                 .subtract(IntervalSet.ofRange(1, expected.getRetention().floorEpoch())));
   }
 
-  /** Reads and verifies what was synced since the last call. */
-  void scanDisk() throws IOException {
+  /** Records a flipped bit at {@code offset} of {@code file}. */
+  void recordDamage(Path file, long offset) {
+    deltas.recordDamage(file, offset);
+  }
+
+  /**
+   * Reads and verifies what was synced since the last call. Returns the cuts that are no longer
+   * held only because the node has deleted a damaged frame.
+   */
+  IntervalSet scanDisk() throws IOException {
     if (scannedSyncCount == disk.getSyncCount()) {
-      return;
+      return IntervalSet.EMPTY;
     }
     scannedSyncCount = disk.getSyncCount();
     List<String> baseNames = durableView.listNames(basesDirectory);
@@ -123,6 +131,13 @@ final class DurableImage implements LogImage.Listener {
     for (String name : baseNames) {
       bases.computeIfAbsent(name, BaseImage::new).log.scanLog(disk.mayHaveInvalidBytes());
     }
+    if (!deltas.hasTrimmedDamagedFrame()) {
+      return IntervalSet.EMPTY;
+    }
+    IntervalSet cutsWithDamagedFrame = getHeldCuts();
+    deltas.removeDamagedFrame();
+    heldCuts = null;
+    return cutsWithDamagedFrame.subtract(getHeldCuts());
   }
 
   @Override

@@ -106,6 +106,9 @@ final class FileDamageFaults {
     for (int index = offset; index < Math.min(offset + byteCount, content.length); index++) {
       host.getDisk().flipDurableBit(file, index);
     }
+    if (owner instanceof NodeConfig.StandbyConfig) {
+      system.checker.getImage(owner.name()).recordDamage(file, offset);
+    }
     return new Damage(host, "%d bytes at offset %d of %s".formatted(byteCount, offset, file));
   }
 

@@ -70,7 +70,7 @@ final class GroupImage {
   Watermark scanDisks() throws IOException {
     Watermark highest = Watermark.NONE;
     for (Replica replica : replicas.values()) {
-      replica.image.scanDisk();
+      replica.lostCuts = replica.lostCuts.unite(replica.image.scanDisk());
       highest = highest.getMaximum(replica.image.getState().watermark());
     }
     return highest;

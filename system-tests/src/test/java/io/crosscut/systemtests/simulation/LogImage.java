@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -41,10 +42,15 @@ final class LogImage {
 
   record FrameKey(SequenceId sequence, FrameSetId set, int index) {}
 
-  private record StoredFrame(Frame frame, long position) {}
+  private record StoredFrame(Frame frame, long position, long endPosition) {
+    boolean containsPosition(long bytePosition) {
+      return position <= bytePosition && bytePosition < endPosition;
+    }
+  }
 
   private record StoredManifest(SequenceId sequence, DeltaManifest manifest) {}
 
+  private static final int SEGMENT_HEADER_BYTES = 16;
   private static final int OFFSET_INSIDE_FRAME = 60;
 
   private final Path directory;
@@ -107,9 +113,22 @@ final class LogImage {
         new TreeSet<>(disk.listNames(directory))
             .floor(String.format(Locale.ROOT, "%019d.log", position));
     target.flipDurableBit(
-        directory.resolve(segment),
-        position - Long.parseLong(segment.substring(0, 19)) + OFFSET_INSIDE_FRAME);
+        directory.resolve(segment), position - parseSegmentStart(segment) + OFFSET_INSIDE_FRAME);
     damagedPosition = position;
+  }
+
+  /** Records a flipped bit at {@code offset} of {@code file}, if that is a segment of this log. */
+  void recordDamage(Path file, long offset) {
+    if (directory.equals(file.getParent())
+        && LogReader.isSegment(file)
+        && offset >= SEGMENT_HEADER_BYTES) {
+      damagedPosition =
+          parseSegmentStart(file.getFileName().toString()) + offset - SEGMENT_HEADER_BYTES;
+    }
+  }
+
+  private static long parseSegmentStart(String segmentName) {
+    return Long.parseLong(segmentName.substring(0, 19));
   }
 
   /** Returns whether the log still has a manifest of an epoch below {@code epoch}. */
@@ -133,7 +152,7 @@ final class LogImage {
 
   boolean isDamaged() {
     return damagedPosition >= 0
-        && frames.values().stream().anyMatch(frame -> frame.position() == damagedPosition);
+        && frames.values().stream().anyMatch(frame -> frame.containsPosition(damagedPosition));
   }
 
   /**
@@ -149,10 +168,7 @@ final class LogImage {
     long previousEnd = scannedPosition;
     scannedPosition = Math.max(scannedPosition, startPosition);
     while (true) {
-      scannedPosition =
-          reader.scanEntries(
-              scannedPosition,
-              entry -> addEntry(StoreEntry.decode(entry.body()), entry.position()));
+      scannedPosition = reader.scanEntries(scannedPosition, this::addEntry);
       if (reader.findNextSegment(scannedPosition).isEmpty()) {
         break;
       }
@@ -167,13 +183,23 @@ final class LogImage {
       assembleDeltas(true);
     }
     if (startPosition > previousStart) {
-      removeTrimmedFrames();
+      removeFrames(
+          frame -> frame.position() < startPosition && !frame.containsPosition(damagedPosition));
     }
     return startPosition > previousStart;
   }
 
-  private void removeTrimmedFrames() throws IOException {
-    frames.values().removeIf(frame -> frame.position() < startPosition);
+  /** Returns whether the log was trimmed past the damaged frame, which {@link #scanLog} keeps. */
+  boolean hasTrimmedDamagedFrame() {
+    return damagedPosition < startPosition && isDamaged();
+  }
+
+  void removeDamagedFrame() throws IOException {
+    removeFrames(frame -> frame.containsPosition(damagedPosition));
+  }
+
+  private void removeFrames(Predicate<StoredFrame> filter) throws IOException {
+    frames.values().removeIf(filter);
     manifests.removeIf(
         stored ->
             !frames.containsKey(
@@ -185,11 +211,12 @@ final class LogImage {
   }
 
   /** A {@code DeltaEntry} is the node's own claim, so it makes no delta complete. */
-  private void addEntry(StoreEntry entry, long position) throws IOException {
+  private void addEntry(LogReader.Entry logEntry) throws IOException {
+    StoreEntry entry = StoreEntry.decode(logEntry.body());
     if (entry instanceof FrameEntry(Frame frame)) {
       frames.put(
           new FrameKey(frame.sequence(), frame.set(), frame.index()),
-          new StoredFrame(frame, position));
+          new StoredFrame(frame, logEntry.position(), logEntry.endPosition()));
       if (frame.set().kind() == FrameSetId.Kind.MANIFEST) {
         manifests.add(new StoredManifest(frame.sequence(), DeltaManifest.decode(frame)));
         incompleteManifests.add(manifests.getLast());
