@@ -15,6 +15,8 @@ import io.crosscut.core.tls.TlsDirectory;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standins.ServiceDirectories;
 import io.crosscut.testkit.local.Workspace;
+import java.io.IOException;
+import java.net.ConnectException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
@@ -44,6 +46,8 @@ class IdleConnectionsTest {
             .requireSuccess();
         List<ProcessHandle> processes = listProcessesUsing(directory);
         StandbyConfig standby = config.standbys().getFirst();
+        // A node opens this listener 2 s after its start, which can follow 'local up'.
+        CrosscutProcess.waitUntil("http_address listens", () -> isListening(standby.httpAddress()));
 
         for (Address address :
             List.of(
@@ -85,6 +89,15 @@ class IdleConnectionsTest {
               List.of(standby.waitAddress().toString()),
               new TlsDirectory(config.getTlsDirectory()).getTrustFile())
           .awaitSaved(client.getCausalContext().exportToken(), Duration.ofMinutes(1));
+    }
+  }
+
+  private static boolean isListening(Address address) throws IOException {
+    try {
+      new Socket(address.host(), address.port()).close();
+      return true;
+    } catch (ConnectException e) {
+      return false;
     }
   }
 
