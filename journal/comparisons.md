@@ -139,3 +139,15 @@ The two commits of each row ran in turn, on a 32-core machine with nothing else 
 
 That machine's disk alternated between about 880 and 440 MB/s every 20 s. All six burst runs failed, and five of the eight peak runs exceeded 1 s.
 **The peak's ranges overlap, so this does not confirm the gain of [segment reuse](segment-reuse.md):** the one run without a slow phase was the old code's, at 159 ms.
+
+## The cost of the proofs, the election and the checksums
+
+`./crosscut bench --workload peak.toml --scale 0.5`, alternating on an otherwise idle 32-core machine. All runs passed with no violation. The
+changes were measured together, so the share of each is unknown; the marker's second fsync is the likely cause of the 3 ms.
+
+| | p99 loss window, ms | Cores of agents, coordinators and standbys |
+|---|---|---|
+| cffb1d6 | 151.2, 150.4, 150.3 | 2.81, 2.76, 2.74 |
+| 0f33cec | 152.8, 153.8, 153.3 | 2.95, 3.04, 2.98 |
+
+An earlier comparison with 49d0f40, on a host that was busy at first, gave 357, 166 and 151 ms against 212, 154 and 155 ms.

@@ -290,3 +290,20 @@ Seed 612490 was a test error. A simulated task writes at once and then waits out
 fault damaged it, a second before the standby's event loop listed it. The final `verify` fell into that second: it had no base to read, and
 correctly reported cuts 54 to 65 as missing. The run now waits for the standbys' pending tasks before it verifies. No limit or check changed.
 On the same schedule the verification finds the damage, and the node repairs it.
+
+## Seeds with the source, damage and clock faults
+
+2027-01-08. Each range was new. The fixes are in the entries of their mechanisms.
+
+| Commit | Seeds | Finished | Failed | Causes |
+|---|---|---|---|---|
+| 5eb87e2 | from 500,001 | 12,800 | 350 | Faults that were each tested alone: an empty disk, a damaged marker journal, crash loops |
+| bfafc9d | from 520,001 | 30,000 | 75 | A second agent's seal that nobody removed; a blob never retried after a move; a repair request lost on a stale connection; several faults of the harness |
+| 49d0f40 | from 600,001 | 67,900 | 6 | No reseed for a lost base; a reseed from an outdated poll; two faults of the harness |
+| 78620c8 | from 700,001 | 96,000 | 4 | A missing blob taken for a dropped backlog; a deleted damaged object noticed late; one fault of the checker |
+| f21b572 | from 800,001 | 100,000 | 3 | Open; see [open-work.md](open-work.md) |
+
+The third and fourth runs were cut off on a few slow machines. Each range still found something, so one clean range is weak evidence.
+
+A stale flag in `ModelService` produced most of the second run's timeouts, and nearly hid the real bug with the same symptom. Printing
+each service's last write separated them: one kind was an idle source, and the other a busy one that refused every write.
