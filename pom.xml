@@ -19,26 +19,24 @@
 
   <modules>
     <module>client</module>
-    <module>standin-client</module>
-    <module>core</module>
-    <module>simulation</module>
-    <module>consensus</module>
-    <module>coordinator</module>
-    <module>agent</module>
-    <module>standby</module>
-    <module>catalog</module>
-    <module>restore</module>
-    <module>monitor</module>
-    <module>standins</module>
-    <module>supervisor</module>
-    <module>recovery</module>
-    <module>link</module>
-    <module>workload</module>
-    <module>testkit</module>
-    <module>audit</module>
-    <module>cli</module>
-    <module>promise-check</module>
-    <module>system-tests</module>
+    <module>server/platform</module>
+    <module>server/protocol</module>
+    <module>server/consensus</module>
+    <module>server/coordinator</module>
+    <module>server/agent</module>
+    <module>server/standby</module>
+    <module>server/monitor</module>
+    <module>tools/admin-client</module>
+    <module>tools/restore</module>
+    <module>tools/audit</module>
+    <module>tools/cli</module>
+    <module>connectors/api</module>
+    <module>connectors/standin</module>
+    <module>connectors/standin-client</module>
+    <module>testing/simulation</module>
+    <module>testing/bench</module>
+    <module>testing/history-check</module>
+    <module>testing/system-tests</module>
     <module>examples</module>
   </modules>
 

@@ -9,7 +9,7 @@ compute_source_fingerprint() {
   local root=$1 checksum
   checksum=$({
     echo "$JAVA_HOME"
-    find "$root"/pom.xml "$root"/*/pom.xml "$root"/*/src/main \
+    find "$root"/pom.xml "$root"/{client,{server,tools,connectors,testing}/*}/{pom.xml,src/main} \
       "$root"/scripts/lib/{build,jvm-options,startup-cache}.sh -type f -printf '%p %s %T@\n'
   } | cksum)
   echo "${checksum%% *}"
@@ -48,14 +48,14 @@ extract_native_libraries() {
 create_build() {
   local root=$1 build=$2 unused_build
   echo "crosscut: building, because this is the first run or the sources changed" >&2
-  rm -rf -- "$root/cli/target/lib" "$build.partial"
-  (cd "$root" && run_maven --projects cli --also-make -Pdistribution -Dmaven.test.skip=true package) || exit
+  rm -rf -- "$root/tools/cli/target/lib" "$build.partial"
+  (cd "$root" && run_maven --projects tools/cli --also-make -Pdistribution -Dmaven.test.skip=true package) || exit
   for unused_build in "$root"/target/builds/*/; do
     [[ ! -d $unused_build ]] || flock --nonblock "$unused_build" rm -rf -- "$unused_build" || true
   done
   mkdir -- "$build.partial"
-  mv -- "$root/cli/target/lib" "$build.partial/lib"
-  cp -- "$root/cli/target/crosscut-cli.jar" "$build.partial/lib"
+  mv -- "$root/tools/cli/target/lib" "$build.partial/lib"
+  cp -- "$root/tools/cli/target/crosscut-cli.jar" "$build.partial/lib"
   extract_native_libraries "$build.partial"
   mv -- "$build.partial" "$build"
   create_startup_cache "$build" "$build/startup.aot" || true

@@ -1,0 +1,11 @@
+package io.crosscut.connector.source;
+
+/**
+ * Writes that a client has proven to have seen, and that the source's log lacks. The source was
+ * rolled back, or a clone of it has accepted them.
+ *
+ * @param lastClosedEpoch a saved cut. Each of the writes was revealed with a later epoch
+ * @param proofEpoch the epoch of the reply with the newest proof
+ * @param detectionEpoch the source's open epoch when it first received that proof
+ */
+public record LostWrites(long lastClosedEpoch, long proofEpoch, long detectionEpoch) {}

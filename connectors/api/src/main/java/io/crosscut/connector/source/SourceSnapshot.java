@@ -1,0 +1,30 @@
+package io.crosscut.connector.source;
+
+import java.io.Closeable;
+import java.io.IOException;
+
+/**
+ * The state of a source at one published log position. Its blobs stay readable through {@link
+ * Source#readBlob} until it is closed or its process ends.
+ */
+public interface SourceSnapshot extends Closeable {
+  /**
+   * Returns the snapshot's position as the marker of {@code epoch}. It is a valid {@code previous}
+   * of {@link Source#placeMarker} for any epoch above {@link Source#getHighestEpoch}.
+   */
+  Marker getMarker(long epoch);
+
+  /** Returns the size as stored, which may be compressed, for progress reports. */
+  long getEstimatedBytes() throws IOException;
+
+  /**
+   * Reads the next records, stopping soon after {@code maxBytes}. Each has one mutation. Streams
+   * come in index order, each with its keys in unsigned byte order, its last trim if any, and its
+   * sequence in offset order. One other thread than the source's calls it, concurrently with the
+   * source's methods but not with {@link #close}.
+   *
+   * @return whether all records were read
+   * @throws SourceDamagedException if the state fails the service's checksums
+   */
+  boolean readRecords(int maxBytes, RecordSink sink) throws IOException;
+}

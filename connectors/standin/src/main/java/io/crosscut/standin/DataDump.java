@@ -1,0 +1,94 @@
+package io.crosscut.standin;
+
+import static java.util.Map.entry;
+
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.UsageException;
+import io.crosscut.platform.storage.DataDirectory;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.standin.log.CommitLog;
+import io.crosscut.standin.store.BlobFiles;
+import io.crosscut.standin.store.StateStore;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+
+/** Writes the logical content of stand-in data directories as JSON Lines. */
+public final class DataDump {
+  private static final int MAX_SEARCH_DEPTH = 3;
+
+  private DataDump() {}
+
+  /**
+   * Dumps a stopped or restored data directory, or all such directories below {@code dataDirectory}
+   * in path order. Streams follow their configured order, keys their byte order.
+   *
+   * @throws UsageException before any output if there is none, or one is in use or unfinished
+   */
+  public static void writeJsonLines(Path dataDirectory, OutputStream output) throws IOException {
+    Disk disk = new SystemDisk();
+    SequencedMap<Path, DirectoryLayout> layouts = new LinkedHashMap<>();
+    findDirectories(disk, dataDirectory, MAX_SEARCH_DEPTH, layouts);
+    if (layouts.isEmpty()) {
+      throw new UsageException(
+          dataDirectory
+              + " holds no stand-in data; name a stand-in's data_directory or the output of a"
+              + " restore");
+    }
+    try (ResourceStack locks = new ResourceStack()) {
+      for (Path directory : layouts.keySet()) {
+        locks.add(
+            DataDirectory.tryLock(disk, directory)
+                .orElseThrow(
+                    () ->
+                        new UsageException(
+                            directory + " is in use; stop the process that uses it first")));
+        if (DataDirectory.readIdentity(disk, directory).isEmpty()) {
+          throw new UsageException(
+              directory
+                  + " holds an unfinished restore or a warm copy; rerun the restore, or promote"
+                  + " it");
+        }
+      }
+      OutputStream bufferedOutput = new BufferedOutputStream(output, 64 << 10);
+      for (Map.Entry<Path, DirectoryLayout> entry : layouts.entrySet()) {
+        dumpDirectory(disk, entry.getKey(), entry.getValue(), bufferedOutput);
+      }
+      bufferedOutput.flush();
+    }
+  }
+
+  private static void findDirectories(
+      Disk disk, Path directory, int depth, Map<Path, DirectoryLayout> layouts) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return;
+    }
+    Optional<DirectoryLayout> layout = DirectoryLayout.read(disk, directory);
+    if (layout.isPresent()) {
+      layouts.put(directory, layout.get());
+    } else if (depth > 0) {
+      for (String name : disk.listNames(directory)) {
+        findDirectories(disk, directory.resolve(name), depth - 1, layouts);
+      }
+    }
+  }
+
+  private static void dumpDirectory(
+      Disk disk, Path directory, DirectoryLayout layout, OutputStream output) throws IOException {
+    try (StateStore store = layout.openStore(directory)) {
+      CommitLog.replayLog(disk, directory, store.readCheckpoint(), layout.createApplier(store));
+      BlobFiles blobs = new BlobFiles(disk, directory);
+      for (int index = 0; index < layout.streams().size(); index++) {
+        store.scanStream(
+            index,
+            new DumpLineWriter(layout.service(), layout.streams().get(index), blobs, output));
+      }
+    }
+  }
+}

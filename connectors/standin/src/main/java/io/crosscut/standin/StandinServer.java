@@ -1,0 +1,252 @@
+package io.crosscut.standin;
+
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.UsageException;
+import io.crosscut.platform.storage.DataDirectory;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.standin.backlog.Trimmer;
+import io.crosscut.standin.log.ClientEvidence;
+import io.crosscut.standin.log.CommitLog;
+import io.crosscut.standin.log.ControlBlockDirectory;
+import io.crosscut.standin.log.MappedControlBlockDirectory;
+import io.crosscut.standin.server.CommitThread;
+import io.crosscut.standin.server.ConnectionListener;
+import io.crosscut.standin.server.PeriodicTask;
+import io.crosscut.standin.server.ServerContext;
+import io.crosscut.standin.server.WritePipeline;
+import io.crosscut.standin.service.DatabaseService;
+import io.crosscut.standin.service.ObjectService;
+import io.crosscut.standin.service.QueueService;
+import io.crosscut.standin.service.Service;
+import io.crosscut.standin.store.BlobFiles;
+import io.crosscut.standin.store.StateStore;
+import io.crosscut.standin.store.TrimmableStore;
+import io.crosscut.standin.store.ValueFileCollector;
+import io.crosscut.standin.store.WritePacer;
+import io.crosscut.standinclient.ServiceDirectory;
+import io.crosscut.standinclient.wire.FrameLoop;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.ServerSocket;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A running server for the streams of one {@code [[standin]]} table. */
+public final class StandinServer implements Closeable {
+  private static final int ACCEPT_BACKLOG = 1024;
+  private static final long ADMISSION_INTERVAL_MS = 20;
+  private static final long EVIDENCE_INTERVAL_MS = 20;
+  private static final long PACER_INTERVAL_MS = 50;
+  private static final long TRIM_INTERVAL_MS = 100;
+  private static final long COLLECTOR_INTERVAL_MS = 1000;
+
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final Map<String, Integer> streamIndexes = new ConcurrentHashMap<>();
+  private final Map<String, Integer> hashedCountsByStream = new ConcurrentHashMap<>();
+  private final ResourceStack resources;
+  private final String name;
+  private final Disk disk;
+  private final CommitLog log;
+  private final Service service;
+  private final Trimmer trimmer;
+  private volatile ClusterConfig config;
+
+  private StandinServer(
+      ClusterConfig config,
+      String name,
+      Clock clock,
+      Disk disk,
+      ControlBlockDirectory controlBlocks,
+      ResourceStack resources)
+      throws IOException {
+    this.config = config;
+    this.name = name;
+    this.disk = disk;
+    this.resources = resources;
+    StandinConfig standin = config.getStandin(name);
+    ServiceDirectory serviceDirectory = ServiceDirectories.fromConfig(config);
+    Path directory = standin.dataDirectory();
+    resources.add(DataDirectory.lock(disk, directory, config.getIdentity(standin)));
+    ServerSocket serverSocket = resources.add(ServerSocketChannel.open().socket());
+    bindSocket(serverSocket, standin);
+    RoutingGuard.updateRouting(disk, standin, serviceDirectory);
+    DirectoryLayout layout = DirectoryLayout.update(disk, standin);
+    StateStore store = resources.add(layout.openStore(directory));
+    WritePipeline pipeline =
+        resources.add(
+            new WritePipeline(
+                config, name, clock, disk, controlBlocks, store, layout.createApplier(store)));
+    log = pipeline.getLog();
+    service =
+        resources.add(
+            switch (ServiceType.fromConfig(standin)) {
+              case DATABASE ->
+                  new DatabaseService(
+                      standin.streams(), serviceDirectory, store, clock, log::readClock);
+              case QUEUE -> new QueueService(standin, store, clock);
+              case OBJECTS -> new ObjectService(store, new BlobFiles(disk, directory));
+            });
+    FrameLoop loop = resources.add(new FrameLoop("standin-io"));
+    CommitThread commitThread =
+        resources.add(new CommitThread(pipeline, service, loop, failure::complete));
+    indexStreams(standin.streams(), serviceDirectory);
+    serveStreams();
+    resources.add(
+        new PeriodicTask(
+            "standin-admission", ADMISSION_INTERVAL_MS, this::serveStreams, failure::complete));
+    WritePacer pacer = resources.add(new WritePacer(store));
+    resources.add(
+        new PeriodicTask("standin-pacer", PACER_INTERVAL_MS, pacer::updateRate, failure::complete));
+    resources.add(
+        new PeriodicTask(
+            "standin-collector",
+            COLLECTOR_INTERVAL_MS,
+            new ValueFileCollector(store)::updateOption,
+            failure::complete));
+    trimmer = new Trimmer(clock, disk, directory, log, new TrimmableStore(store));
+    resources.add(
+        new PeriodicTask(
+            "standin-trimmer", TRIM_INTERVAL_MS, this::trimBacklog, failure::complete));
+    ClientEvidence evidence = new ClientEvidence(config, name, clock, disk, controlBlocks, log);
+    resources.add(
+        new PeriodicTask(
+            "standin-evidence", EVIDENCE_INTERVAL_MS, evidence::runChecks, failure::complete));
+    resources.add(
+        new ConnectionListener(
+            serverSocket,
+            new ServerContext(
+                config.clusterId(),
+                config.getTimeline(),
+                streamIndexes,
+                hashedCountsByStream,
+                service,
+                loop,
+                commitThread,
+                log,
+                evidence)));
+  }
+
+  /** Locks and recovers the data directory, and returns once the server accepts requests. */
+  public static StandinServer start(ClusterConfig config, String name, Clock clock, Disk disk)
+      throws IOException {
+    return start(
+        config, name, clock, disk, new MappedControlBlockDirectory(config.getControlDirectory()));
+  }
+
+  /** Starts a server that shares {@code controlBlocks} with its agent. */
+  public static StandinServer start(
+      ClusterConfig config,
+      String name,
+      Clock clock,
+      Disk disk,
+      ControlBlockDirectory controlBlocks)
+      throws IOException {
+    ResourceStack resources = new ResourceStack();
+    try {
+      return new StandinServer(config, name, clock, disk, controlBlocks, resources);
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Applies an edited configuration: appended streams, other servers' streams, the presence of an
+   * agent, and {@code backlog_limit_bytes}.
+   *
+   * @throws UsageException without any effect, if the edit is invalid or needs a restart
+   */
+  public synchronized void updateConfig(ClusterConfig edited) {
+    StandinConfig previous = config.getStandin(name);
+    StandinConfig standin = edited.getStandin(name);
+    ServiceDirectory serviceDirectory = ServiceDirectories.fromConfig(edited);
+    if (edited.getTimeline() != config.getTimeline()
+        || !edited.getControlDirectory().equals(config.getControlDirectory())
+        || !standin.address().equals(previous.address())
+        || !standin.dataDirectory().equals(previous.dataDirectory())
+        || !Objects.equals(standin.retentionS(), previous.retentionS())) {
+      throw new UsageException(
+          "timeline, control_directory, or the address, data_directory or retention_s of"
+              + " [[standin]] '"
+              + name
+              + "' has changed; restart that stand-in");
+    }
+    try {
+      RoutingGuard.updateRouting(disk, standin, serviceDirectory);
+      DirectoryLayout.update(disk, standin);
+    } catch (IOException e) {
+      throw new UsageException(
+          "cannot store the streams in "
+              + standin.dataDirectory()
+              + " ("
+              + e
+              + "); repair the disk and edit the file again",
+          e);
+    }
+    service.updateStreams(standin.streams(), serviceDirectory);
+    indexStreams(standin.streams(), serviceDirectory);
+    config = edited;
+  }
+
+  /**
+   * Blocks until the server has failed to commit and so acknowledges nothing more; returns the
+   * cause.
+   */
+  public Throwable awaitFailure() {
+    return failure.join();
+  }
+
+  /** Returns the bytes that count towards {@code backlog_limit_bytes}. */
+  public long getBacklogBytes() {
+    return trimmer.getBacklogBytes();
+  }
+
+  private void serveStreams() throws IOException {
+    ClusterConfig current = config;
+    log.serveStreams(
+        current.getStandin(name).streams().size(), current.findAgentOf(name).isPresent());
+  }
+
+  private void indexStreams(List<String> streams, ServiceDirectory directory) {
+    streams.forEach(stream -> hashedCountsByStream.put(stream, directory.getHashedCount(stream)));
+    streams.forEach(stream -> streamIndexes.putIfAbsent(stream, streamIndexes.size()));
+  }
+
+  private void trimBacklog() throws IOException {
+    ClusterConfig current = config;
+    trimmer.trimBacklog(
+        current.findAgentOf(name).isPresent(), current.getStandin(name).getBacklogLimitBytes());
+  }
+
+  private static void bindSocket(ServerSocket serverSocket, StandinConfig standin)
+      throws IOException {
+    try {
+      serverSocket.setReuseAddress(true);
+      serverSocket.bind(standin.address().toSocketAddress(), ACCEPT_BACKLOG);
+    } catch (BindException e) {
+      throw new UsageException(
+          "[[standin]] '"
+              + standin.name()
+              + "' cannot listen on "
+              + standin.address()
+              + " ("
+              + e.getMessage()
+              + "); free that address or change it",
+          e);
+    }
+  }
+
+  /** Stops serving, flushes the state store and releases the data directory. */
+  @Override
+  public void close() throws IOException {
+    resources.close();
+  }
+}

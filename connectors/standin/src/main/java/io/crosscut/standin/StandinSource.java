@@ -1,0 +1,429 @@
+package io.crosscut.standin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.connector.source.BlobObject;
+import io.crosscut.connector.source.EpochKey;
+import io.crosscut.connector.source.LostWrites;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.RecordSink;
+import io.crosscut.connector.source.Source;
+import io.crosscut.connector.source.Source.Upload;
+import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.connector.source.SourceDamagedException;
+import io.crosscut.connector.source.SourceReplacedException;
+import io.crosscut.connector.source.SourceRun;
+import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.Disk;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.standin.backlog.SnapshotPin;
+import io.crosscut.standin.backlog.StateReader;
+import io.crosscut.standin.log.ControlBlock;
+import io.crosscut.standin.log.ControlBlockDirectory;
+import io.crosscut.standin.log.HistoryConfirmation;
+import io.crosscut.standin.log.MappedControlBlockDirectory;
+import io.crosscut.standin.log.PublishedLog;
+import io.crosscut.standin.store.BlobFiles;
+import io.crosscut.standin.store.FlushedStateReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The backup's view of one stand-in: its log, state, blobs and control block. */
+public final class StandinSource implements Source {
+  /** A longer log is not shipped as a first delta, which would hold back every cut. */
+  private static final long MAX_INITIAL_LOG_BYTES = 16 << 20;
+
+  private final String name;
+  private final Clock clock;
+  private final Disk disk;
+  private final Function<ClusterConfig, ControlBlockDirectory> controlBlocks;
+  private final StateReader.Factory stateReaders;
+  private final String blockName;
+  private volatile ClusterConfig config;
+
+  /** The table with which {@link #log} and {@link #blobs} were opened. */
+  private StandinConfig standin;
+
+  private BlobFiles blobs;
+  private @Nullable ControlBlock controlBlock;
+  private @Nullable PublishedLog log;
+
+  /** The caller may read the blobs of the records after this position. */
+  private long neededPosition = Long.MAX_VALUE;
+
+  /** Creates a source without touching any file, so the service need not have started yet. */
+  public StandinSource(
+      ClusterConfig config,
+      String standinName,
+      Clock clock,
+      Disk disk,
+      ControlBlockDirectory controlBlocks) {
+    this(config, standinName, clock, disk, controlBlocks, FlushedStateReader::open);
+  }
+
+  /** Creates a source whose snapshots read the state through {@code stateReaders}. */
+  public StandinSource(
+      ClusterConfig config,
+      String standinName,
+      Clock clock,
+      Disk disk,
+      ControlBlockDirectory controlBlocks,
+      StateReader.Factory stateReaders) {
+    this(config, standinName, clock, disk, stateReaders, _ -> controlBlocks);
+  }
+
+  private StandinSource(
+      ClusterConfig config,
+      String standinName,
+      Clock clock,
+      Disk disk,
+      StateReader.Factory stateReaders,
+      Function<ClusterConfig, ControlBlockDirectory> controlBlocks) {
+    this.config = config;
+    name = standinName;
+    standin = config.getStandin(standinName);
+    this.clock = clock;
+    this.stateReaders = stateReaders;
+    this.disk = disk;
+    this.controlBlocks = controlBlocks;
+    blockName = ControlBlockDirectory.getBlockName(config, standinName, clock);
+    blobs = new BlobFiles(disk, standin.dataDirectory());
+  }
+
+  /** Creates a source that uses the memory-mapped control block. */
+  public static StandinSource open(
+      ClusterConfig config, String standinName, Clock clock, Disk disk) {
+    return new StandinSource(
+        config,
+        standinName,
+        clock,
+        disk,
+        FlushedStateReader::open,
+        current -> new MappedControlBlockDirectory(current.getControlDirectory()));
+  }
+
+  /**
+   * Follows an edit of {@code control_directory} or of the stand-in's {@code data_directory}. Any
+   * thread may call it.
+   *
+   * @throws io.crosscut.platform.UsageException if {@code edited} lacks the stand-in
+   */
+  public void updateConfig(ClusterConfig edited) {
+    var _ = edited.getStandin(name);
+    config = edited;
+  }
+
+  /** Also returns false while the control block is not that of the service's last run. */
+  @Override
+  public boolean isReady() throws IOException {
+    if (log == null || hasMovedDirectory() || !log.isCurrent()) {
+      ClusterConfig current = config;
+      Optional<ControlBlock> control = controlBlocks.apply(current).findBlock(blockName);
+      if (control.isEmpty() || control.get().load(ControlBlock.Field.READY) == 0) {
+        return false;
+      }
+      close();
+      standin = current.getStandin(name);
+      blobs = new BlobFiles(disk, standin.dataDirectory());
+      controlBlock = control.get();
+      log = new PublishedLog(standin, disk, controlBlock);
+      return log.isCurrent();
+    }
+    return true;
+  }
+
+  private boolean hasMovedDirectory() {
+    return !config.getStandin(name).dataDirectory().equals(standin.dataDirectory());
+  }
+
+  @Override
+  public boolean installEpochKey(EpochKey key) throws IOException {
+    return getLog().installEpochKey(key);
+  }
+
+  @Override
+  public Optional<EpochKey> findEpochKey() {
+    return getLog().findEpochKey();
+  }
+
+  @Override
+  public void admitStreams(int streamCount, long firstEpoch) {
+    getLog().admitStreams(streamCount, firstEpoch);
+  }
+
+  @Override
+  public void confirmHistory() throws IOException {
+    getLog().checkNotDiverged();
+    HistoryConfirmation.confirmHistory(requireNonNull(controlBlock));
+  }
+
+  @Override
+  public MarkerProgress readMarkerProgress() throws IOException {
+    return getLog().readMarkerProgress();
+  }
+
+  @Override
+  public boolean needsSnapshot() throws IOException {
+    return !getLog().reproducesState() || getLog().getCommittedPosition() > MAX_INITIAL_LOG_BYTES;
+  }
+
+  @Override
+  public SourceSnapshot openSnapshot() throws IOException {
+    getLog().acceptHistory();
+    long retainPosition = getLog().getRetainPosition();
+    // Nothing may be trimmed until the snapshot's position is known.
+    getLog().setRetainPosition(0);
+    ResourceStack resources = new ResourceStack();
+    try {
+      SnapshotPin pin = resources.add(SnapshotPin.create(disk, standin.dataDirectory(), clock));
+      StateReader state =
+          resources.add(stateReaders.openReader(standin.dataDirectory(), pin.createDirectory()));
+      long position = state.getPosition();
+      long fingerprint = getLog().createMarker(0, position).fingerprints()[0];
+      pin.writePosition(position);
+      retainPosition = Math.min(retainPosition, position);
+      neededPosition = position;
+      return new Snapshot(state, fingerprint, resources);
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    } finally {
+      getLog().setRetainPosition(retainPosition);
+    }
+  }
+
+  @Override
+  public List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
+      throws IOException {
+    // The previous directory and its block would look like those of a stopped service.
+    if (hasMovedDirectory()) {
+      throw new SourceReplacedException(
+          "the data_directory of [[standin]] '"
+              + name
+              + "' is no longer "
+              + standin.dataDirectory()
+              + "; restart that stand-in and its agent");
+    }
+    return getLog().placeMarkers(firstEpoch, lastEpoch, previous);
+  }
+
+  /** All streams share one log, so one entry suffices. */
+  @Override
+  public Marker readTail() throws IOException {
+    long position = getLog().getCommittedPosition();
+    return new Marker(
+        0,
+        new long[] {position},
+        new long[] {getLog().createMarker(0, position).fingerprints()[0]});
+  }
+
+  @Override
+  public long getHighestEpoch() {
+    return getLog().getHighestEpoch();
+  }
+
+  @Override
+  public void verifyMarker(Marker marker) throws IOException {
+    getLog().verifyMarker(marker);
+  }
+
+  @Override
+  public List<SourceRun> listRuns(Marker marker) throws IOException {
+    return getLog().listRuns(marker);
+  }
+
+  @Override
+  public SourceCursor openCursor(@Nullable Marker marker) throws IOException {
+    long historyVersion = getLog().getHistoryVersion();
+    if (marker != null) {
+      verifyMarker(marker);
+    } else if (!getLog().reproducesState()) {
+      throw new SourceTrimmedException(
+          "the log of stand-in '"
+              + standin.name()
+              + "' does not reproduce its data, because it was trimmed or the data was restored");
+    }
+    long position = PublishedLog.getPosition(marker);
+    getLog().checkRetained(position);
+    neededPosition = Math.min(neededPosition, position);
+    return new Cursor(position, historyVersion);
+  }
+
+  @Override
+  public void retainFrom(Marker marker) throws IOException {
+    getLog().checkNotDiverged();
+    long position = PublishedLog.getPosition(marker);
+    // The marker moves back when a standby loses deltas, but no open cursor does.
+    neededPosition = Math.max(neededPosition, position);
+    getLog().setRetainPosition(Math.max(position, getLog().getRetainPosition()));
+  }
+
+  @Override
+  public void retainUnsavedFrom(@Nullable Marker savedMarker) {
+    getLog().setSavedPosition(PublishedLog.getPosition(savedMarker));
+    if (savedMarker != null) {
+      getLog().setSavedEpoch(savedMarker.epoch());
+    }
+  }
+
+  @Override
+  public List<LostWrites> listLostWrites() throws IOException {
+    return getLog().listLostWrites();
+  }
+
+  @Override
+  public void setSealed(boolean sealed) throws IOException {
+    getLog().setSealed(sealed);
+  }
+
+  /** Returns false from a kill in the middle of a commit until the service has restarted. */
+  @Override
+  public boolean isSealedAt(Marker marker) throws IOException {
+    return getLog().isSealedAt(marker);
+  }
+
+  @Override
+  public List<Upload> listUploads() throws IOException {
+    List<Upload> uploads = new ArrayList<>();
+    for (UUID blobId : blobs.listUploadIds()) {
+      blobs.findVerifiableSize(blobId).ifPresent(size -> uploads.add(new Upload(blobId, size)));
+    }
+    return uploads;
+  }
+
+  @Override
+  public boolean readBlob(UUID blobId, long offset, ByteBuffer destination) throws IOException {
+    boolean exists;
+    try {
+      exists = blobs.readBlobOnce(blobId, offset, destination);
+    } catch (IOException e) {
+      throw new SourceDamagedException(String.valueOf(e.getMessage()));
+    }
+    if (!exists) {
+      getLog().checkRetained(neededPosition);
+      getLog().checkCurrent();
+    }
+    return exists;
+  }
+
+  @Override
+  public boolean verifiesChunks(UUID blobId) {
+    return blobs.findVerifiableSize(blobId).isPresent();
+  }
+
+  @Override
+  public List<UUID> listObsoleteBlobs(List<BlobObject> objects) throws IOException {
+    List<UUID> blobIds = new ArrayList<>();
+    try (SnapshotPin pin = SnapshotPin.create(disk, standin.dataDirectory(), clock);
+        StateReader state =
+            stateReaders.openReader(standin.dataDirectory(), pin.createDirectory())) {
+      for (BlobObject object : objects) {
+        // A state from before the object's commit lacks it even if it is live.
+        if (state.getPosition() >= object.commitPosition() && !state.containsObject(object)) {
+          blobIds.add(object.blob().id());
+        }
+      }
+    }
+    return blobIds;
+  }
+
+  private PublishedLog getLog() {
+    if (log == null) {
+      throw new IllegalStateException(
+          "isReady has not returned true for stand-in '" + standin.name() + "'");
+    }
+    return log;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (log != null) {
+      log.close();
+    }
+  }
+
+  private final class Snapshot implements SourceSnapshot {
+    private final StateReader state;
+    private final long fingerprint;
+    private final Closeable resources;
+    private boolean isClosed;
+
+    Snapshot(StateReader state, long fingerprint, Closeable resources) {
+      this.state = state;
+      this.fingerprint = fingerprint;
+      this.resources = resources;
+    }
+
+    @Override
+    public Marker getMarker(long epoch) {
+      return getLog().createMarker(epoch, state.getPosition(), fingerprint);
+    }
+
+    @Override
+    public long getEstimatedBytes() throws IOException {
+      return state.getEstimatedBytes();
+    }
+
+    @Override
+    public boolean readRecords(int maxBytes, RecordSink sink) throws IOException {
+      if (isClosed) {
+        throw new IllegalStateException("the snapshot of '" + standin.name() + "' is closed");
+      }
+      return state.readRecords(maxBytes, sink);
+    }
+
+    @Override
+    public void close() throws IOException {
+      isClosed = true;
+      resources.close();
+    }
+  }
+
+  private final class Cursor implements SourceCursor {
+    private final long historyVersion;
+    private long position;
+
+    Cursor(long position, long historyVersion) {
+      this.historyVersion = historyVersion;
+      this.position = position;
+    }
+
+    @Override
+    public void readOpenEpoch(long epoch, int maxBytes, RecordSink sink) throws IOException {
+      getLog().checkHistoryVersion(historyVersion);
+      position = getLog().readBlocks(position, Long.MAX_VALUE, epoch, maxBytes, sink);
+    }
+
+    @Override
+    public boolean readToMarker(Marker marker, int maxBytes, RecordSink sink) throws IOException {
+      getLog().checkHistoryVersion(historyVersion);
+      long markerPosition = PublishedLog.getPosition(marker);
+      if (position > markerPosition) {
+        throw new IllegalStateException(
+            "the cursor at position "
+                + position
+                + " has passed marker "
+                + marker.epoch()
+                + " at position "
+                + markerPosition);
+      }
+      long startPosition = position;
+      position = getLog().readBlocks(position, markerPosition, Long.MAX_VALUE, maxBytes, sink);
+      if (position == startPosition || position >= markerPosition) {
+        // Fails if the log ends before the marker or no longer has a block boundary there.
+        verifyMarker(marker);
+      }
+      return position == markerPosition;
+    }
+  }
+}

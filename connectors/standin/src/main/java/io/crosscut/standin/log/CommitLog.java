@@ -1,0 +1,501 @@
+package io.crosscut.standin.log;
+
+import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.LogRun;
+import io.crosscut.client.WriteProof;
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.codec.ByteWriter;
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.codec.Hashes;
+import io.crosscut.platform.storage.LogReader;
+import io.crosscut.platform.storage.RecordLog;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.protocol.marker.MarkerJournal;
+import io.crosscut.standin.log.ControlBlock.Field;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The service's side of rules 2 to 6: one log, one clock and one control block for all streams of a
+ * server. One thread appends and commits, and must close the log after an exception. One other
+ * thread may trim, and another may admit streams. Any thread may call the remaining methods.
+ */
+public final class CommitLog implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CommitLog.class);
+  private static final long MAX_SEGMENT_BYTES = 64 << 20;
+  private static final int MIN_SEGMENTS_PER_BACKLOG = 8;
+
+  /** A cursor reads whole blocks, so this bounds how far it exceeds its byte limit. */
+  private static final int TARGET_BLOCK_BYTES = 128 << 10;
+
+  /** No honest token has a later physical time, and this leaves room for its successors. */
+  private static final long MAX_TOKEN_MICROS = 1L << 61;
+
+  /** A client that has missed a crash loop needs its runs to merge an earlier proof. */
+  private static final int MAX_RUNS_FOR_CLIENTS = 4096;
+
+  private final String name;
+  private final Clock clock;
+  private final Disk disk;
+  private final Path dataDirectory;
+  private final long segmentBytes;
+  private final RecordLog log;
+  private final ControlBlock control;
+  private final Seal seal;
+  private final EpochKeyStore epochKeys;
+  private final EpochAuthenticator authenticator;
+  private final ByteWriter openBlock = new ByteWriter();
+  private final List<LogReader.Entry> unpublishedBlocks = new ArrayList<>();
+  private HybridTimestamp lastTimestamp;
+  private boolean isWriting;
+  private long groupWallMicros;
+  private volatile Checkpoint published;
+  private volatile WriteProof publishedProof;
+  private volatile LogHistory history;
+  private volatile Admission admission;
+
+  /**
+   * Recovers the log of stand-in {@code name}, makes it durable and publishes it. The caller must
+   * hold the data directory's lock.
+   *
+   * @param replayVisitor receives the records after {@code checkpoint}, once they are published
+   */
+  public CommitLog(
+      ClusterConfig config,
+      String name,
+      Clock clock,
+      Disk disk,
+      ControlBlockDirectory controlBlocks,
+      Checkpoint checkpoint,
+      LogRecord.Visitor replayVisitor)
+      throws IOException {
+    this.name = name;
+    this.clock = clock;
+    this.disk = disk;
+    StandinConfig standin = config.getStandin(name);
+    dataDirectory = standin.dataDirectory();
+    segmentBytes =
+        Math.clamp(standin.getBacklogLimitBytes() / MIN_SEGMENTS_PER_BACKLOG, 1, MAX_SEGMENT_BYTES);
+    admission = Admission.read(disk, dataDirectory);
+    lastTimestamp = checkpoint.timestamp();
+    log =
+        recoverLog(
+            disk,
+            dataDirectory,
+            segmentBytes,
+            checkpoint,
+            record -> lastTimestamp = record.timestamp());
+    try (LogReader reader = new LogReader(disk, getLogDirectory(dataDirectory))) {
+      history = recoverHistory(checkpoint);
+      log.reuseSegments();
+      control = openControlBlock(config, name, controlBlocks, reader);
+      seal = new Seal(disk, dataDirectory, control);
+      epochKeys = new EpochKeyStore(disk, dataDirectory, control);
+      authenticator = new EpochAuthenticator(config.clusterId(), config.getTimeline(), epochKeys);
+      published = startRun(config, name);
+      publishedProof = createProof();
+      reader.scanEntries(checkpoint.position(), entry -> visitBlock(entry, replayVisitor));
+    } catch (IOException | RuntimeException e) {
+      log.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Records that a restored directory already has state, on {@code streamCount} streams. Does
+   * nothing once a service has started on it.
+   */
+  public static void adoptRestoredDirectory(Disk disk, Path dataDirectory, int streamCount)
+      throws IOException {
+    if (!LogHistory.exists(disk, dataDirectory)) {
+      new Admission(streamCount, 0).write(disk, dataDirectory);
+      LogHistory.RESTORED.write(disk, dataDirectory);
+    }
+  }
+
+  /** Makes a stopped service's log durable, and replays it from {@code checkpoint}. */
+  public static void replayLog(
+      Disk disk, Path dataDirectory, Checkpoint checkpoint, LogRecord.Visitor visitor)
+      throws IOException {
+    recoverLog(disk, dataDirectory, MAX_SEGMENT_BYTES, checkpoint, visitor).close();
+  }
+
+  private static RecordLog recoverLog(
+      Disk disk,
+      Path dataDirectory,
+      long segmentBytes,
+      Checkpoint checkpoint,
+      LogRecord.Visitor visitor)
+      throws IOException {
+    long trimPosition =
+        LogHistory.readIfIntact(disk, dataDirectory).orElse(LogHistory.EMPTY).trimPosition();
+    if (checkpoint.position() < trimPosition) {
+      throw new CorruptDataException(
+          "the state store in "
+              + dataDirectory
+              + " ends at log position "
+              + checkpoint.position()
+              + ", but the log was trimmed to position "
+              + trimPosition
+              + "; restore the directory from a backup");
+    }
+    return new RecordLog(
+        disk,
+        getLogDirectory(dataDirectory),
+        segmentBytes,
+        checkpoint.position(),
+        entry -> visitBlock(entry, visitor));
+  }
+
+  private static void visitBlock(LogReader.Entry entry, LogRecord.Visitor visitor)
+      throws IOException {
+    LogBlock.visitRecords(entry.position(), entry.body(), visitor);
+    visitor.finishBlock(entry.endPosition());
+  }
+
+  public static Path getLogDirectory(Path dataDirectory) {
+    return dataDirectory.resolve("log");
+  }
+
+  /**
+   * Returns false if the service is sealed. Otherwise records may be appended, and {@link
+   * #commitRecords} must follow even if none is.
+   */
+  public boolean tryBeginWrites() {
+    if (!isWriting) {
+      isWriting = seal.tryBeginWrites();
+      groupWallMicros = clock.getWallMicros();
+    }
+    return isWriting;
+  }
+
+  /**
+   * Adds a record whose timestamp exceeds {@code token} and the previous record, in an epoch that
+   * is at least {@code open_epoch} (rule 2). Nobody may learn of it before {@link #commitRecords}.
+   *
+   * @return the record's position
+   */
+  public long appendRecord(
+      int streamIndex,
+      HybridTimestamp token,
+      RequestIdentity request,
+      long result,
+      ByteBuffer mutations)
+      throws IOException {
+    if (!tryBeginWrites()) {
+      throw new IllegalStateException("the log is sealed; call tryBeginWrites before appendRecord");
+    }
+    HybridTimestamp boundedToken =
+        token.physicalMicros() > MAX_TOKEN_MICROS
+            ? new HybridTimestamp(token.epoch(), MAX_TOKEN_MICROS, 0)
+            : token;
+    HybridTimestamp timestamp =
+        HybridTimestamp.max(lastTimestamp, boundedToken)
+            .raiseToEpoch(control.load(Field.OPEN_EPOCH))
+            .computeSuccessor(groupWallMicros);
+    if (timestamp.epoch() != lastTimestamp.epoch() || openBlock.getSize() >= TARGET_BLOCK_BYTES) {
+      closeBlock();
+    }
+    lastTimestamp = timestamp;
+    LogBlock.writeRecord(openBlock, streamIndex, timestamp, request, result, mutations);
+    return log.getEndPosition() + openBlock.getSize();
+  }
+
+  /** Makes the appended records durable without publishing them: the first step of a commit. */
+  public void syncRecords() throws IOException {
+    closeBlock();
+    log.sync();
+  }
+
+  /**
+   * Makes the appended records durable, publishes them, and only then passes them to {@code
+   * revealer} (rule 3). Afterwards they may be acknowledged.
+   */
+  public void commitRecords(LogRecord.Visitor revealer) throws IOException {
+    syncRecords();
+    if (unpublishedBlocks.isEmpty()) {
+      endWrites();
+      return;
+    }
+    published = publishPosition();
+    // Second, so that a clock that is read after the proof has the epoch of its records.
+    publishedProof = createProof();
+    for (LogReader.Entry block : unpublishedBlocks) {
+      visitBlock(block, revealer);
+    }
+    unpublishedBlocks.clear();
+  }
+
+  /** Returns the timestamp for a reply (rule 4). Call it after reading the reply's data. */
+  public HybridTimestamp readClock() {
+    return authenticator.attachMac(
+        published.timestamp().raiseToEpoch(control.load(Field.OPEN_EPOCH)));
+  }
+
+  /** Returns false if the epoch of {@code token} is forged. No record may then be given it. */
+  public boolean verifyToken(HybridTimestamp token) {
+    return token.epoch() <= control.load(Field.OPEN_EPOCH)
+        || token.epoch() <= published.timestamp().epoch()
+        || authenticator.verifyEpoch(token);
+  }
+
+  /**
+   * Returns a proof of the published records, without its epoch and connection. Call it after
+   * reading a reply's data, and before {@link #readClock}.
+   */
+  public WriteProof readProof() {
+    return publishedProof;
+  }
+
+  /** Returns the newest runs of the log, oldest first. */
+  public List<LogRun> listRuns() {
+    return history.listRuns(Long.MAX_VALUE, MAX_RUNS_FOR_CLIENTS).stream()
+        .map(run -> new LogRun(run.id(), run.endPosition()))
+        .toList();
+  }
+
+  /** Returns the end of the published records. */
+  public Checkpoint getCheckpoint() {
+    return published;
+  }
+
+  /** Returns how many of the first streams may serve requests. */
+  public int getServedStreamCount() {
+    return admission.streamCount();
+  }
+
+  /**
+   * Durably starts to serve the first {@code streamCount} streams; with {@code hasAgent}, only
+   * those of them that the agent has admitted (rule 1). A directory that has served none may be the
+   * replacement of a lost disk, so it also waits for the agent's confirmation (rule 19).
+   */
+  public void serveStreams(int streamCount, boolean hasAgent) throws IOException {
+    long servedCount =
+        hasAgent ? Math.min(streamCount, control.load(Field.ADMITTED_STREAM_COUNT)) : streamCount;
+    // The agent installs the key before it admits a stream.
+    epochKeys.persistKey();
+    boolean mayHaveLostData =
+        hasAgent && admission.streamCount() == 0 && !HistoryConfirmation.isConfirmed(control);
+    if (servedCount > admission.streamCount() && !mayHaveLostData) {
+      Admission extended = new Admission((int) servedCount, control.load(Field.OPEN_EPOCH));
+      extended.write(disk, dataDirectory);
+      control.store(Field.SERVED_STREAM_COUNT, servedCount);
+      admission = extended;
+    }
+  }
+
+  public long getSegmentBytes() {
+    return segmentBytes;
+  }
+
+  /** Returns the position from which the agent needs the log; 0 until it says so in this boot. */
+  public long getRetainPosition() {
+    return control.load(Field.RETAIN_FROM);
+  }
+
+  /** Returns the position of the newest announced cut, if the agent has stored it in this boot. */
+  public OptionalLong findSavedPosition() {
+    long value = control.load(Field.SAVED_POSITION);
+    return value == 0 ? OptionalLong.empty() : OptionalLong.of(value - 1);
+  }
+
+  /** Returns the position before which records and obsolete blobs may be deleted. */
+  public long getTrimPosition() {
+    return history.trimPosition();
+  }
+
+  /** Durably raises the trim position to a block boundary that the durable state covers. */
+  public void raiseTrimPosition(long position) throws IOException {
+    if (position > history.trimPosition()) {
+      LogHistory trimmed = new LogHistory(history.runs(), position);
+      trimmed.write(disk, dataDirectory);
+      control.store(Field.TRIM_POSITION, position);
+      history = trimmed;
+    }
+  }
+
+  /** Keeps the block that ends at the trim position, which has that position's fingerprint. */
+  public void deleteTrimmedSegments() throws IOException {
+    log.trimBefore(history.trimPosition() - 1);
+  }
+
+  /**
+   * Replaces a lost history with one new run that precedes position 0. No earlier marker matches
+   * it, and the agent seeds from a snapshot instead of the log, which may have been trimmed.
+   */
+  private LogHistory recoverHistory(Checkpoint checkpoint) throws IOException {
+    Optional<LogHistory> stored = LogHistory.readIfIntact(disk, dataDirectory);
+    if (stored.isPresent()
+        || (log.getEndPosition() == 0 && !LogHistory.exists(disk, dataDirectory))) {
+      return stored.orElse(LogHistory.EMPTY);
+    }
+    LOGGER.error(
+        "the file 'history' in {} is damaged or absent, so the backup cannot verify the log; {}"
+            + " serves, and its backup resumes after 'crosscut reseed'",
+        dataDirectory,
+        name);
+    return new LogHistory(
+        List.of(new LogHistory.Run(-1, createRunId(0, 0))), checkpoint.position());
+  }
+
+  private long createRunId(long lastRunId, long blockRunId) {
+    UUID bootId = clock.getBootId();
+    return LongStream.of(
+            bootId.getMostSignificantBits(),
+            bootId.getLeastSignificantBits(),
+            clock.getMonotonicNanos(),
+            lastRunId)
+        .reduce(blockRunId, Hashes::extendChain);
+  }
+
+  /**
+   * Returns this boot's block. Replaces one that a run with another control directory has left
+   * outdated, and keeps one that proves a loss.
+   */
+  private ControlBlock openControlBlock(
+      ClusterConfig config, String name, ControlBlockDirectory controlBlocks, LogReader reader)
+      throws IOException {
+    String blockName = ControlBlockDirectory.getBlockName(config, name, clock);
+    ControlBlock block = controlBlocks.openOrCreateBlock(blockName);
+    if (block.load(Field.READY) == 0) {
+      return block;
+    }
+    boolean isIntact = containsPublishedHistory(block, reader);
+    boolean isOutdated = !LogHistory.isLastRunOf(disk, dataDirectory, block);
+    if (isOutdated
+        && block.load(Field.HISTORY_VERSION) == block.load(Field.ACCEPTED_HISTORY_VERSION)
+        && (isIntact || block.load(Field.COMMITTED_POSITION) < history.trimPosition())) {
+      controlBlocks.deleteBlock(blockName);
+      return controlBlocks.openOrCreateBlock(blockName);
+    }
+    if (isOutdated || !isIntact) {
+      LOGGER.error("{} has lost records that it had acknowledged; its backup has diverged", name);
+      block.store(Field.HISTORY_VERSION, block.load(Field.HISTORY_VERSION) | 1);
+    }
+    return block;
+  }
+
+  /** Publishes the recovered log under a new run id. */
+  private Checkpoint startRun(ClusterConfig config, String name) throws IOException {
+    long runId = createRunId(history.getLastRunId(), control.load(Field.RUN_ID));
+    boolean continuesBlock =
+        control.load(Field.READY) != 0 && LogHistory.isLastRunOf(disk, dataDirectory, control);
+    if (continuesBlock) {
+      control.store(Field.RUN_ID, history.getLastRunId());
+    }
+    control.store(Field.STARTING_RUN_ID, runId);
+    LogHistory extended = history.addRun(new LogHistory.Run(log.getEndPosition(), runId));
+    extended.write(disk, dataDirectory);
+    history = extended;
+    if (!continuesBlock) {
+      // An agent with another block stores its epoch and then reads the history. So either it
+      // finds this run and returns no marker, or the epoch that is read here covers that marker.
+      control.raise(
+          Field.OPEN_EPOCH, Math.max(admission.epoch(), readLastMarkerEpoch(config, name) + 1));
+      seal.initializeField();
+    }
+    control.store(Field.RUN_ID, runId);
+    control.store(Field.TRIM_POSITION, extended.trimPosition());
+    control.store(Field.SERVED_STREAM_COUNT, admission.streamCount());
+    Checkpoint end = publishPosition();
+    long version = control.load(Field.HISTORY_VERSION);
+    control.store(Field.HISTORY_VERSION, version + version % 2);
+    control.store(Field.READY, 1);
+    return end;
+  }
+
+  private WriteProof createProof() {
+    long position = log.getEndPosition();
+    return new WriteProof(
+        name,
+        history.findRunId(position),
+        position,
+        history.computeMarkerFingerprint(position, log.getFingerprint()),
+        0,
+        0);
+  }
+
+  private void endWrites() {
+    isWriting = false;
+    seal.endWrites();
+  }
+
+  /**
+   * Returns an epoch at or above that of every marker which the agent has journaled or still can.
+   */
+  private long readLastMarkerEpoch(ClusterConfig config, String name) throws IOException {
+    long placedEpoch = new PlacedEpochFile(disk, dataDirectory).readProgress().placedEpoch();
+    Optional<AgentConfig> agent = config.findAgentOf(name);
+    try {
+      // The journal adds the markers of an agent of version 1.0.0, and of an old data directory.
+      return agent.isEmpty()
+          ? placedEpoch
+          : Math.max(placedEpoch, MarkerJournal.readLastEpoch(disk, agent.get().dataDirectory()));
+    } catch (IOException | UncheckedIOException e) {
+      LOGGER.warn("{} starts without its agent's marker journal: {}", name, e.getMessage());
+      return placedEpoch;
+    }
+  }
+
+  private void closeBlock() throws IOException {
+    if (openBlock.getSize() > 0) {
+      byte[] body = Arrays.copyOf(openBlock.getArray(), openBlock.getSize());
+      openBlock.clear();
+      long position = log.append(body);
+      unpublishedBlocks.add(
+          new LogReader.Entry(position, log.getEndPosition(), body, log.getFingerprint()));
+    }
+  }
+
+  private Checkpoint publishPosition() {
+    // After a kill between these stores, one of the two fingerprints still matches the position.
+    control.store(Field.PREVIOUS_FINGERPRINT, control.load(Field.FINGERPRINT));
+    control.store(Field.FINGERPRINT, log.getFingerprint());
+    control.raise(Field.COMMITTED_EPOCH, lastTimestamp.epoch());
+    control.store(Field.COMMITTED_POSITION, log.getEndPosition());
+    endWrites();
+    return new Checkpoint(log.getEndPosition(), lastTimestamp);
+  }
+
+  /** Also leaves the matching fingerprint in the field that the next publication preserves. */
+  private boolean containsPublishedHistory(ControlBlock block, LogReader reader)
+      throws IOException {
+    long position = block.load(Field.COMMITTED_POSITION);
+    if (position > log.getEndPosition()) {
+      return false;
+    }
+    try {
+      long fingerprint = reader.readFingerprint(position);
+      boolean isMatch =
+          fingerprint == block.load(Field.FINGERPRINT)
+              || fingerprint == block.load(Field.PREVIOUS_FINGERPRINT);
+      if (isMatch) {
+        block.store(Field.FINGERPRINT, fingerprint);
+      }
+      return isMatch;
+    } catch (CorruptDataException absent) {
+      return false;
+    }
+  }
+
+  /** Closes the log; records that were not synced may be lost. */
+  @Override
+  public void close() throws IOException {
+    log.close();
+  }
+}

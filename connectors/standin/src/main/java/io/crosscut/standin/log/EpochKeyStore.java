@@ -1,0 +1,101 @@
+package io.crosscut.standin.log;
+
+import io.crosscut.connector.source.EpochKey;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.storage.AtomicFiles;
+import io.crosscut.platform.storage.FileFormat;
+import io.crosscut.standin.log.ControlBlock.Field;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A service's copy of the {@link EpochKey}. The agent stores it in the control block, and the
+ * service copies it to a file, for a reboot after which the agent stays down.
+ */
+final class EpochKeyStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EpochKeyStore.class);
+  private static final FileFormat FORMAT = new FileFormat("XKEY", 1);
+
+  private final Disk disk;
+  private final Path file;
+  private final ControlBlock control;
+  private @Nullable EpochKey durableKey;
+  private boolean hasWarned;
+
+  /** Fills a new block from the file. The service calls it before it sets {@code READY}. */
+  EpochKeyStore(Disk disk, Path dataDirectory, ControlBlock control) {
+    this.disk = disk;
+    file = dataDirectory.resolve("epoch-key");
+    this.control = control;
+    EpochKey stored = readFile();
+    durableKey = stored;
+    if (stored != null && control.load(Field.READY) == 0) {
+      storeFields(control, stored);
+    }
+  }
+
+  /** The agent's side. Returns whether the service has made the secret of {@code key} durable. */
+  static boolean installKey(ControlBlock control, EpochKey key) {
+    EpochKey installed = findKey(control);
+    // An agent with an old directory must not end the enforcement.
+    if (installed == null || key.supersedes(installed)) {
+      storeFields(control, key);
+    }
+    return control.load(Field.DURABLE_EPOCH_SECRET_LOW) == key.secretLow();
+  }
+
+  private static void storeFields(ControlBlock control, EpochKey key) {
+    control.store(Field.EPOCH_SECRET_HIGH, key.secretHigh());
+    control.store(Field.EPOCH_SECRET_LOW, key.secretLow());
+    control.store(Field.FIRST_ENFORCED_EPOCH, key.firstEnforcedEpoch());
+  }
+
+  @Nullable EpochKey findKey() {
+    return findKey(control);
+  }
+
+  static @Nullable EpochKey findKey(ControlBlock control) {
+    long firstEnforcedEpoch = control.load(Field.FIRST_ENFORCED_EPOCH);
+    return firstEnforcedEpoch == 0
+        ? null
+        : new EpochKey(
+            control.load(Field.EPOCH_SECRET_HIGH),
+            control.load(Field.EPOCH_SECRET_LOW),
+            firstEnforcedEpoch);
+  }
+
+  /**
+   * Makes the block's key durable, and tells the agent. A failure does not stop the service. One
+   * thread calls it.
+   */
+  void persistKey() {
+    EpochKey key = findKey();
+    if (key == null) {
+      return;
+    }
+    try {
+      if (!key.equals(durableKey)) {
+        AtomicFiles.writeValue(disk, file, FORMAT, key);
+        durableKey = key;
+      }
+      control.store(Field.DURABLE_EPOCH_SECRET_LOW, key.secretLow());
+    } catch (IOException e) {
+      if (!hasWarned) {
+        hasWarned = true;
+        LOGGER.warn("cannot write {}, and will keep trying: {}", file, e.getMessage());
+      }
+    }
+  }
+
+  private @Nullable EpochKey readFile() {
+    try {
+      return AtomicFiles.readValue(disk, file, FORMAT, EpochKey.class).orElse(null);
+    } catch (IOException e) {
+      LOGGER.warn("ignoring {}, because the agent has a copy: {}", file, e.getMessage());
+      return null;
+    }
+  }
+}

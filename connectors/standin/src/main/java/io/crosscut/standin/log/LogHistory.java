@@ -1,0 +1,139 @@
+package io.crosscut.standin.log;
+
+import io.crosscut.connector.source.SourceRun;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.storage.AtomicFiles;
+import io.crosscut.platform.storage.FileFormat;
+import io.crosscut.standin.log.ControlBlock.Field;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/**
+ * What is known of a log without reading it. Each start of the service is a run with a new id, so a
+ * disk that was rolled back and written again has another run at the same position, which is
+ * detectable even after that position was trimmed.
+ *
+ * @param runs in the order of their start positions
+ * @param trimPosition a block boundary; records and obsolete blobs before it may be deleted
+ */
+public record LogHistory(List<Run> runs, long trimPosition) {
+  /** Wrote the blocks that end after {@code startPosition}, up to the next run's start. */
+  public record Run(long startPosition, long id) {}
+
+  static final LogHistory EMPTY = new LogHistory(List.of(), 0);
+
+  /** The history of a restored directory, where position 0 does not mean an empty state. */
+  static final LogHistory RESTORED = new LogHistory(List.of(new Run(-1, -1)), 0);
+
+  private static final FileFormat FORMAT = new FileFormat("XHIS", 1);
+  private static final String FILE_NAME = "history";
+  private static final long RUN_ID_MASK = -1L << Integer.SIZE;
+
+  public static Optional<LogHistory> read(Disk disk, Path dataDirectory) throws IOException {
+    return AtomicFiles.readValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, LogHistory.class);
+  }
+
+  /** Acts like {@link #read}, but is also empty if the file is damaged. */
+  static Optional<LogHistory> readIfIntact(Disk disk, Path dataDirectory) throws IOException {
+    try {
+      return read(disk, dataDirectory);
+    } catch (CorruptDataException _) {
+      return Optional.empty();
+    }
+  }
+
+  static boolean exists(Disk disk, Path dataDirectory) throws IOException {
+    return disk.exists(dataDirectory.resolve(FILE_NAME));
+  }
+
+  void write(Disk disk, Path dataDirectory) throws IOException {
+    AtomicFiles.writeValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, this);
+  }
+
+  /** Returns this history with {@code run} in place of the runs that have left no block. */
+  LogHistory addRun(Run run) {
+    return new LogHistory(
+        Stream.concat(
+                runs.stream().filter(earlier -> earlier.startPosition() < run.startPosition()),
+                Stream.of(run))
+            .toList(),
+        trimPosition);
+  }
+
+  /** Returns 0 if there is no run. */
+  long getLastRunId() {
+    return runs.isEmpty() ? 0 : runs.getLast().id();
+  }
+
+  /** Returns whether the last run in {@code dataDirectory} uses {@code control} (rule 17). */
+  static boolean isLastRunOf(Disk disk, Path dataDirectory, ControlBlock control)
+      throws IOException {
+    while (true) {
+      long runId = control.load(Field.RUN_ID);
+      long startingRunId = control.load(Field.STARTING_RUN_ID);
+      long lastRunId = readIfIntact(disk, dataDirectory).orElse(EMPTY).getLastRunId();
+      if (lastRunId != 0 && (lastRunId == runId || lastRunId == startingRunId)) {
+        return true;
+      }
+      // Repeats if the service has restarted with the same block during the read.
+      if (runId == control.load(Field.RUN_ID)
+          && startingRunId == control.load(Field.STARTING_RUN_ID)) {
+        return false;
+      }
+    }
+  }
+
+  boolean startsWithEmptyState() {
+    return findRunId(0) == 0;
+  }
+
+  /** Returns a marker's fingerprint: 32 bits of the run's id, then 32 of the log's fingerprint. */
+  public long computeMarkerFingerprint(long position, long logFingerprint) {
+    return (findRunId(position) & RUN_ID_MASK) | (logFingerprint & ~RUN_ID_MASK);
+  }
+
+  /** Returns whether the run in {@code markerFingerprint} wrote the log at {@code position}. */
+  public boolean matchesRun(long position, long markerFingerprint) {
+    return computeMarkerFingerprint(position, markerFingerprint) == markerFingerprint;
+  }
+
+  /**
+   * Returns the start of the run that follows the one in {@code markerFingerprint}, if both are
+   * known.
+   */
+  public OptionalLong findNextRunStart(long markerFingerprint) {
+    return runs.stream()
+        .skip(1)
+        .mapToLong(Run::startPosition)
+        .filter(position -> matchesRun(position, markerFingerprint))
+        .findFirst();
+  }
+
+  /** Returns the newest runs that wrote the log up to {@code endPosition}, oldest first. */
+  List<SourceRun> listRuns(long endPosition, int maxCount) {
+    List<SourceRun> listed = new ArrayList<>();
+    long runEndPosition = endPosition;
+    for (Run run : runs.reversed()) {
+      if (run.startPosition() < runEndPosition && listed.size() < maxCount) {
+        listed.add(new SourceRun(run.id(), runEndPosition));
+        runEndPosition = run.startPosition();
+      }
+    }
+    return listed.reversed();
+  }
+
+  long findRunId(long position) {
+    for (Run run : runs.reversed()) {
+      if (run.startPosition() < position) {
+        return run.id();
+      }
+    }
+    return 0;
+  }
+}

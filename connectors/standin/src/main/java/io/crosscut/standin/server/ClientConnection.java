@@ -1,0 +1,268 @@
+package io.crosscut.standin.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.LogRun;
+import io.crosscut.client.WriteProof;
+import io.crosscut.standin.service.ObjectService;
+import io.crosscut.standin.service.Service;
+import io.crosscut.standin.service.UploadReceiver;
+import io.crosscut.standinclient.StandinException;
+import io.crosscut.standinclient.wire.FrameChannel;
+import io.crosscut.standinclient.wire.FrameLoop;
+import io.crosscut.standinclient.wire.FrameWriter;
+import io.crosscut.standinclient.wire.Handshake;
+import io.crosscut.standinclient.wire.Operation;
+import io.crosscut.standinclient.wire.ProofFrame;
+import io.crosscut.standinclient.wire.Reply;
+import io.crosscut.standinclient.wire.Request;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's connection. The server's {@link FrameLoop} queues its writes and starts a virtual
+ * thread per read. Its own thread does what blocks: uploads and back pressure.
+ */
+final class ClientConnection {
+  private static final int MAX_WAITING_READS = 16_384;
+  private static final int MAX_RUNNING_READS = 8;
+
+  /** A client that does not read its replies is not served beyond this. */
+  private static final int MAX_UNSENT_BYTES = 8 << 20;
+
+  /** Beyond this, each further reply has the total of all connections checked. */
+  private static final int BACKLOG_BYTES = 64 << 10;
+
+  private final ServerContext server;
+  private final FrameChannel socket;
+  private final Handshake handshake;
+  private final Runnable backlogListener;
+  private final Semaphore waitingReadPermits = new Semaphore(MAX_WAITING_READS);
+  private final Semaphore runningReadPermits = new Semaphore(MAX_RUNNING_READS);
+
+  /**
+   * The streams that refused a write for lack of admission. They stay closed until the client opens
+   * them, so that the requests in flight do not overtake the refused one.
+   */
+  private final BitSet closedStreamIndexes = new BitSet();
+
+  private @Nullable Request pendingUpload;
+
+  /** The position of the last {@link ProofFrame}; -1 before the first. Guarded by this. */
+  private long provenPosition = -1;
+
+  ClientConnection(
+      ServerContext server, FrameChannel socket, Handshake handshake, Runnable backlogListener) {
+    this.backlogListener = backlogListener;
+    this.server = server;
+    this.socket = socket;
+    this.handshake = handshake;
+  }
+
+  /** Serves requests until the connection fails, then waits for its reads to stop. */
+  void serveRequests() throws IOException, ExecutionException, InterruptedException {
+    try (UploadReceiver uploads =
+            server.service() instanceof ObjectService objects
+                ? objects.createUploadReceiver()
+                : null;
+        ExecutorService readThreads = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        server.evidence().submitProofs(handshake.proofs());
+        queueReplies(
+            List.of(Reply.startSuccess(0).writeLong(server.log().getCheckpoint().position())));
+        socket.flushFrames();
+        while (true) {
+          awaitCapacity();
+          socket.receiveFrames(frame -> acceptRequest(Request.decode(frame), readThreads)).get();
+          if (pendingUpload != null) {
+            dispatchRequest(pendingUpload, uploads, readThreads);
+            pendingUpload = null;
+          }
+        }
+      } finally {
+        socket.close();
+        readThreads.shutdownNow();
+      }
+    }
+  }
+
+  /** Returns false if the connection's thread must continue. */
+  private boolean acceptRequest(Request request, Executor readThreads) {
+    if (request.operation().getKind() == Operation.Kind.UPLOAD) {
+      pendingUpload = request;
+      return false;
+    }
+    dispatchRequest(request, null, readThreads);
+    return socket.getUnwrittenBytes() <= MAX_UNSENT_BYTES
+        && waitingReadPermits.availablePermits() > 0
+        && server.commitThread().hasCapacity();
+  }
+
+  private void awaitCapacity() throws InterruptedException {
+    socket.awaitBacklogAtMost(MAX_UNSENT_BYTES);
+    waitingReadPermits.acquire();
+    waitingReadPermits.release();
+    server.commitThread().awaitCapacity();
+  }
+
+  private void dispatchRequest(
+      Request request, @Nullable UploadReceiver uploads, Executor readThreads) {
+    try {
+      Integer streamIndex = server.streamIndexes().get(request.stream());
+      if (streamIndex == null) {
+        throw new IllegalArgumentException(
+            "this server does not host stream '"
+                + request.stream()
+                + "'; update the client's configuration");
+      }
+      if (request.operation() == Operation.OPEN_STREAM) {
+        closedStreamIndexes.clear(streamIndex);
+      }
+      if (streamIndex >= server.log().getServedStreamCount()
+          || closedStreamIndexes.get(streamIndex)) {
+        if (request.operation().getKind() == Operation.Kind.WRITE) {
+          closedStreamIndexes.set(streamIndex);
+        }
+        throw new StandinException(
+            StandinException.Code.NOT_ADMITTED,
+            "stream "
+                + request.stream()
+                + (server.log().getServedStreamCount() > 0
+                    ? " is new and not in the backup's topology yet; retry, and check that its"
+                        + " agent and the coordinators are running"
+                    : " has an empty data_directory, which waits for its agent, the coordinators"
+                        + " and two standbys; if 'crosscut status' shows its source as diverged,"
+                        + " restart it with its own disk, fail over, or accept the loss with"
+                        + " 'crosscut reseed'"));
+      }
+      // Only a write adopts the epoch of its token.
+      if (request.operation().getKind() == Operation.Kind.WRITE
+          && !server.log().verifyToken(request.token())) {
+        sendReplies(List.of(Reply.startTokenRefusal(request)));
+        return;
+      }
+      switch (request.operation().getKind()) {
+        case CONTROL -> openStream(request);
+        case WRITE -> server.commitThread().submitWrite(this, streamIndex, request);
+        case READ -> {
+          waitingReadPermits.acquireUninterruptibly();
+          readThreads.execute(() -> executeRead(streamIndex, request));
+        }
+        case UPLOAD -> {
+          if (uploads == null) {
+            throw Service.createUnsupportedError(request);
+          }
+          FrameWriter reply = Reply.startSuccess(request.sequence());
+          uploads.executeRequest(request, reply);
+          sendReplies(List.of(reply));
+        }
+      }
+    } catch (IOException | StandinException | IllegalArgumentException e) {
+      sendReplies(List.of(startFailure(request.sequence(), e)));
+    }
+  }
+
+  private void openStream(Request request) {
+    int hashedCount = request.arguments().readInt();
+    int expectedCount = requireNonNull(server.hashedCountsByStream().get(request.stream()));
+    if (hashedCount != expectedCount) {
+      throw new IllegalArgumentException(
+          "the server of "
+              + request.stream()
+              + " hashes keys over "
+              + expectedCount
+              + " streams, but the client over "
+              + hashedCount
+              + "; give both the same configuration");
+    }
+    sendReplies(List.of(Reply.startSuccess(request.sequence())));
+  }
+
+  private void executeRead(int streamIndex, Request request) {
+    try {
+      Service.Read read = server.service().awaitRead(streamIndex, request);
+      runningReadPermits.acquire();
+      try {
+        socket.awaitBacklogAtMost(MAX_UNSENT_BYTES);
+        FrameWriter reply = Reply.startSuccess(request.sequence());
+        read.writeReply(reply);
+        sendReplies(List.of(reply));
+      } finally {
+        runningReadPermits.release();
+      }
+    } catch (IOException | RuntimeException e) {
+      sendReplies(List.of(startFailure(request.sequence(), e)));
+    } catch (InterruptedException connectionClosed) {
+      Thread.currentThread().interrupt();
+    } finally {
+      waitingReadPermits.release();
+    }
+  }
+
+  /**
+   * Every reply passes through here, so each follows a proof and carries a clock that were read
+   * after its data (rules 4 and 19).
+   */
+  void sendReplies(List<FrameWriter> replies) {
+    if (handshake.requestsProofs()) {
+      queueProofIfChanged();
+    }
+    queueReplies(replies);
+    socket.flushFrames();
+    if (getUnsentBytes() > BACKLOG_BYTES) {
+      backlogListener.run();
+    }
+  }
+
+  /** The lock keeps another thread's reply behind the proof that it has found unchanged. */
+  private synchronized void queueProofIfChanged() {
+    WriteProof proof = server.log().readProof();
+    if (proof.position() != provenPosition) {
+      List<LogRun> runs = provenPosition < 0 ? server.log().listRuns() : List.of();
+      ProofFrame frame = new ProofFrame(proof, runs, server.evidence().signProof(proof));
+      queueReplies(List.of(frame.startFrame()));
+      provenPosition = proof.position();
+    }
+  }
+
+  private void queueReplies(List<FrameWriter> replies) {
+    HybridTimestamp clock = server.log().readClock();
+    replies.forEach(reply -> socket.queueFrame(Reply.finishFrame(reply, clock)));
+  }
+
+  static FrameWriter startFailure(long sequence, Exception cause) {
+    return Reply.startFailure(
+        sequence,
+        switch (cause) {
+          case StandinException failure -> failure;
+          case IllegalArgumentException _ ->
+              new StandinException(
+                  StandinException.Code.INVALID_REQUEST, String.valueOf(cause.getMessage()));
+          default -> new StandinException(StandinException.Code.STORAGE_FAILURE, cause.toString());
+        });
+  }
+
+  long getUnsentBytes() {
+    return isClosed() ? 0 : socket.getUnwrittenBytes();
+  }
+
+  Handshake getHandshake() {
+    return handshake;
+  }
+
+  boolean isClosed() {
+    return socket.isClosed();
+  }
+
+  void close() {
+    socket.close();
+  }
+}

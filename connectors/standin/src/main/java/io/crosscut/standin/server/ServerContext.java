@@ -1,0 +1,24 @@
+package io.crosscut.standin.server;
+
+import io.crosscut.standin.log.ClientEvidence;
+import io.crosscut.standin.log.CommitLog;
+import io.crosscut.standin.service.Service;
+import io.crosscut.standinclient.wire.FrameLoop;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * What the connections of one server share.
+ *
+ * @param streamIndexes a concurrent map, which gains the streams that are added to the server
+ */
+public record ServerContext(
+    UUID clusterId,
+    int timeline,
+    Map<String, Integer> streamIndexes,
+    Map<String, Integer> hashedCountsByStream,
+    Service service,
+    FrameLoop loop,
+    CommitThread commitThread,
+    CommitLog log,
+    ClientEvidence evidence) {}

@@ -1,0 +1,129 @@
+package io.crosscut.standin.server;
+
+import io.crosscut.standin.log.RequestIdentity;
+import io.crosscut.standin.server.SessionOutcomes.WriteOutcome;
+import io.crosscut.standin.store.SessionStore;
+import io.crosscut.standin.store.StateStore;
+import io.crosscut.standin.store.StateWriter;
+import io.crosscut.standinclient.StandinException;
+import io.crosscut.standinclient.wire.Handshake;
+import io.crosscut.standinclient.wire.Limits;
+import io.crosscut.standinclient.wire.Operation;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of the writes that clients may still retry: a bounded write-back cache over the state
+ * store. Together with the log after the checkpoint, the store has every such result of the
+ * sessions that it has not deleted.
+ */
+final class SessionTable {
+  private static final int MAX_CACHED_SESSIONS = 1024;
+  private static final int MAX_CACHED_OUTCOMES = 2 * Limits.MAX_PENDING_REQUESTS;
+
+  private final StateWriter writer;
+  private final SessionStore store;
+  private final SequencedMap<Long, Session> sessionsByRecency =
+      new LinkedHashMap<>(16, 0.75f, true);
+  private long outcomeCount;
+
+  SessionTable(StateStore state) throws IOException {
+    writer = state.getWriter();
+    store = new SessionStore(state);
+  }
+
+  /**
+   * Returns the outcome of an earlier attempt of {@code request}, or null if it may be executed.
+   *
+   * <p>A refusal is not logged. A session's writes are executed in sequence order, so one without
+   * an outcome was refused if a later one has an outcome. That evidence survives a crash.
+   */
+  @Nullable WriteOutcome findOutcome(
+      RequestIdentity request, Operation operation, Handshake handshake) throws IOException {
+    SessionOutcomes outcomes = getSession(request.sessionId()).outcomes;
+    WriteOutcome outcome = outcomes.findOutcome(request);
+    if (outcome == null
+        && request.sequence() <= handshake.lastSentSequence()
+        && request.sequence() < outcomes.getFirstRecordedSequence()
+        && handshake.sentAfterPosition() < store.getExpiredPosition()) {
+      throw new StandinException(
+          StandinException.Code.SESSION_EXPIRED,
+          "the connection broke before the reply, and the server has deleted this client's results,"
+              + " because "
+              + SessionStore.GENERATION_SIZE
+              + " other sessions have written since; read whether the write was applied before"
+              + " repeating it");
+    }
+    if (outcome == null
+        && outcomes.hasOutcomeAfter(request.sequence())
+        && operation.keepsCallOrder()) {
+      throw new StandinException(
+          StandinException.Code.CONFLICT,
+          "the server refused this write, the reply was lost, and a later write of this client has"
+              + " been applied since; repeat the write if it should follow that one");
+    }
+    return outcome;
+  }
+
+  void addOutcome(RequestIdentity request, WriteOutcome outcome) throws IOException {
+    Session session = getSession(request.sessionId());
+    outcomeCount -= session.outcomes.getCount();
+    session.isDirty = true;
+    session.outcomes.addOutcome(outcome, request.firstPendingSequence());
+    outcomeCount += session.outcomes.getCount();
+  }
+
+  /** Moves the least recently used sessions to the store. All added outcomes must be durable. */
+  void evictSessions() throws IOException {
+    while (sessionsByRecency.size() > MAX_CACHED_SESSIONS || outcomeCount > MAX_CACHED_OUTCOMES) {
+      Map.Entry<Long, Session> eldest = sessionsByRecency.pollFirstEntry();
+      outcomeCount -= eldest.getValue().outcomes.getCount();
+      storeIfDirty(eldest.getKey(), eldest.getValue());
+      writer.writeBatch();
+    }
+  }
+
+  /**
+   * Stores all changed sessions for the checkpoint at {@code position}, and deletes old ones. All
+   * added outcomes must be durable.
+   */
+  void storeSessions(long position) throws IOException {
+    for (Map.Entry<Long, Session> entry : sessionsByRecency.entrySet()) {
+      storeIfDirty(entry.getKey(), entry.getValue());
+    }
+    store.rotateIfFull(position);
+  }
+
+  private void storeIfDirty(long sessionId, Session session) throws IOException {
+    if (session.isDirty) {
+      session.storedGeneration =
+          store.putSession(sessionId, session.outcomes.encode(), session.storedGeneration);
+      session.isDirty = false;
+    }
+  }
+
+  private Session getSession(long sessionId) throws IOException {
+    Session session = sessionsByRecency.get(sessionId);
+    if (session == null) {
+      byte[] stored = store.findSession(sessionId);
+      session =
+          new Session(stored == null ? new SessionOutcomes() : SessionOutcomes.decode(stored));
+      sessionsByRecency.put(sessionId, session);
+      outcomeCount += session.outcomes.getCount();
+    }
+    return session;
+  }
+
+  private static final class Session {
+    final SessionOutcomes outcomes;
+    boolean isDirty;
+    long storedGeneration;
+
+    Session(SessionOutcomes outcomes) {
+      this.outcomes = outcomes;
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package io.crosscut.standin.service;
+
+import io.crosscut.connector.source.MutationWriter;
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.codec.ByteWriter;
+import io.crosscut.protocol.config.NodeConfig;
+import io.crosscut.standin.store.StateStore;
+import io.crosscut.standin.store.StoredValue;
+import io.crosscut.standinclient.ServiceDirectory;
+import io.crosscut.standinclient.wire.FrameReader;
+import io.crosscut.standinclient.wire.FrameWriter;
+import io.crosscut.standinclient.wire.Limits;
+import io.crosscut.standinclient.wire.Request;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The partitions of a queue server. */
+public final class QueueService implements Service {
+  /** Bounds both the memory of a partition and how long a message outlives its retention. */
+  private static final int AGE_SAMPLES_PER_RETENTION = 32;
+
+  private final StateStore store;
+  private final Clock clock;
+  private final OptionalLong retentionNanos;
+  private final List<QueuePartition> partitions = new CopyOnWriteArrayList<>();
+  private final BitSet changedPartitions = new BitSet();
+  private long nextExpiryNanos;
+
+  public QueueService(NodeConfig.StandinConfig standin, StateStore store, Clock clock)
+      throws IOException {
+    this.store = store;
+    this.clock = clock;
+    Double retentionS = standin.retentionS();
+    retentionNanos =
+        retentionS == null ? OptionalLong.empty() : OptionalLong.of((long) (retentionS * 1e9));
+    nextExpiryNanos = clock.getMonotonicNanos();
+    for (int streamIndex = 0; streamIndex < standin.streams().size(); streamIndex++) {
+      partitions.add(
+          new QueuePartition(store.readStartOffset(streamIndex), store.readEndOffset(streamIndex)));
+    }
+  }
+
+  @Override
+  public void updateStreams(List<String> streams, ServiceDirectory directory) {
+    while (partitions.size() < streams.size()) {
+      partitions.add(new QueuePartition(0, 0));
+    }
+  }
+
+  @Override
+  public long executeWrite(int streamIndex, Request request, MutationWriter mutations) {
+    FrameReader arguments = request.arguments();
+    QueuePartition partition = partitions.get(streamIndex);
+    return switch (request.operation()) {
+      case PUBLISH -> {
+        ByteBuffer key = KeyPages.encodeKey(arguments.readKey());
+        ByteBuffer value = arguments.readValueView();
+        long offset = partition.allocateOffset();
+        mutations.append(offset, key, value);
+        changedPartitions.set(streamIndex);
+        yield offset;
+      }
+      case COMMIT_OFFSET -> {
+        ByteBuffer key = ReservedKey.GROUP_OFFSET.wrapKey(arguments.readKey());
+        long offset = arguments.readLong();
+        Limits.checkRange("nextOffset", offset, 0, partition.getCommittedEndOffset());
+        mutations.put(key, ByteBuffer.allocate(Long.BYTES).putLong(0, offset));
+        yield 0;
+      }
+      default -> throw Service.createUnsupportedError(request);
+    };
+  }
+
+  @Override
+  public void finishCommit() {
+    changedPartitions.stream().forEach(streamIndex -> partitions.get(streamIndex).finishCommit());
+    changedPartitions.clear();
+  }
+
+  @Override
+  public Read awaitRead(int streamIndex, Request request) throws InterruptedException {
+    FrameReader arguments = request.arguments();
+    return switch (request.operation()) {
+      case CONSUME -> {
+        long offset = arguments.readLong();
+        int maxCount = arguments.readInt();
+        int timeoutMs = arguments.readInt();
+        Limits.checkRange("offset", offset, 0, Long.MAX_VALUE);
+        Limits.checkRange("maxCount", maxCount, 1, Limits.MAX_PAGE_ENTRIES);
+        Limits.checkRange("timeout in ms", timeoutMs, 0, Limits.MAX_POLL_TIMEOUT_MS);
+        partitions.get(streamIndex).awaitMessage(offset, timeoutMs);
+        yield reply -> writeMessages(streamIndex, offset, maxCount, reply);
+      }
+      case FETCH_OFFSET -> {
+        byte[] key = ReservedKey.GROUP_OFFSET.encodeKey(arguments.readKey());
+        yield reply -> {
+          StoredValue value = store.findValue(streamIndex, key);
+          reply.writeBoolean(value != null);
+          if (value != null) {
+            reply.writeLong(value.getContent().getLong());
+          }
+        };
+      }
+      default -> throw Service.createUnsupportedError(request);
+    };
+  }
+
+  private void writeMessages(int streamIndex, long requestedOffset, int maxCount, FrameWriter reply)
+      throws IOException {
+    QueuePartition partition = partitions.get(streamIndex);
+    long endOffset = partition.getCommittedEndOffset();
+    long firstOffset = Math.max(requestedOffset, partition.getCommittedStartOffset());
+    AtomicInteger messageCount = new AtomicInteger();
+    if (firstOffset < endOffset) {
+      store.scanEntries(
+          streamIndex,
+          firstOffset,
+          (offset, key, value) -> {
+            if (offset < endOffset) {
+              reply.writeBoolean(true).writeLong(offset).writeValue(key).writeValue(value);
+            }
+            return offset + 1 < endOffset
+                && messageCount.incrementAndGet() < maxCount
+                && reply.getSize() < KeyPages.TARGET_PAGE_BYTES;
+          });
+    }
+    reply
+        .writeBoolean(false)
+        .writeLong(Math.min(partition.getCommittedStartOffset(), endOffset))
+        .writeLong(endOffset);
+  }
+
+  /** Ages are measured on the monotonic clock, so a step of the wall clock expires nothing. */
+  @Override
+  public void runMaintenance(RecordAppender appender) throws IOException {
+    long nowNanos = clock.getMonotonicNanos();
+    if (retentionNanos.isEmpty() || nowNanos - nextExpiryNanos < 0) {
+      return;
+    }
+    nextExpiryNanos = nowNanos + retentionNanos.getAsLong() / AGE_SAMPLES_PER_RETENTION;
+    for (int streamIndex = 0; streamIndex < partitions.size(); streamIndex++) {
+      OptionalLong startOffset =
+          partitions.get(streamIndex).expireMessages(nowNanos, retentionNanos.getAsLong());
+      if (startOffset.isPresent()) {
+        ByteWriter record = new ByteWriter();
+        new MutationWriter(record).trim(startOffset.getAsLong());
+        appender.appendRecord(streamIndex, record.asByteBuffer());
+        changedPartitions.set(streamIndex);
+      }
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.crosscut.standin.store;
+
+import io.crosscut.connector.source.BlobReference;
+import io.crosscut.connector.source.MutationReader;
+import io.crosscut.connector.source.MutationVisitor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that an unwritten batch changes, from which follow the blobs that it leaves without a
+ * key.
+ */
+final class BlobChanges implements MutationVisitor {
+  /** Receives one change of a key. */
+  @FunctionalInterface
+  interface ChangeVisitor {
+    /**
+     * The key referred to {@code oldBlob} before the record at {@code position}, and to {@code
+     * newBlob} after it.
+     */
+    void visitChange(
+        long position, @Nullable BlobReference oldBlob, @Nullable BlobReference newBlob)
+        throws IOException;
+  }
+
+  private record Change(long position, byte[] storeKey, Optional<BlobReference> blob) {}
+
+  private final List<Change> changes = new ArrayList<>();
+  private int streamIndex;
+  private long position;
+
+  void addRecord(long recordPosition, int recordStreamIndex, byte[] bytes, int offset, int length)
+      throws IOException {
+    position = recordPosition;
+    streamIndex = recordStreamIndex;
+    MutationReader.visitMutations(bytes, offset, length, this);
+  }
+
+  /**
+   * Removes the changes and visits them in order. Call it before the batch is written to {@code
+   * store}.
+   */
+  void drainChanges(StateStore store, ChangeVisitor visitor) throws IOException {
+    Map<ByteBuffer, Optional<BlobReference>> blobsByKey = new HashMap<>();
+    for (Change change : changes) {
+      Optional<BlobReference> unwritten =
+          blobsByKey.put(ByteBuffer.wrap(change.storeKey()), change.blob());
+      visitor.visitChange(
+          change.position(),
+          unwritten == null ? findStoredBlob(store, change.storeKey()) : unwritten.orElse(null),
+          change.blob().orElse(null));
+    }
+    changes.clear();
+  }
+
+  private static @Nullable BlobReference findStoredBlob(StateStore store, byte[] storeKey)
+      throws IOException {
+    byte[] value = store.findRawValue(storeKey);
+    return value != null
+            && StoredValue.decode(value) instanceof StoredValue.Blob(BlobReference blob)
+        ? blob
+        : null;
+  }
+
+  private void addChange(ByteBuffer key, Optional<BlobReference> blob) {
+    byte[] keyBytes = new byte[key.remaining()];
+    key.get(keyBytes);
+    changes.add(
+        new Change(
+            position, StoreKeys.createKey(streamIndex, StoreKeys.MAP_ENTRY, keyBytes), blob));
+  }
+
+  @Override
+  public void put(ByteBuffer key, ByteBuffer value) {
+    delete(key);
+  }
+
+  @Override
+  public void putBlob(ByteBuffer key, BlobReference blob) {
+    addChange(key, Optional.of(blob));
+  }
+
+  @Override
+  public void delete(ByteBuffer key) {
+    addChange(key, Optional.empty());
+  }
+
+  @Override
+  public void append(long offset, ByteBuffer key, ByteBuffer value) {}
+
+  @Override
+  public void trim(long startOffset) {}
+}

@@ -1,0 +1,177 @@
+package io.crosscut.standin.store;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import io.crosscut.connector.restore.SourceWriter;
+import io.crosscut.connector.restore.SourceWriter.Batch;
+import io.crosscut.connector.restore.SourceWriter.BlobWriter;
+import io.crosscut.connector.source.MutationVisitor;
+import io.crosscut.platform.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
+
+/** Writes the state store and the blobs of a data directory for a restore. */
+public final class RestoredStore implements SourceWriter, Closeable {
+  static final byte[] PROGRESS_KEY =
+      StoreKeys.createKey(StoreKeys.SERVER_INDEX, StoreKeys.RESTORE_PROGRESS);
+
+  private final StateStore store;
+  private final BlobFiles blobs;
+  private final boolean hasBlobs;
+  private final @Nullable TableLoader tableLoader;
+  private final Queue<StateWriter> idleWriters = new ConcurrentLinkedQueue<>();
+
+  /**
+   * Opens the store of a data directory that the caller has locked.
+   *
+   * @param hasBlobs whether the service stores blobs
+   * @param isBulkLoad writes faster, but can hide batches from reads until {@link #syncRecords}
+   */
+  public RestoredStore(Disk disk, Path dataDirectory, boolean hasBlobs, boolean isBulkLoad)
+      throws IOException {
+    this.hasBlobs = hasBlobs;
+    blobs = new BlobFiles(disk, dataDirectory);
+    if (hasBlobs) {
+      blobs.createDirectories();
+    }
+    AtomicReference<Options> bulkOptions = new AtomicReference<>();
+    store =
+        new StateStore(
+            RocksDatabase.open(
+                dataDirectory,
+                true,
+                options -> {
+                  if (isBulkLoad) {
+                    bulkOptions.set(configureBulkLoad(options));
+                  }
+                }));
+    // Finding the blob that a record replaces needs the preceding batches to be visible.
+    tableLoader =
+        isBulkLoad && !hasBlobs
+            ? new TableLoader(
+                disk, dataDirectory.resolve("ingest"), store, requireNonNull(bulkOptions.get()))
+            : null;
+  }
+
+  /** journal/restore-speed.md has the measurements. */
+  private static Options configureBulkLoad(Options options) {
+    return options
+        .setMaxWriteBufferNumber(6)
+        // No client waits for a bulk load, so it runs at full speed until it must stop.
+        .setDelayedWriteRate(WritePacer.MAX_BYTES_PER_S)
+        .setLevel0FileNumCompactionTrigger(TableLoader.COMPACTION_FILE_COUNT)
+        .setMaxBackgroundJobs(24)
+        .setMaxSubcompactions(8);
+  }
+
+  /** Completes the trims that a crash of a bulk load has interrupted. */
+  public void recoverStreams(int streamCount) throws IOException {
+    if (tableLoader != null) {
+      tableLoader.repeatTrims(streamCount);
+    }
+  }
+
+  public StateStore getStore() {
+    return store;
+  }
+
+  @Override
+  public byte @Nullable [] readProgress() throws IOException {
+    byte[] progress = tableLoader == null ? null : tableLoader.getProgress();
+    return progress == null ? store.findRawValue(PROGRESS_KEY) : progress;
+  }
+
+  @Override
+  public Batch createBatch() {
+    return tableLoader != null
+        ? tableLoader.createBatch()
+        : new StoreBatch(requireNonNullElseGet(idleWriters.poll(), store::createWriter));
+  }
+
+  @Override
+  public BlobWriter createBlob(UUID blobId) throws IOException {
+    BlobFiles.Writer writer = blobs.openWriter(blobId);
+    writer.bypassCache();
+    return writer;
+  }
+
+  @Override
+  public void syncRecords() throws IOException {
+    if (tableLoader != null) {
+      tableLoader.flushBatches();
+    }
+    store.getWriter().flushStore();
+  }
+
+  @Override
+  public void scanStream(int streamIndex, MutationVisitor visitor) throws IOException {
+    store.scanStream(streamIndex, visitor);
+  }
+
+  /** Closes the store without flushing it. Every batch must be closed. */
+  @Override
+  public void close() {
+    if (tableLoader != null) {
+      tableLoader.close();
+    }
+    idleWriters.forEach(StateWriter::close);
+    store.close();
+  }
+
+  private final class StoreBatch implements Batch {
+    private final StateWriter writer;
+    private final BlobChanges blobChanges = new BlobChanges();
+    private boolean isCommitted;
+
+    StoreBatch(StateWriter writer) {
+      this.writer = writer;
+    }
+
+    @Override
+    public void acceptRecord(int streamIndex, byte[] bytes, int offset, int length)
+        throws IOException {
+      writer.addRecord(streamIndex, bytes, offset, length);
+      if (hasBlobs) {
+        blobChanges.addRecord(/* recordPosition= */ 0, streamIndex, bytes, offset, length);
+      }
+    }
+
+    @Override
+    public void commitRecords(byte[] progress) throws IOException {
+      // Deleting first leaks no file. If a crash loses the batch, the restore applies it again.
+      List<UUID> replacedBlobIds = new ArrayList<>();
+      blobChanges.drainChanges(
+          store,
+          (_, oldBlob, _) -> {
+            if (oldBlob != null) {
+              replacedBlobIds.add(oldBlob.id());
+            }
+          });
+      if (!replacedBlobIds.isEmpty()) {
+        blobs.deleteBlobs(replacedBlobIds);
+      }
+      writer.putRawValue(PROGRESS_KEY, progress);
+      writer.writeBatch();
+      isCommitted = true;
+    }
+
+    @Override
+    public void close() {
+      if (isCommitted) {
+        idleWriters.add(writer);
+      } else {
+        writer.close();
+      }
+    }
+  }
+}

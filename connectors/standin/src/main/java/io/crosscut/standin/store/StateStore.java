@@ -1,0 +1,229 @@
+package io.crosscut.standin.store;
+
+import io.crosscut.client.HybridTimestamp;
+import io.crosscut.connector.source.BlobReference;
+import io.crosscut.connector.source.MutationVisitor;
+import io.crosscut.standin.log.Checkpoint;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+
+/**
+ * The logical state of a server's streams. Any thread may read, and each scan sees one snapshot. No
+ * call may overlap with {@link #close}.
+ */
+public final class StateStore implements Closeable {
+  /** Receives a key with its value, and returns whether the scan continues. */
+  @FunctionalInterface
+  public interface KeyVisitor {
+    boolean visitKey(ByteBuffer key, StoredValue value) throws IOException;
+  }
+
+  /** Receives an entry of a sequence, and returns whether the scan continues. */
+  @FunctionalInterface
+  public interface EntryVisitor {
+    boolean visitEntry(long offset, ByteBuffer key, ByteBuffer value) throws IOException;
+  }
+
+  interface RawVisitor {
+    boolean visitPair(byte[] key, byte[] value) throws IOException;
+  }
+
+  private final RocksDatabase database;
+  private final TrimmedRanges trimmedRanges = new TrimmedRanges();
+  private final StateWriter writer;
+
+  StateStore(RocksDatabase database) {
+    this.database = database;
+    writer = createWriter();
+  }
+
+  StateWriter createWriter() {
+    return new StateWriter(database.getHandle(), trimmedRanges);
+  }
+
+  TrimmedRanges getTrimmedRanges() {
+    return trimmedRanges;
+  }
+
+  /** Opens the store of a data directory that the caller has locked. */
+  public static StateStore open(Path dataDirectory, boolean createsIfAbsent) throws IOException {
+    return new StateStore(RocksDatabase.open(dataDirectory, createsIfAbsent, _ -> {}));
+  }
+
+  public StateWriter getWriter() {
+    return writer;
+  }
+
+  public @Nullable StoredValue findValue(int streamIndex, byte[] key) throws IOException {
+    byte[] value = findRawValue(StoreKeys.createKey(streamIndex, StoreKeys.MAP_ENTRY, key));
+    return value == null ? null : StoredValue.decode(value);
+  }
+
+  /** Visits a stream's keys from {@code startKey} in unsigned byte order. */
+  public void scanKeys(int streamIndex, byte[] startKey, KeyVisitor visitor) throws IOException {
+    scanRange(
+        streamIndex,
+        StoreKeys.MAP_ENTRY,
+        startKey,
+        false,
+        (key, value) -> visitor.visitKey(wrapSuffix(key), StoredValue.decode(value)));
+  }
+
+  /** Visits a stream's sequence from {@code startOffset}. */
+  public void scanEntries(int streamIndex, long startOffset, EntryVisitor visitor)
+      throws IOException {
+    scanRange(
+        streamIndex,
+        StoreKeys.SEQUENCE_ENTRY,
+        StoreKeys.encodeLongs(startOffset),
+        false,
+        (key, value) -> decodeEntry(key, value, visitor));
+  }
+
+  private static boolean decodeEntry(byte[] key, byte[] value, EntryVisitor visitor)
+      throws IOException {
+    int keyLength = ByteBuffer.wrap(value).getInt();
+    int valueOffset = Integer.BYTES + keyLength;
+    return visitor.visitEntry(
+        wrapSuffix(key).getLong(),
+        ByteBuffer.wrap(value, Integer.BYTES, keyLength),
+        ByteBuffer.wrap(value, valueOffset, value.length - valueOffset));
+  }
+
+  /** Visits a whole stream: its keys in order, its last trim if any, and its sequence in order. */
+  public void scanStream(int streamIndex, MutationVisitor visitor) throws IOException {
+    for (byte kind = StoreKeys.MAP_ENTRY; kind <= StoreKeys.SEQUENCE_ENTRY; kind++) {
+      scanRange(
+          streamIndex,
+          kind,
+          new byte[0],
+          false,
+          (key, value) -> {
+            decodeMutation(key, value, visitor);
+            return true;
+          });
+    }
+  }
+
+  /** Passes the mutation that creates one stored pair of a stream to {@code visitor}. */
+  static void decodeMutation(byte[] key, byte[] value, MutationVisitor visitor) throws IOException {
+    switch (key[StoreKeys.PREFIX_BYTES - 1]) {
+      case StoreKeys.MAP_ENTRY -> {
+        switch (StoredValue.decode(value)) {
+          case StoredValue.Inline(ByteBuffer content) -> visitor.put(wrapSuffix(key), content);
+          case StoredValue.Blob(BlobReference blob) -> visitor.putBlob(wrapSuffix(key), blob);
+        }
+      }
+      case StoreKeys.START_OFFSET -> visitor.trim(StoreKeys.decodeLong(value));
+      default ->
+          decodeEntry(
+              key,
+              value,
+              (offset, entryKey, entryValue) -> {
+                visitor.append(offset, entryKey, entryValue);
+                return true;
+              });
+    }
+  }
+
+  public long readStartOffset(int streamIndex) throws IOException {
+    return readLong(StoreKeys.createKey(streamIndex, StoreKeys.START_OFFSET));
+  }
+
+  /** Returns the offset of the next append, even if every entry was trimmed. */
+  public long readEndOffset(int streamIndex) throws IOException {
+    AtomicLong endOffset = new AtomicLong(readStartOffset(streamIndex));
+    scanRange(
+        streamIndex,
+        StoreKeys.SEQUENCE_ENTRY,
+        StoreKeys.encodeLongs(endOffset.get()),
+        true,
+        (key, _) -> {
+          endOffset.set(wrapSuffix(key).getLong() + 1);
+          return false;
+        });
+    return endOffset.get();
+  }
+
+  /** Returns the position from which the log must be replayed. */
+  public Checkpoint readCheckpoint() throws IOException {
+    byte[] value = findRawValue(StoreKeys.createKey(StoreKeys.SERVER_INDEX, StoreKeys.CHECKPOINT));
+    if (value == null) {
+      return Checkpoint.START;
+    }
+    ByteBuffer input = ByteBuffer.wrap(value);
+    return new Checkpoint(input.getLong(), HybridTimestamp.readFrom(input));
+  }
+
+  /** Returns whether any applied record has referred to {@code blobId}. */
+  public boolean isBlobCommitted(UUID blobId) throws IOException {
+    return findRawValue(StoreKeys.createBlobKey(blobId)) != null;
+  }
+
+  RateLimiter getRateLimiter() {
+    return database.getRateLimiter();
+  }
+
+  RocksDB getHandle() {
+    return database.getHandle();
+  }
+
+  long readLong(byte[] key) throws IOException {
+    return StoreKeys.decodeLong(findRawValue(key));
+  }
+
+  byte @Nullable [] findRawValue(byte[] key) throws IOException {
+    try {
+      return database.getHandle().get(key);
+    } catch (RocksDBException e) {
+      throw createReadError(e);
+    }
+  }
+
+  /** Visits the keys of one stream and kind that are at least {@code minSuffix}. */
+  void scanRange(
+      int streamIndex, byte kind, byte[] minSuffix, boolean isDescending, RawVisitor visitor)
+      throws IOException {
+    try (Slice lowerBound = new Slice(StoreKeys.createKey(streamIndex, kind, minSuffix));
+        Slice upperBound = new Slice(StoreKeys.createKey(streamIndex, kind + 1));
+        ReadOptions options =
+            new ReadOptions().setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound);
+        RocksIterator iterator = database.getHandle().newIterator(options)) {
+      Runnable seek = isDescending ? iterator::seekToLast : iterator::seekToFirst;
+      Runnable step = isDescending ? iterator::prev : iterator::next;
+      seek.run();
+      while (iterator.isValid() && visitor.visitPair(iterator.key(), iterator.value())) {
+        step.run();
+      }
+      iterator.status();
+    } catch (RocksDBException e) {
+      throw createReadError(e);
+    }
+  }
+
+  static ByteBuffer wrapSuffix(byte[] key) {
+    return ByteBuffer.wrap(key, StoreKeys.PREFIX_BYTES, key.length - StoreKeys.PREFIX_BYTES);
+  }
+
+  static IOException createReadError(RocksDBException cause) {
+    return new IOException("cannot read the state store: " + cause.getMessage(), cause);
+  }
+
+  /** Closes the store without flushing it. */
+  @Override
+  public void close() {
+    writer.close();
+    database.close();
+  }
+}

@@ -1,0 +1,69 @@
+package io.crosscut.standin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.standin.log.LogHistory;
+import io.crosscut.standinclient.DatabaseClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A server's small files have more damage than their checksums correct. */
+@Timeout(120)
+final class DamagedMetadataTest {
+  private static final String NAME = "db-0";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"admission", "history", "layout", "routing"})
+  void serverRewritesTheFileAndKeepsItsRows(String fileName) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory).startServers(NAME)) {
+      DatabaseClient database = cluster.createClient().getDatabase();
+      database.put(0, "kept", new byte[] {1}).get();
+      cluster.stopServer(NAME);
+      Path file = cluster.getDirectory(NAME).resolve(fileName);
+      byte[] damagedContent = new byte[Math.toIntExact(Files.size(file))];
+      Files.write(file, damagedContent);
+
+      cluster.startServers(NAME);
+      assertThat(database.get(0, "kept").get()).isPresent();
+      database.put(0, "new", new byte[] {2}).get();
+      assertThat(Files.readAllBytes(file)).isNotEqualTo(damagedContent);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostHistoryProvesNoMarkerAndNoCompleteLog(boolean isDeleted) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory).startServers(NAME)) {
+      cluster.createClient().getDatabase().put(0, "kept", new byte[] {1}).get();
+      Marker marker;
+      try (StandinSource source = cluster.openSource(NAME)) {
+        marker = source.placeMarker(1, null);
+      }
+      cluster.stopServer(NAME);
+      Path file = cluster.getDirectory(NAME).resolve("history");
+      Files.write(file, new byte[0]);
+      if (isDeleted) {
+        Files.delete(file);
+      }
+
+      cluster.startServers(NAME);
+      try (StandinSource source = cluster.openSource(NAME)) {
+        assertThatThrownBy(() -> source.verifyMarker(marker))
+            .isInstanceOf(SourceDivergedException.class);
+      }
+      assertThat(LogHistory.read(cluster.disk, cluster.getDirectory(NAME)).orElseThrow().runs())
+          .as("a first run before position 0 makes the agent seed from a snapshot")
+          .first()
+          .matches(run -> run.startPosition() < 0);
+    }
+  }
+}

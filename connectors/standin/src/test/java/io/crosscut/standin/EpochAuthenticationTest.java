@@ -1,0 +1,174 @@
+package io.crosscut.standin;
+
+import static io.crosscut.standin.TestCluster.TOPIC;
+import static io.crosscut.standin.TestCluster.assertFailsWith;
+import static io.crosscut.standin.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosscut.client.CausalToken;
+import io.crosscut.client.HybridTimestamp;
+import io.crosscut.connector.source.EpochKey;
+import io.crosscut.connector.source.SourceReplacedException;
+import io.crosscut.standinclient.StandinClient;
+import io.crosscut.standinclient.StandinException.Code;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The database is in epoch 50, the queue in epoch 1, and the object store has no key. */
+@Timeout(60)
+final class EpochAuthenticationTest {
+  private static final EpochKey KEY = new EpochKey(11, 12, 10);
+  private static final long DATABASE_EPOCH = 50;
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+  private StandinClient client;
+
+  @BeforeEach
+  void installKeys() throws Exception {
+    cluster = new TestCluster(directory).startServers("db-0", "queue", "objects");
+    for (String name : List.of("db-0", "queue")) {
+      StandinSource source = cluster.openSource(name);
+      waitUntil(() -> source.installEpochKey(KEY));
+    }
+    cluster.admitStreams("db-0", 2, DATABASE_EPOCH);
+    client = cluster.createClient();
+  }
+
+  @AfterEach
+  void closeCluster() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10, DATABASE_EPOCH + 1, 1_000_000_000, Long.MAX_VALUE})
+  void forgedEpochIsRefusedAndTheClientRecovers(long epoch) throws IOException {
+    HybridTimestamp honest = readDatabaseClock();
+    importTimestamp(new HybridTimestamp(epoch, honest.physicalMicros(), honest.logicalCounter()));
+
+    assertFailsWith(publishMessage(), Code.INVALID_REQUEST);
+
+    publishMessage().join();
+    assertThat(getQueueEpoch()).isOne();
+  }
+
+  @Test
+  void earlyTokenIsAcceptedEvenIfAForgedOneHidIt() throws IOException {
+    importTimestamp(readDatabaseClock());
+    importTimestamp(new HybridTimestamp(DATABASE_EPOCH, Long.MAX_VALUE, 0));
+    assertFailsWith(publishMessage(), Code.INVALID_REQUEST);
+
+    publishMessage().join();
+
+    assertThat(getQueueEpoch()).isEqualTo(DATABASE_EPOCH);
+  }
+
+  @Test
+  void epochFromBeforeTheEnforcementNeedsNoMac() throws IOException {
+    importTimestamp(new HybridTimestamp(KEY.firstEnforcedEpoch() - 1, 0, 0));
+
+    publishMessage().join();
+
+    assertThat(getQueueEpoch()).isEqualTo(KEY.firstEnforcedEpoch() - 1);
+  }
+
+  @Test
+  void serviceWithoutTheKeyRepeatsTheMac() throws IOException {
+    StandinClient writer = cluster.createClient();
+    writer.getDatabase().get(0, "key").join();
+    writer.getObjectStore().put("key", new byte[1]).join();
+    client.getObjectStore().get("key").join();
+
+    publishMessage().join();
+
+    assertThat(getQueueEpoch()).isEqualTo(DATABASE_EPOCH);
+  }
+
+  @Test
+  void keySurvivesARebootWithoutAnAgent() throws IOException {
+    HybridTimestamp early = readDatabaseClock();
+    rebootQueue();
+
+    importTimestamp(new HybridTimestamp(1_000_000_000, 0, 0));
+    assertFailsWith(publishMessage(), Code.INVALID_REQUEST);
+    importTimestamp(early);
+    publishMessage().join();
+  }
+
+  @Test
+  void keyIsNotSilentlyInstalledInAReplacedBlock() throws IOException {
+    StandinSource source = cluster.openSource("objects");
+    cluster.stopServer("objects");
+    cluster.disk.deleteRecursively(cluster.config.getControlDirectory());
+    cluster.startServers("objects");
+
+    assertThatThrownBy(() -> source.installEpochKey(KEY))
+        .isInstanceOf(SourceReplacedException.class);
+  }
+
+  @Test
+  void damagedKeyFileStopsNoWriteAndIsRebuilt() throws Exception {
+    Path file = cluster.getDirectory("queue").resolve("epoch-key");
+    byte[] intact = Files.readAllBytes(file);
+    for (byte[] damaged : List.of(new byte[0], new byte[intact.length])) {
+      Files.write(file, damaged);
+      rebootQueue();
+      publishMessage().join();
+
+      StandinSource source = cluster.openSource("queue");
+      waitUntil(() -> source.installEpochKey(KEY));
+      assertThat(file).hasBinaryContent(intact);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {(1L << 61) - 1, Long.MAX_VALUE / 2, Long.MAX_VALUE})
+  void forgedPhysicalTimeStopsNoWriteAndEndsWithItsEpoch(long physicalMicros) throws IOException {
+    importTimestamp(new HybridTimestamp(1, physicalMicros, Integer.MAX_VALUE));
+    publishMessage().join();
+
+    client = cluster.createClient();
+    publishMessage().join();
+    publishMessage().join();
+    client.getDatabase().put(0, "key", new byte[1]).join();
+    publishMessage().join();
+    assertThat(client.getCausalContext().getTimestamp().physicalMicros()).isLessThan(1L << 60);
+  }
+
+  private void rebootQueue() throws IOException {
+    cluster.stopServer("queue");
+    cluster.disk.deleteRecursively(cluster.config.getControlDirectory());
+    cluster.startServers("queue");
+  }
+
+  private HybridTimestamp readDatabaseClock() {
+    StandinClient reader = cluster.createClient();
+    reader.getDatabase().get(0, "key").join();
+    return reader.getCausalContext().getTimestamp();
+  }
+
+  private void importTimestamp(HybridTimestamp timestamp) {
+    client
+        .getCausalContext()
+        .importToken(new CausalToken(cluster.config.clusterId(), 1, timestamp).encode());
+  }
+
+  private CompletableFuture<?> publishMessage() {
+    return client.getQueue().publish(TOPIC, 0, "key", new byte[1]);
+  }
+
+  private long getQueueEpoch() throws IOException {
+    return cluster.openSource("queue").getHighestEpoch();
+  }
+}

@@ -1,8 +1,0 @@
-package io.crosscut.core.codec;
-
-/** Writes and reads one type for {@link BinaryCodec}. Public for the generated implementations. */
-public interface ValueCodec {
-  void writeValue(ValueOutput output, Object value);
-
-  Object readValue(ValueInput input) throws CorruptDataException;
-}

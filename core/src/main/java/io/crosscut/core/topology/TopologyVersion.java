@@ -1,8 +1,0 @@
-package io.crosscut.core.topology;
-
-/** Identifies a committed {@link Topology}. */
-public record TopologyVersion(int timeline, long epoch) {
-  public boolean isNewerThan(TopologyVersion other) {
-    return timeline > other.timeline || (timeline == other.timeline && epoch > other.epoch);
-  }
-}

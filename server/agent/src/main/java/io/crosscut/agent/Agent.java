@@ -1,0 +1,213 @@
+package io.crosscut.agent;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.connector.source.Source;
+import io.crosscut.platform.Platform;
+import io.crosscut.platform.Role;
+import io.crosscut.platform.storage.DataDirectory;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.protocol.marker.MarkerJournal;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An agent: places markers in one source, ships its deltas, and reports its state to the standbys.
+ *
+ * <p>Several processes may run the same agent. The one that locks the data directory is active. The
+ * others are warm spares: connected to the standbys, and ready to take the lock when it is
+ * released.
+ */
+public final class Agent {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Agent.class);
+  private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long SPARE_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
+
+  /** The lock is kept referenced, because collecting it would release it. */
+  private record Ownership(Closeable lock, MarkerJournal journal) {}
+
+  private final Platform platform;
+  private final ClusterConfig config;
+  private final AgentConfig self;
+  private final Source source;
+  private final Hello hello;
+  private final SourceAccess access;
+  private final ReplicaGroups groups;
+  private final ClusterProgress progress = new ClusterProgress();
+  private @Nullable Ownership ownership;
+  private @Nullable GenerationController generations;
+
+  private List<Long> sealRequestIds = List.of();
+
+  private Agent(
+      Platform platform, ClusterConfig config, AgentConfig self, String hostName, Source source) {
+    this.platform = platform;
+    this.config = config;
+    this.self = self;
+    this.source = source;
+    hello = Hello.create(config, Role.AGENT, self.name());
+    access = new SourceAccess(platform);
+    StandinConfig standin = config.getStandin(self.source());
+    AgentProcess process =
+        new AgentProcess(
+            platform.random().nextLong(1, Long.MAX_VALUE),
+            "%s (service %s, agent directory %s)"
+                .formatted(hostName, standin.address(), self.dataDirectory()));
+    groups = new ReplicaGroups(platform, config, hello, process, progress);
+  }
+
+  /**
+   * Starts an agent, as a spare if another process is running it. Call it on the event loop.
+   *
+   * @param hostName tells this host from its clones
+   */
+  public static Agent start(
+      Platform platform, ClusterConfig config, String name, String hostName, Source source) {
+    Agent agent = new Agent(platform, config, config.getAgent(name), hostName, source);
+    agent.scheduleSpareReport();
+    agent.awaitOwnership(true);
+    return agent;
+  }
+
+  /** Returns whether this process has the data directory, as opposed to being a spare. */
+  public boolean isActive() {
+    return ownership != null;
+  }
+
+  /**
+   * Makes the replica groups of {@code edited}, which must list this agent, available. Call it on
+   * the event loop.
+   */
+  public void updateConfig(ClusterConfig edited) {
+    groups.updateConfig(edited);
+  }
+
+  private void scheduleSpareReport() {
+    platform
+        .loop()
+        .schedule(
+            SPARE_REPORT_INTERVAL_NANOS,
+            () -> {
+              if (!isActive()) {
+                sendReport();
+                scheduleSpareReport();
+              }
+            });
+  }
+
+  private void awaitOwnership(boolean firstAttempt) {
+    access.submit(
+        () -> firstAttempt || isLockFree() ? tryTakeOwnership() : Optional.<Ownership>empty(),
+        acquired -> {
+          if (acquired.isPresent()) {
+            if (!firstAttempt) {
+              LOGGER.warn("the active process of {} has ended; this spare takes over", self.name());
+            }
+            ownership = acquired.get();
+            sendReport();
+            platform.loop().scheduleRepeatedly(REPORT_INTERVAL_NANOS, this::sendReport);
+            awaitSource(acquired.get().journal());
+          } else {
+            if (firstAttempt) {
+              LOGGER.info(
+                  "another process is running {}; this one waits as its spare", self.name());
+            }
+            platform.loop().schedule(POLL_INTERVAL_NANOS, () -> awaitOwnership(false));
+          }
+        },
+        () -> {});
+  }
+
+  /** Runs on the source thread. A spare polls this, because it costs less than a claim. */
+  private boolean isLockFree() throws IOException {
+    try (Closeable lock =
+        DataDirectory.tryLock(platform.disk(), self.dataDirectory()).orElse(null)) {
+      return lock != null;
+    }
+  }
+
+  /** Runs on the source thread. */
+  private Optional<Ownership> tryTakeOwnership() throws IOException {
+    Optional<Closeable> lock =
+        DataDirectory.tryClaim(platform.disk(), self.dataDirectory(), config.getIdentity(self));
+    return lock.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Ownership(lock.get(), new MarkerJournal(platform.disk(), self.dataDirectory())));
+  }
+
+  private void awaitSource(MarkerJournal journal) {
+    access.submit(
+        source::isReady,
+        ready -> {
+          if (ready) {
+            startWorking(journal);
+          } else {
+            platform.loop().schedule(POLL_INTERVAL_NANOS, () -> awaitSource(journal));
+          }
+        },
+        () -> {});
+  }
+
+  private void startWorking(MarkerJournal journal) {
+    SourceContext context =
+        new SourceContext(platform, config, hello, source, journal, access, progress);
+    generations = new GenerationController(context, self, groups);
+
+    sendReport();
+  }
+
+  /** Returns what this process tells the standbys about itself. Call it on the event loop. */
+  public AgentReport createReport() {
+    long roundTripNanos = groups.getCurrentGroup().findRoundTripNanos();
+    return generations == null
+        ? new AgentReport(
+            isActive() ? AgentState.SOURCE_NOT_READY : AgentState.SPARE,
+            "",
+            0,
+            0,
+            0,
+            roundTripNanos,
+            progress.sentBytes,
+            null,
+            List.of(),
+            List.of())
+        : new AgentReport(
+            generations.getState(),
+            generations
+                .findRefusal()
+                .or(generations::findDivergence)
+                .or(generations::findDamage)
+                .orElse(""),
+            generations.getMarkerEpoch(),
+            generations.getSendingEpoch(),
+            generations.getUnopenedEpoch(),
+            roundTripNanos,
+            progress.sentBytes,
+            generations.getSeedProgress(),
+            sealRequestIds,
+            generations.listRefusedCopies());
+  }
+
+  private void sendReport() {
+    if (generations != null) {
+      sealRequestIds = generations.updateSeal();
+    }
+    AgentReport report = createReport();
+    for (ReplicaGroup group : groups.listConnectedGroups()) {
+      group.broadcastMessage(report);
+      group.warmUpConnections();
+    }
+  }
+}

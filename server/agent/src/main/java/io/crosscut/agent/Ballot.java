@@ -1,0 +1,82 @@
+package io.crosscut.agent;
+
+import io.crosscut.platform.Message;
+import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.Priority;
+import io.crosscut.protocol.message.WriterProtocol.Rival;
+import io.crosscut.protocol.message.WriterProtocol.WriterClaim;
+import io.crosscut.protocol.message.WriterProtocol.WriterVote;
+import io.crosscut.protocol.session.Dialer;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What one witness of the {@link WriterElection} has answered on the current connection. */
+final class Ballot implements Dialer.Listener {
+  private Runnable listener = () -> {};
+  private long round;
+  private @Nullable WriterVote vote;
+  private @Nullable WriterVote checkedVote;
+
+  /** Calls {@code listener} for each new vote and each change of the connection. */
+  void setListener(Runnable listener) {
+    this.listener = listener;
+  }
+
+  Optional<WriterVote> getVote() {
+    return Optional.ofNullable(vote);
+  }
+
+  boolean isChecked() {
+    return vote == null || vote.equals(checkedVote);
+  }
+
+  /** Records that the source has been compared with {@code compared}. */
+  void recordCheck(WriterVote compared) {
+    checkedVote = compared;
+  }
+
+  /** Returns whether this process has the vote, and has been compared with what precedes it. */
+  boolean isGranted() {
+    return vote != null
+        && vote.grantId() != 0
+        && vote.round() == round
+        && checkedVote != null
+        && checkedVote.round() == round
+        && checkedVote.grantId() == vote.grantId();
+  }
+
+  /** Stops counting the vote. The next claim returns it to the witness. */
+  void releaseVote() {
+    round++;
+  }
+
+  List<Rival> listRunningRivals() {
+    return vote == null ? List.of() : vote.rivals().stream().filter(Rival::running).toList();
+  }
+
+  WriterClaim createClaim(Candidate candidate, boolean hasBeenWriter) {
+    return new WriterClaim(
+        candidate,
+        round,
+        hasBeenWriter && candidate.tail() != null && isGranted(),
+        candidate.priority() == Priority.WRITER
+            ? listRunningRivals().stream().map(Rival::id).toList()
+            : List.of());
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    if (message instanceof WriterVote received) {
+      vote = received;
+      listener.run();
+    }
+  }
+
+  @Override
+  public void onDisconnected() {
+    vote = null;
+    releaseVote();
+    listener.run();
+  }
+}

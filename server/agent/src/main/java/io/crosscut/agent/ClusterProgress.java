@@ -1,0 +1,43 @@
+package io.crosscut.agent;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What the event loop and the source thread tell each other about shipping. */
+final class ClusterProgress {
+  volatile long topologyEpoch;
+  volatile int streamCount;
+
+  /** The newest cut that any standby has acknowledged as saved; negative until one is heard. */
+  private final AtomicLong savedEpoch = new AtomicLong(-1);
+
+  /**
+   * See {@link io.crosscut.protocol.message.ShippingProtocol.AgentReport#sentBytes}. For the event
+   * loop only.
+   */
+  long sentBytes;
+
+  /**
+   * Frames have been queueing on or before the link for a while, and the source thread was mostly
+   * idle.
+   */
+  volatile boolean linkSaturated;
+
+  /**
+   * The source thread reads so far behind its markers that the link's rate matters more than its
+   * delay.
+   */
+  volatile boolean hasLongBacklog;
+
+  /** The sessions' lists that are not empty. For the event loop only. */
+  final Set<DamagedBlobs> damagedBlobs = new LinkedHashSet<>();
+
+  long getSavedEpoch() {
+    return savedEpoch.get();
+  }
+
+  void raiseSavedEpoch(long epoch) {
+    savedEpoch.accumulateAndGet(epoch, Math::max);
+  }
+}

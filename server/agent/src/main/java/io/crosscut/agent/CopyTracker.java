@@ -1,0 +1,174 @@
+package io.crosscut.agent;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.agent.SourceInspection.ComparedRival;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.platform.Clock;
+import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
+import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.Priority;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
+import io.crosscut.protocol.topology.TopologyChange.WithdrawBreak;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Follows the logs of the writer's rivals. A copy of the source that has accepted writes of its own
+ * does not stop the backup, but later cuts may depend on those writes, so they are flagged.
+ */
+final class CopyTracker {
+  /** Each report makes the break unacknowledged again, and costs a change of the topology. */
+  private static final long MIN_REPORT_INTERVAL_NANOS = SECONDS.toNanos(2);
+
+  private record CopyId(long processId, String location) {
+    static CopyId fromCandidate(Candidate candidate) {
+      return new CopyId(candidate.processId(), candidate.location());
+    }
+  }
+
+  private static final class Copy {
+    long lastClosedEpoch;
+
+    /** It has lacked part of the backup's history. */
+    boolean outdated;
+
+    boolean ranBesideWriter;
+
+    /** The greatest tail that this source lacks; negative if there is none. */
+    long foreignPosition = -1;
+
+    boolean needsReport;
+
+    /** The {@link HistoryBreak#getReportEpoch} that the needed report replaces, or 0. */
+    long replacedEpoch;
+  }
+
+  private final Clock clock;
+
+  private final Map<CopyId, Copy> copies = new LinkedHashMap<>();
+  private long nextRepetitionAtNanos;
+
+  CopyTracker(Clock clock) {
+    this.clock = clock;
+
+    nextRepetitionAtNanos = clock.getMonotonicNanos();
+  }
+
+  /** Takes a comparison with the log of the writer. */
+  void recordRival(ComparedRival compared, SourceHistory history) {
+    Candidate candidate = compared.rival().candidate();
+    long position = compared.tail().positions()[0];
+    Copy copy = copies.computeIfAbsent(CopyId.fromCandidate(candidate), _ -> new Copy());
+    copy.outdated |= candidate.priority().compareTo(Priority.OUTDATED) <= 0;
+    copy.ranBesideWriter |= candidate.ranBesideWriter();
+    Marker start = candidate.startMarker();
+    // Rule 6: every write after a marker is acknowledged with a later epoch.
+    long unwrittenEpoch =
+        Math.max(
+            candidate.trimmedEpoch(),
+            start != null && compared.containsStart() ? start.epoch() : 0);
+    if (copy.foreignPosition < 0) {
+      copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, unwrittenEpoch);
+    }
+    // A source may be unable to tell a trimmed position from that of a clone of its memory.
+    if (compared.containsTail() && !candidate.hasOwnWrites()) {
+      copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, candidate.savedEpoch());
+    } else if (position > copy.foreignPosition) {
+      copy.foreignPosition = position;
+      copy.replacedEpoch = findReportEpoch(history, candidate.location());
+      copy.needsReport |= copy.replacedEpoch == 0 || compared.rival().running();
+    }
+  }
+
+  /** Forgets the copies that no witness lists any more, unless a report is outstanding. */
+  void retainCopies(List<Candidate> rivals) {
+    Set<CopyId> ids = rivals.stream().map(CopyId::fromCandidate).collect(Collectors.toSet());
+    copies
+        .entrySet()
+        .removeIf(copy -> !copy.getValue().needsReport && !ids.contains(copy.getKey()));
+  }
+
+  /** Returns the changes that {@code history} does not show yet. */
+  List<ReportCopy> listReports(SourceHistory history) {
+    long nowNanos = clock.getMonotonicNanos();
+    List<ReportCopy> reports = new ArrayList<>();
+    copies.forEach(
+        (id, copy) -> {
+          if (copy.needsReport && findReportEpoch(history, id.location()) != copy.replacedEpoch) {
+            copy.needsReport = false;
+            nextRepetitionAtNanos = nowNanos + MIN_REPORT_INTERVAL_NANOS;
+          }
+          if (copy.needsReport
+              && (copy.replacedEpoch == 0 || nowNanos - nextRepetitionAtNanos >= 0)) {
+            reports.add(
+                new ReportCopy(
+                    history.getName(),
+                    history.getCurrentSequence().generation(),
+                    Math.max(copy.lastClosedEpoch, history.getFirstEpoch() - 1),
+                    describeWrites(id.location()),
+                    copy.replacedEpoch));
+          }
+        });
+    return reports;
+  }
+
+  /**
+   * Returns the withdrawal of a break that an old image reported while this source was down. Call
+   * it only in a writer, which lacks nothing.
+   */
+  Optional<WithdrawBreak> findWithdrawal(SourceHistory history, String ownLocation) {
+    return history
+        .findCurrentBreak()
+        .filter(_ -> history.state() == SourceHistory.State.DIVERGED)
+        .filter(
+            loss ->
+                copies.entrySet().stream()
+                    .anyMatch(
+                        copy ->
+                            copy.getValue().outdated
+                                && loss.detail()
+                                    .endsWith(describeReporter(copy.getKey().location()))
+                                // Otherwise it can be an earlier process on the same old disk.
+                                && (copy.getValue().ranBesideWriter
+                                    || !copy.getKey().location().equals(ownLocation))))
+        .map(loss -> new WithdrawBreak(loss.source(), loss.generation(), loss.detail()));
+  }
+
+  /** Returns the end of the detail of a break that the agent on {@code location} reports. */
+  static String describeReporter(String location) {
+    return "; seen on " + location;
+  }
+
+  /** Describes those of {@code runningRivals} that are known to have run beside a writer. */
+  List<RefusedCopy> listRefusedCopies(List<Candidate> runningRivals) {
+    return runningRivals.stream()
+        .filter(Candidate::ranBesideWriter)
+        .map(CopyId::fromCandidate)
+        .distinct()
+        .map(
+            id -> {
+              Copy copy = copies.get(id);
+              return new RefusedCopy(id.location(), copy != null && copy.foreignPosition >= 0);
+            })
+        .toList();
+  }
+
+  private static long findReportEpoch(SourceHistory history, String location) {
+    return history
+        .findCopyBreak(describeWrites(location))
+        .map(HistoryBreak::getReportEpoch)
+        .orElse(0L);
+  }
+
+  private static String describeWrites(String location) {
+    return "a copy of it on " + location + " has accepted writes that the backup lacks";
+  }
+}

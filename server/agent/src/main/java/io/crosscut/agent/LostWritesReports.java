@@ -1,0 +1,73 @@
+package io.crosscut.agent;
+
+import io.crosscut.connector.source.LostWrites;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Reports the writes that clients have proven and the writer's log lacks. They may be a clone's, so
+ * the report only flags cuts. It depends on nothing but the topology and the source's stored
+ * evidence, so a restart repeats none. See journal/client-evidence.md.
+ */
+final class LostWritesReports {
+  private LostWritesReports() {}
+
+  /** Returns the report with the oldest last closed cut among those that are still needed. */
+  static Optional<ReportCopy> findReport(List<LostWrites> losses, SourceHistory history) {
+    if (history.isCurrentGenerationBroken()) {
+      return Optional.empty();
+    }
+    return losses.stream()
+        // An earlier proof precedes the source's first cut on this timeline.
+        .filter(loss -> loss.proofEpoch() >= history.getFirstEpoch())
+        .filter(loss -> !isAcceptedByReseed(loss, history))
+        .filter(loss -> findCopyBreak(loss, loss.detectionEpoch(), history).isEmpty())
+        .min(Comparator.comparingLong(LostWrites::lastClosedEpoch))
+        .map(loss -> createReport(loss, history));
+  }
+
+  /** Renews a break that spans the writes, because each new one holds a cut. */
+  private static ReportCopy createReport(LostWrites loss, SourceHistory history) {
+    long lastClosedEpoch = getLastClosedEpoch(loss, history);
+    String detail =
+        findCopyBreak(loss, loss.proofEpoch(), history)
+            .map(HistoryBreak::detail)
+            .orElse(
+                "a client has seen writes after cut "
+                    + lastClosedEpoch
+                    + " that it lacks, so it was rolled back or cloned");
+    return new ReportCopy(
+        history.getName(),
+        history.getCurrentSequence().generation(),
+        lastClosedEpoch,
+        detail,
+        history.findCopyBreak(detail).map(HistoryBreak::getReportEpoch).orElse(0L));
+  }
+
+  /**
+   * Returns a break that starts early enough for {@code loss}, and was reported in {@code
+   * minReportEpoch} or later.
+   */
+  private static Optional<HistoryBreak> findCopyBreak(
+      LostWrites loss, long minReportEpoch, SourceHistory history) {
+    return history.breaks().stream()
+        .filter(HistoryBreak::isFromCopy)
+        .filter(known -> known.lastClosedEpoch() <= getLastClosedEpoch(loss, history))
+        .filter(known -> known.getReportEpoch() >= minReportEpoch)
+        .max(Comparator.comparingLong(HistoryBreak::lastClosedEpoch));
+  }
+
+  /** The reseed after a break accepts the loss of what the source had until then. */
+  private static boolean isAcceptedByReseed(LostWrites loss, SourceHistory history) {
+    long generation = history.getGenerationAt(loss.proofEpoch()).firstEpoch();
+    return history.breaks().stream().anyMatch(known -> known.generation() >= generation);
+  }
+
+  private static long getLastClosedEpoch(LostWrites loss, SourceHistory history) {
+    return Math.max(loss.lastClosedEpoch(), history.getFirstEpoch() - 1);
+  }
+}

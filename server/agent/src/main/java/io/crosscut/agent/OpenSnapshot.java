@@ -1,0 +1,69 @@
+package io.crosscut.agent;
+
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
+import io.crosscut.protocol.topology.Generation;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot that waits for its generation.
+ *
+ * @param highestEpoch at least the epoch of every record in the snapshot and of every marker so far
+ */
+record OpenSnapshot(
+    SourceSnapshot snapshot,
+    long id,
+    Generation.Cause cause,
+    long highestEpoch,
+    int streamCount,
+    long estimatedBytes) {
+  /**
+   * Runs on the source thread. {@code markers} are the standbys', or null after a recorded break.
+   */
+  static OpenSnapshot open(
+      SourceContext context, long id, Generation.Cause cause, @Nullable List<NewestMarker> markers)
+      throws IOException {
+    verifyNoBreak(context, markers);
+    SourceSnapshot snapshot = context.source().openSnapshot();
+    try {
+      // Opening a snapshot accepts any loss that has occurred since the first check.
+      verifyNoBreak(context, markers);
+      Marker marker = snapshot.getMarker(0);
+
+      long highestEpoch =
+          Math.max(context.source().getHighestEpoch(), context.journal().getLastEpoch() + 1);
+      context.access().clearDivergence();
+      return new OpenSnapshot(
+          snapshot,
+          id,
+          cause,
+          highestEpoch,
+          marker.positions().length,
+          snapshot.getEstimatedBytes());
+    } catch (IOException e) {
+      snapshot.close();
+      throw e;
+    }
+  }
+
+  static void closeSnapshot(SourceAccess access, SourceSnapshot snapshot) {
+    access.submitDespiteDivergence(
+        () -> {
+          snapshot.close();
+          return true;
+        },
+        _ -> {},
+        () -> {});
+  }
+
+  private static void verifyNoBreak(SourceContext context, @Nullable List<NewestMarker> markers)
+      throws IOException {
+    if (markers != null) {
+      context.access().requireNoDivergence();
+      context.createGuard().verifyNoBreak(markers);
+    }
+  }
+}

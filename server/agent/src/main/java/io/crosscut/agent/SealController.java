@@ -1,0 +1,110 @@
+package io.crosscut.agent;
+
+import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Seals the source while a standby requests it for a planned switchover, and after that has ended
+ * its timeline.
+ */
+final class SealController {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SealController.class);
+
+  /** Acknowledgements that were queued before this process became active must not unseal. */
+  private static final int UPDATES_BEFORE_UNSEALING = 10;
+
+  /** Shorter than the wait before unsealing, so that a node that has gone silent does not count. */
+  private static final long MAX_ACKNOWLEDGEMENT_AGE_NANOS = MILLISECONDS.toNanos(600);
+
+  private final SourceContext context;
+  private final ReplicaGroups groups;
+  private @Nullable Boolean sealed;
+  private int unrequestedCount;
+  private boolean timelineSealed;
+
+  SealController(SourceContext context, ReplicaGroups groups) {
+    this.context = context;
+    this.groups = groups;
+  }
+
+  /** Follows the standbys' requests, and returns their ids. Call it with each report. */
+  List<Long> updateSeal() {
+    if (!timelineSealed
+        && groups.listConnectedGroups().stream()
+            .flatMap(group -> group.getLinks().stream())
+            .anyMatch(StandbyLink::isTimelineSealed)) {
+      timelineSealed = true;
+      if (!Boolean.TRUE.equals(sealed)) {
+        LOGGER.warn(
+            "a planned switchover has ended timeline {}, so the source is sealed; if this host"
+                + " returned with an old disk, run 'crosscut stranded'",
+            context.hello().timeline());
+      }
+    }
+    if (timelineSealed) {
+      setSealed(true);
+      return listRequestIds();
+    }
+    // A second agent of the same service must not undo the seal of its writer.
+    unrequestedCount =
+        groups.getProcess().elected && isKnownUnrequested() ? unrequestedCount + 1 : 0;
+    if (!sealIfRequested() && unrequestedCount == UPDATES_BEFORE_UNSEALING) {
+      // The writer repeats this, because a second agent can have sealed the source meanwhile.
+      unrequestedCount = 0;
+      sealed = null;
+      setSealed(false);
+    }
+    return listRequestIds();
+  }
+
+  /**
+   * Returns whether a standby requests the seal, which then precedes later tasks of the source
+   * thread.
+   */
+  boolean sealIfRequested() {
+    boolean requested = !listRequestIds().isEmpty();
+    if (requested) {
+      setSealed(true);
+    }
+    return requested;
+  }
+
+  /** Returns whether two standbys show that no switchover is in progress or has fenced them. */
+  boolean isKnownUnrequested() {
+    return listRequestIds().isEmpty()
+        && groups.getCurrentGroup().getLinks().stream()
+                .filter(link -> link.wasHeardWithin(MAX_ACKNOWLEDGEMENT_AGE_NANOS))
+                .filter(link -> !link.getAcknowledgement().orElseThrow().recovering())
+                .count()
+            >= QUORUM;
+  }
+
+  private List<Long> listRequestIds() {
+    return groups.listAcknowledgements().stream()
+        .map(Acknowledgement::sealRequestId)
+        .filter(id -> id != 0)
+        .toList();
+  }
+
+  private void setSealed(boolean requested) {
+    if (!Objects.equals(sealed, requested)) {
+      sealed = requested;
+      context
+          .access()
+          .submitDespiteDivergence(
+              () -> {
+                context.source().setSealed(requested);
+                return true;
+              },
+              _ -> {},
+              () -> sealed = null);
+    }
+  }
+}

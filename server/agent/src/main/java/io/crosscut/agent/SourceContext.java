@@ -1,0 +1,23 @@
+package io.crosscut.agent;
+
+import io.crosscut.connector.source.Source;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.marker.MarkerJournal;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+
+/**
+ * What the parts of an active agent share. Only tasks of {@code access} use the source and journal.
+ */
+record SourceContext(
+    Platform platform,
+    ClusterConfig config,
+    Hello hello,
+    Source source,
+    MarkerJournal journal,
+    SourceAccess access,
+    ClusterProgress progress) {
+  HistoryGuard createGuard() {
+    return new HistoryGuard(source, journal);
+  }
+}

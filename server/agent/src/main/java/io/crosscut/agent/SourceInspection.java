@@ -1,0 +1,143 @@
+package io.crosscut.agent;
+
+import io.crosscut.connector.source.LostWrites;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Source;
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
+import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.LastWriter;
+import io.crosscut.protocol.message.WriterProtocol.Rival;
+import io.crosscut.protocol.message.WriterProtocol.WriterVote;
+import io.crosscut.protocol.topology.SourceHistory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A comparison of the source and its journal with the witnesses' votes.
+ *
+ * @param tail null if the source cannot be read
+ * @param trimmedEpoch see {@link Candidate#trimmedEpoch}
+ * @param lacksMarker the journal lacks a marker that a standby has
+ * @param lostPredecessors the earlier writers of this generation whose tails the log lacks
+ * @param lostWrites see {@link Source#listLostWrites}
+ */
+record SourceInspection(
+    @Nullable Marker tail,
+    long trimmedEpoch,
+    boolean lacksMarker,
+    List<LastWriter> lostPredecessors,
+    List<ComparedRival> rivals,
+    List<LostWrites> lostWrites) {
+
+  /** A rival, and whether the log contains its tail and its start marker. */
+  record ComparedRival(Rival rival, Marker tail, boolean containsTail, boolean containsStart) {}
+
+  /** Runs on the source thread, and records any divergence that it finds. */
+  static SourceInspection inspectSource(
+      SourceContext context,
+      SourceHistory history,
+      List<NewestMarker> markers,
+      Collection<WriterVote> votes)
+      throws IOException {
+    Source source = context.source();
+    boolean lacksMarker = false;
+    for (NewestMarker marker : markers) {
+      lacksMarker |= !hasMarker(context, history, marker);
+    }
+    List<LastWriter> lostPredecessors = new ArrayList<>();
+    List<ComparedRival> rivals = new ArrayList<>();
+    for (WriterVote vote : votes) {
+
+      LastWriter predecessor = vote.predecessor();
+      if (predecessor != null
+          && isOfCurrentGeneration(predecessor.sequence(), history)
+          && !containsMarker(source, predecessor.tail())) {
+        lostPredecessors.add(predecessor);
+        // Once the break is recorded, a reseed may already have accepted the present history.
+        if (!history.isCurrentGenerationBroken()) {
+          context
+              .access()
+              .recordDivergence(
+                  "its log lacks acknowledged records; the host had an old or empty disk");
+        }
+      }
+      for (Rival rival : vote.rivals()) {
+        Candidate candidate = rival.candidate();
+        Marker tail = candidate.tail();
+        // A running copy may not hear the coordinators, and so know only an older generation.
+        if (tail != null
+            && (isOfCurrentGeneration(candidate.sequence(), history)
+                || (rival.running() && candidate.ranBesideWriter()))) {
+          rivals.add(
+              new ComparedRival(
+                  rival,
+                  tail,
+                  containsMarker(source, tail),
+                  containsMarker(source, candidate.startMarker())));
+        }
+      }
+    }
+    long trimmedEpoch = context.journal().getFirstEpoch() - 1;
+    try {
+      return new SourceInspection(
+          source.readTail(),
+          trimmedEpoch,
+          lacksMarker,
+          lostPredecessors,
+          rivals,
+          source.listLostWrites());
+    } catch (SourceDivergedException | SourceTrimmedException unreadable) {
+      // A source that has lost records itself contains nobody's tail.
+      return new SourceInspection(
+          null, trimmedEpoch, lacksMarker, lostPredecessors, List.of(), List.of());
+    }
+  }
+
+  /** Returns whether the log has grown beyond {@code position}, if that is present. */
+  boolean isPast(OptionalLong position) {
+    return tail != null && tail.positions()[0] > position.orElse(Long.MAX_VALUE);
+  }
+
+  /** A reseed accepts the loss of what the processes of earlier generations had. */
+  private static boolean isOfCurrentGeneration(SequenceId sequence, SourceHistory history) {
+    return history.hasIdentity(sequence.timeline(), sequence.source())
+        && sequence.generation() >= history.getCurrentSequence().generation();
+  }
+
+  private static boolean hasMarker(
+      SourceContext context, SourceHistory history, NewestMarker marker) throws IOException {
+    try {
+      context.createGuard().verifyMarker(marker.epoch(), marker.hash());
+      return true;
+    } catch (SourceTrimmedException journalLost) {
+      return false;
+    } catch (SourceDivergedException e) {
+      // The standby may lose its disk before this process is elected.
+      if (!history.isCurrentGenerationBroken()
+          && marker.epoch() >= history.getCurrentSequence().generation()) {
+        context.access().recordDivergence(String.valueOf(e.getMessage()));
+      }
+      return false;
+    }
+  }
+
+  private static boolean containsMarker(Source source, @Nullable Marker marker) throws IOException {
+    try {
+      if (marker != null) {
+        source.verifyMarker(marker);
+      }
+      return marker != null;
+    } catch (SourceTrimmedException trimmed) {
+      return true;
+    } catch (SourceDivergedException different) {
+      return false;
+    }
+  }
+}

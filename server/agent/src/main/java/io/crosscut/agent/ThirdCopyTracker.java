@@ -1,0 +1,68 @@
+package io.crosscut.agent;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.platform.Clock;
+import io.crosscut.protocol.frame.FrameSetId;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds the nodes that forward slowly to one receiver. A cut needs two nodes with all of its
+ * frames, so two copies of each frame do not suffice. If the receiver has later frames than one
+ * that it lacks, the cause is the node that had to forward it.
+ */
+final class ThirdCopyTracker {
+  /** A frame that was sent once, to {@code forwarder}. */
+  record SentFrame(
+      StandbyLink forwarder,
+      long sentAtNanos,
+      long replicatedAtNanos,
+      long epoch,
+      FrameSetId set,
+      int index) {}
+
+  /** An older frame was probably dropped, and is left to repair. */
+  private static final long MAX_AGE_NANOS = MILLISECONDS.toNanos(600);
+
+  private final Clock clock;
+  private final StandbyLink receiver;
+  private final List<SentFrame> frames = new ArrayList<>();
+  private long newestStoredSendTimeNanos;
+
+  ThirdCopyTracker(Clock clock, StandbyLink receiver) {
+    this.clock = clock;
+    this.receiver = receiver;
+    newestStoredSendTimeNanos = clock.getMonotonicNanos();
+  }
+
+  void addReplicatedFrame(SentFrame frame) {
+    frames.add(frame);
+  }
+
+  /** Records, for each frame that the receiver lacks, by how much its forwarder was overtaken. */
+  void recordDelays() {
+    long nowNanos = clock.getMonotonicNanos();
+    frames.removeIf(
+        frame ->
+            tryRecordArrival(frame)
+                || nowNanos - frame.sentAtNanos() > MAX_AGE_NANOS
+                || ReplicaGroup.isSilent(receiver));
+    frames.forEach(
+        frame ->
+            frame
+                .forwarder()
+                .recordDelay(
+                    Math.min(
+                        newestStoredSendTimeNanos - frame.sentAtNanos(),
+                        nowNanos - frame.replicatedAtNanos())));
+  }
+
+  private boolean tryRecordArrival(SentFrame frame) {
+    boolean stored = receiver.hasFrame(frame.epoch(), frame.set(), frame.index());
+    if (stored && frame.sentAtNanos() - newestStoredSendTimeNanos > 0) {
+      newestStoredSendTimeNanos = frame.sentAtNanos();
+    }
+    return stored;
+  }
+}

@@ -1,0 +1,102 @@
+package io.crosscut.agent;
+
+import io.crosscut.connector.source.Source;
+import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.platform.UsageException;
+import io.crosscut.protocol.frame.DeltaEncoder;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.Frames;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.marker.MarkerJournal;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a source's records and durable markers into one session's frames, on the source thread. */
+final class TransferReader {
+  private static final int MAX_BATCH_BYTES = 2 * Frames.TARGET_BYTES;
+
+  /** A backlog needs fewer hand-offs between the threads more than it needs early frames. */
+  private static final int MAX_BACKLOG_BATCH_BYTES = 12 * Frames.TARGET_BYTES;
+
+  private static final int MAX_BATCH_TRANSFERS = 128;
+
+  /**
+   * Stronger compression and later retransmission add delay, so they start well beyond a loss
+   * window of 1 s.
+   */
+  private static final Duration LONG_BACKLOG = Duration.ofMillis(1500);
+
+  private final long longBacklogEpochs;
+  private final Source source;
+  private final MarkerJournal journal;
+  private final ClusterProgress progress;
+  private final SourceCursor cursor;
+  private final DeltaEncoder encoder;
+
+  /** Starts with the delta after {@code previous}, or with the first delta if it is null. */
+  TransferReader(
+      SourceContext context, SequenceId sequence, long session, @Nullable DeltaManifest previous)
+      throws IOException {
+    longBacklogEpochs = LONG_BACKLOG.dividedBy(context.config().getEpochInterval());
+    source = context.source();
+    journal = context.journal();
+    progress = context.progress();
+    encoder = new DeltaEncoder(sequence, session, previous);
+    // The journal of a seeded generation starts with the position of its snapshot.
+    MarkerEntry start =
+        previous != null
+            ? previous.markerEntry()
+            : journal.getFirstEpoch() < sequence.generation()
+                ? journal.readEntry(sequence.generation() - 1)
+                : null;
+    cursor = source.openCursor(start == null ? null : start.marker());
+    encoder.acceptCommit(
+        start == null ? 0 : start.marker().positions()[0],
+        start == null ? 0 : start.marker().fingerprints()[0]);
+  }
+
+  TransferBatch readBatch() throws IOException {
+    long backlogEpochs = journal.getLastEpoch() - encoder.getEpoch();
+    progress.hasLongBacklog = backlogEpochs > longBacklogEpochs;
+    encoder.setMinimizesSize(progress.linkSaturated && progress.hasLongBacklog);
+
+    long endBytes =
+        encoder.getRecordBytes() + (backlogEpochs > 0 ? MAX_BACKLOG_BATCH_BYTES : MAX_BATCH_BYTES);
+    boolean caughtUp = false;
+    while (!caughtUp
+        && encoder.getRecordBytes() < endBytes
+        && encoder.getTransferCount() < MAX_BATCH_TRANSFERS) {
+      if (encoder.getEpoch() <= journal.getLastEpoch()) {
+        MarkerEntry entry = journal.readEntry(encoder.getEpoch());
+        if (cursor.readToMarker(entry.marker(), Frames.TARGET_BYTES, encoder)) {
+          finishDelta(entry);
+        }
+      } else {
+        long previousBytes = encoder.getRecordBytes();
+        cursor.readOpenEpoch(encoder.getEpoch(), Frames.TARGET_BYTES, encoder);
+        caughtUp = encoder.getRecordBytes() == previousBytes;
+      }
+    }
+    encoder.finishFrame();
+    return new TransferBatch(encoder.takeTransfers(), encoder.getEpoch(), caughtUp);
+  }
+
+  private void finishDelta(MarkerEntry entry) throws IOException {
+    int servedCount = entry.marker().positions().length;
+    if (servedCount > progress.streamCount) {
+      throw new UsageException(
+          "the service has "
+              + servedCount
+              + " streams, but the backup's topology has "
+              + progress.streamCount
+              + "; list them all in the configuration, and run 'crosscut topology apply'");
+    }
+    DeltaManifest.Context context =
+        new DeltaManifest.Context(
+            progress.topologyEpoch, progress.getSavedEpoch(), source.isSealedAt(entry.marker()));
+    encoder.setRuns(source.listRuns(entry.marker()));
+    encoder.finishDelta(entry, context, null);
+  }
+}

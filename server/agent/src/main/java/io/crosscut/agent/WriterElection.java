@@ -1,0 +1,409 @@
+package io.crosscut.agent;
+
+import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.connector.source.Marker;
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.Message;
+import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
+import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
+import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
+import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
+import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.LastWriter;
+import io.crosscut.protocol.message.WriterProtocol.Priority;
+import io.crosscut.protocol.message.WriterProtocol.Rival;
+import io.crosscut.protocol.message.WriterProtocol.WriterVote;
+import io.crosscut.protocol.session.Dialer;
+import io.crosscut.protocol.session.Endpoint;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.TopologyChange;
+import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this process is its source's one writer (rule 18). Only the writer ships frames,
+ * changes the topology and unseals the source.
+ *
+ * <p>It needs the votes of two standbys. A process that continues the last writer's history at the
+ * same location is elected at once, so a spare and a reboot lose no time. Any other first keeps the
+ * votes for {@link #GRACE_PERIOD_NANOS}, and returns them to a better rival. The coordinators'
+ * votes do not count, but they show rivals and lost records while the link is down. See
+ * journal/one-writer.md.
+ */
+final class WriterElection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WriterElection.class);
+  private static final long CLAIM_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Exceeds the start of an agent, and the time that its connections take after an outage. */
+  private static final long GRACE_PERIOD_NANOS = SECONDS.toNanos(2);
+
+  private static final long MAX_QUEUED_BYTES = 4 << 10;
+
+  private final SourceContext context;
+  private final Clock clock;
+  private final AgentProcess process;
+  private final ReplicaGroups groups;
+  private final Runnable listener;
+  private final CopyTracker copies;
+  private final @Nullable Marker startMarker;
+  private final Map<Ballot, Consumer<Message>> coordinators = new LinkedHashMap<>();
+  private @Nullable SourceHistory history;
+  private @Nullable SourceInspection inspection;
+  private Priority priority = Priority.CURRENT;
+  private long savedEpoch;
+  private boolean ranBesideWriter;
+
+  /** The end of the log when it was found to lack a writer's tail. */
+  private OptionalLong forkPosition = OptionalLong.empty();
+
+  private String rivalLocation = "";
+  private boolean hasBeenWriter;
+  private long uncontestedSinceNanos;
+  private OptionalLong lastIntactEpoch = OptionalLong.empty();
+  private boolean inspecting;
+  private boolean claimsDue;
+
+  /**
+   * Calls {@code listener} when this process is elected or refused. The source thread must not use
+   * the journal yet.
+   */
+  WriterElection(SourceContext context, ReplicaGroups groups, Runnable listener) {
+    this.context = context;
+    this.groups = groups;
+    this.listener = listener;
+    clock = context.platform().clock();
+    process = groups.getProcess();
+    copies = new CopyTracker(clock);
+    MarkerEntry lastEntry = context.journal().getLastEntry();
+    startMarker = lastEntry == null ? null : lastEntry.marker();
+    uncontestedSinceNanos = clock.getMonotonicNanos();
+    for (CoordinatorConfig coordinator : context.config().coordinators()) {
+      Ballot ballot = new Ballot();
+      Dialer dialer =
+          new Dialer(
+              context.platform(),
+              Endpoint.ofCoordinator(coordinator.name(), coordinator.address()),
+              context.hello(),
+              ballot);
+      coordinators.put(
+          ballot,
+          claim -> {
+            if (dialer.getQueuedBytes() < MAX_QUEUED_BYTES) {
+              dialer.send(claim);
+            }
+          });
+    }
+    context.platform().loop().scheduleRepeatedly(CLAIM_INTERVAL_NANOS, this::renewClaims);
+  }
+
+  /** Takes the source's entry in a newer topology; null if this agent must not back it up. */
+  void followSource(@Nullable SourceHistory source) {
+    history = source;
+    process.elected &= source != null && countVotes() >= QUORUM;
+    renewClaims();
+  }
+
+  boolean isElected() {
+    return process.elected;
+  }
+
+  /** Returns whether this process can never become the writer. */
+  boolean isRefused() {
+    return priority == Priority.REFUSED;
+  }
+
+  /** Returns why another process keeps this one from being the writer, and the remedy. */
+  Optional<String> findRefusal() {
+    if (isRefused()) {
+      return Optional.of(
+          ("the agent on %s is refused, because it ran beside the source's writer on %s and lacks"
+                  + " part of its history; if the writer is gone for good, restart this agent")
+              .formatted(process.location, rivalLocation));
+    }
+    return process.elected || priority == Priority.CURRENT || !isContested()
+        ? Optional.empty()
+        : Optional.of(
+            ("the agent on %s gives way to the one on %s; stop the one that does not serve"
+                    + " production")
+                .formatted(process.location, rivalLocation));
+  }
+
+  /**
+   * Returns a cut that was saved before the loss, if the standbys' manifests may be from after it:
+   * only an earlier writer's tail has exposed it, or this source has taken writes since a writer
+   * elsewhere replaced it.
+   */
+  OptionalLong findLastIntactEpoch() {
+    LongStream replacedEpochs =
+        streamVotes()
+            .flatMap(vote -> Stream.ofNullable(vote.predecessor()))
+            .flatMap(writer -> Stream.ofNullable(writer.formerWriter()))
+            .filter(
+                former ->
+                    history != null
+                        && former.sequence().equals(history.getCurrentSequence())
+                        && former.location().equals(process.location)
+                        && inspection != null
+                        && inspection.isPast(OptionalLong.of(former.tail().positions()[0])))
+            .mapToLong(LastWriter::savedEpoch);
+    return LongStream.concat(lastIntactEpoch.stream(), replacedEpochs).min();
+  }
+
+  List<RefusedCopy> listRefusedCopies() {
+    return priority == Priority.WRITER
+        ? copies.listRefusedCopies(listRunningRivals().toList())
+        : List.of();
+  }
+
+  /** Returns the changes about copies of the source that the topology does not show yet. */
+  List<? extends TopologyChange> listChanges() {
+    if (history == null) {
+      return List.of();
+    }
+    List<ReportCopy> reports = new ArrayList<>(copies.listReports(history));
+    // The clients of the writer also present their proofs to an old image, which lacks them.
+    if (priority == Priority.WRITER && inspection != null) {
+      LostWritesReports.findReport(inspection.lostWrites(), history).ifPresent(reports::add);
+    }
+    // The reports come first, so that the cuts that depend on a copy's writes are flagged
+    // throughout.
+    return reports.isEmpty() && priority == Priority.WRITER
+        ? copies.findWithdrawal(history, process.location).stream().toList()
+        : reports;
+  }
+
+  private void renewClaims() {
+    if (inspecting) {
+      // A stalled disk is no reason to lose the votes.
+      sendClaims();
+    } else {
+      claimsDue = true;
+      inspectSource();
+    }
+  }
+
+  private void handleVote() {
+    if (countVotes() < QUORUM) {
+      process.elected = false;
+    }
+    if (!inspecting) {
+      inspectSource();
+    }
+  }
+
+  private void inspectSource() {
+    SourceHistory source = history;
+    if (source == null) {
+      return;
+    }
+    Map<Ballot, WriterVote> votes = new LinkedHashMap<>();
+    for (Ballot ballot : listWitnesses().keySet()) {
+      ballot.setListener(this::handleVote);
+      if (priority != Priority.WRITER || !ballot.isChecked()) {
+        ballot.getVote().ifPresent(vote -> votes.put(ballot, vote));
+      }
+    }
+    // A node that was recovering at its grant has newer markers by now.
+    List<NewestMarker> markers =
+        Stream.concat(
+                votes.values().stream().map(WriterVote::newestMarker),
+                groups.listAcknowledgements().stream()
+                    .filter(_ -> priority != Priority.WRITER)
+                    .map(Acknowledgement::newestMarker))
+            .distinct()
+            .toList();
+    boolean exposesOldDisk =
+        groups.listResponsibleGroups().stream()
+            .anyMatch(group -> group.canExposeOldDisk(source.getCurrentSequence().generation()));
+    long knownSavedEpoch = Math.max(0, groups.findSavedEpoch());
+    inspecting = true;
+    context
+        .access()
+        .submitDespiteDivergence(
+            () -> SourceInspection.inspectSource(context, source, markers, votes.values()),
+            result -> {
+              inspecting = false;
+              inspection = result;
+              savedEpoch = knownSavedEpoch;
+              votes.forEach(Ballot::recordCheck);
+              if (history != null) {
+                applyInspection(result, history, exposesOldDisk);
+              }
+            },
+            () -> inspecting = false);
+  }
+
+  private void applyInspection(
+      SourceInspection result, SourceHistory source, boolean exposesOldDisk) {
+    Priority previousPriority = priority;
+    boolean wasElected = process.elected;
+    recordLoss(result);
+    ranBesideWriter |= streamVotes().anyMatch(WriterVote::seenByWriter);
+    updatePriority(
+        result.lacksMarker()
+            || !result.lostPredecessors().isEmpty()
+            || context.access().getDivergence().isPresent(),
+        exposesOldDisk);
+    if (priority == Priority.WRITER) {
+      result.rivals().forEach(rival -> copies.recordRival(rival, source));
+    }
+    copies.retainCopies(
+        streamVotes().flatMap(vote -> vote.rivals().stream()).map(Rival::candidate).toList());
+    for (Ballot ballot : listWitnesses().keySet()) {
+      if (priority != Priority.WRITER
+          && ballot.isGranted()
+          && (isRefused() || isOutranked(ballot))) {
+        ballot.releaseVote();
+        claimsDue = true;
+      }
+    }
+    process.elected &= countVotes() >= QUORUM;
+    if (claimsDue || priority != previousPriority) {
+      claimsDue = false;
+      sendClaims();
+    }
+    if (isRefused() && previousPriority != Priority.REFUSED) {
+      LOGGER.error("{}", findRefusal().orElseThrow());
+      listener.run();
+    } else if (process.elected && !wasElected) {
+      listener.run();
+    }
+    if (!inspecting && !listWitnesses().keySet().stream().allMatch(Ballot::isChecked)) {
+      inspectSource();
+    }
+  }
+
+  private void recordLoss(SourceInspection result) {
+    Marker tail = result.tail();
+    for (LastWriter lost : result.lostPredecessors()) {
+      lastIntactEpoch = OptionalLong.of(Math.max(lost.savedEpoch(), lastIntactEpoch.orElse(0)));
+      if (forkPosition.isEmpty() && tail != null) {
+        forkPosition = OptionalLong.of(tail.positions()[0]);
+      }
+    }
+    if (context.access().getDivergence().isEmpty()) {
+      forkPosition = OptionalLong.empty();
+    }
+    if (result.lacksMarker() || context.access().getDivergence().isEmpty()) {
+      lastIntactEpoch = OptionalLong.empty();
+    }
+  }
+
+  private void updatePriority(boolean outdated, boolean exposesOldDisk) {
+    hasBeenWriter &= !outdated;
+    if (isRefused() || (outdated && ranBesideWriter)) {
+      priority = Priority.REFUSED;
+    } else if (outdated) {
+      priority = Priority.OUTDATED;
+    } else {
+      priority = ranBesideWriter || isRelocated() ? Priority.RELOCATED : Priority.CURRENT;
+    }
+    listRunningRivals().max(Candidate.ORDER).ifPresent(rival -> rivalLocation = rival.location());
+    long nowNanos = clock.getMonotonicNanos();
+    boolean hasQuorum =
+        !isRefused() && countVotes() >= QUORUM && (process.elected || exposesOldDisk);
+    if (!hasQuorum || isContested()) {
+      uncontestedSinceNanos = nowNanos;
+    }
+    process.elected =
+        hasQuorum
+            && (priority == Priority.CURRENT
+                || (process.elected && !outdated)
+                || nowNanos - uncontestedSinceNanos >= GRACE_PERIOD_NANOS);
+    if (process.elected && !outdated) {
+      priority = Priority.WRITER;
+      hasBeenWriter = true;
+      ranBesideWriter = false;
+    }
+  }
+
+  private boolean isRelocated() {
+    List<String> locations =
+        streamVotes()
+            .flatMap(vote -> Stream.ofNullable(vote.predecessor()))
+            .map(LastWriter::location)
+            .toList();
+    return !hasBeenWriter && !locations.isEmpty() && !locations.contains(process.location);
+  }
+
+  private boolean isContested() {
+    return listWitnesses().keySet().stream().anyMatch(this::isOutranked);
+  }
+
+  private boolean isOutranked(Ballot ballot) {
+    return ballot.listRunningRivals().stream()
+        .anyMatch(
+            rival ->
+                createCandidate()
+                    .filter(self -> Candidate.ORDER.compare(rival.candidate(), self) > 0)
+                    .isPresent());
+  }
+
+  private void sendClaims() {
+    createCandidate()
+        .ifPresent(
+            candidate ->
+                listWitnesses()
+                    .forEach(
+                        (ballot, sender) ->
+                            sender.accept(ballot.createClaim(candidate, hasBeenWriter))));
+  }
+
+  private Optional<Candidate> createCandidate() {
+    return history == null || inspection == null
+        ? Optional.empty()
+        : Optional.of(
+            new Candidate(
+                process.id,
+                process.location,
+                history.getCurrentSequence(),
+                priority,
+                process.elected,
+                inspection.tail(),
+                savedEpoch,
+                priority == Priority.WRITER ? null : startMarker,
+                inspection.trimmedEpoch(),
+                inspection.isPast(forkPosition),
+                ranBesideWriter));
+  }
+
+  private long countVotes() {
+    return groups.getCurrentGroup().getLinks().stream()
+        .filter(link -> link.getBallot().isGranted())
+        .count();
+  }
+
+  private Stream<WriterVote> streamVotes() {
+    return listWitnesses().keySet().stream().flatMap(ballot -> ballot.getVote().stream());
+  }
+
+  private Stream<Candidate> listRunningRivals() {
+    return listWitnesses().keySet().stream()
+        .flatMap(ballot -> ballot.listRunningRivals().stream())
+        .map(Rival::candidate);
+  }
+
+  /** Returns each witness's ballot, and the function that sends to it. */
+  private Map<Ballot, Consumer<Message>> listWitnesses() {
+    Map<Ballot, Consumer<Message>> witnesses = new LinkedHashMap<>(coordinators);
+    for (ReplicaGroup group : groups.listConnectedGroups()) {
+      group.getLinks().forEach(link -> witnesses.put(link.getBallot(), link::sendControlMessage));
+    }
+    return witnesses;
+  }
+}

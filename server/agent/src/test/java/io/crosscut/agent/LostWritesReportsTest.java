@@ -1,0 +1,113 @@
+package io.crosscut.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.connector.source.LostWrites;
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.protocol.topology.Generation;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyChange;
+import io.crosscut.protocol.topology.TopologyChange.DefineSources;
+import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
+import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
+import io.crosscut.protocol.topology.TopologyChange.RequestReseed;
+import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
+import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class LostWritesReportsTest {
+  private static final String SOURCE = "db";
+  private static final long FIRST_EPOCH = 1;
+
+  private Topology topology = Topology.NONE;
+
+  @BeforeEach
+  void defineSource() {
+    startTimeline(1, FIRST_EPOCH);
+  }
+
+  @Test
+  void oneReportFlagsFromTheOldestSavedCutAndKeepsTheSourceActive() {
+    reportLosses(100, new LostWrites(30, 60, 90), new LostWrites(20, 60, 90));
+
+    assertThat(getHistory().state()).isEqualTo(SourceHistory.State.ACTIVE);
+    assertThat(listClosedEpochs()).containsExactly(20L);
+  }
+
+  @Test
+  void laterEvidenceRenewsOnlyABreakThatSpansItsWrites() {
+    reportLosses(100, new LostWrites(20, 60, 90));
+
+    reportLosses(200, new LostWrites(21, 70, 190));
+    assertThat(getHistory().breaks()).map(HistoryBreak::getReportEpoch).containsExactly(200L);
+
+    reportLosses(400, new LostWrites(300, 310, 390));
+    reportLosses(500, new LostWrites(15, 16, 490));
+    assertThat(listClosedEpochs()).containsExactly(20L, 300L, 15L);
+  }
+
+  @Test
+  void reseedAfterABreakAcceptsOnlyEarlierWrites() {
+    LostWrites earlier = new LostWrites(20, 60, 90);
+    applyChange(new ReportBreak(SOURCE, FIRST_EPOCH, 50, "old disk"), 100);
+    assertThat(findReport(earlier)).isEmpty();
+
+    applyChange(RequestReseed.fromHistory(getHistory()), 110);
+    startGeneration(Generation.Cause.OPERATOR_REQUEST, 120);
+
+    assertThat(findReport(earlier, new LostWrites(20, 60, 130))).isEmpty();
+    assertThat(findReport(new LostWrites(20, 120, 130))).isPresent();
+  }
+
+  @Test
+  void automaticReseedAcceptsNoLoss() {
+    startGeneration(Generation.Cause.BACKLOG_DROPPED, 120);
+
+    assertThat(findReport(new LostWrites(20, 60, 130))).isPresent();
+  }
+
+  @Test
+  void evidenceFromBeforeTheTimelineIsIgnored() {
+    startTimeline(2, 100);
+
+    assertThat(findReport(new LostWrites(20, 60, 130))).isEmpty();
+  }
+
+  private void startTimeline(int timeline, long epoch) {
+    SourceTopology source = new SourceTopology(SOURCE, "database", List.of("db/0"));
+    topology =
+        topology.applyChange(
+            new DefineSources(List.of(new SourceDefinition(source, "agent", 1))), timeline, epoch);
+  }
+
+  /** Applies one report in {@code epoch}, after which no other may be needed. */
+  private void reportLosses(long epoch, LostWrites... losses) {
+    applyChange(findReport(losses).orElseThrow(), epoch);
+    assertThat(findReport(losses)).isEmpty();
+  }
+
+  private void startGeneration(Generation.Cause cause, long epoch) {
+    applyChange(new StartGeneration(SOURCE, FIRST_EPOCH, cause, 1, epoch - 1), epoch);
+  }
+
+  private Optional<ReportCopy> findReport(LostWrites... losses) {
+    return LostWritesReports.findReport(List.of(losses), getHistory());
+  }
+
+  private List<Long> listClosedEpochs() {
+    return getHistory().breaks().stream().map(HistoryBreak::lastClosedEpoch).toList();
+  }
+
+  private void applyChange(TopologyChange change, long epoch) {
+    topology = topology.applyChange(change, 1, epoch);
+  }
+
+  private SourceHistory getHistory() {
+    return topology.findSource(topology.timeline(), SOURCE).orElseThrow();
+  }
+}

@@ -1,0 +1,315 @@
+package io.crosscut.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.connector.source.EpochKey;
+import io.crosscut.platform.Connection;
+import io.crosscut.platform.EventLoop;
+import io.crosscut.platform.Message;
+import io.crosscut.protocol.message.EpochProtocol.EpochKeyCommitted;
+import io.crosscut.protocol.message.EpochProtocol.EpochKeyStored;
+import io.crosscut.protocol.message.EpochProtocol.EpochsOpened;
+import io.crosscut.protocol.message.EpochProtocol.QueryEpoch;
+import io.crosscut.protocol.message.EpochProtocol.RequestPromise;
+import io.crosscut.protocol.message.EpochProtocol.SubscribeEpochs;
+import io.crosscut.protocol.message.EpochRecord;
+import io.crosscut.protocol.message.TopologyProtocol;
+import io.crosscut.protocol.message.TopologyProtocol.ChangeTopology;
+import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
+import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyChange;
+import io.crosscut.protocol.topology.TopologyChange.RequestReseed;
+import io.crosscut.protocol.topology.TopologyChange.SourceChange;
+import io.crosscut.protocol.topology.TopologyPatch;
+import io.crosscut.protocol.topology.TopologyVersion;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pushes the committed topology and records to agents, and collects what they show. An agent that
+ * the topology does not list stays connected and receives neither, so it starts without a delay
+ * when an operator adds its source.
+ */
+final class AgentSubscriptions {
+  /** Receives the agents' requests. */
+  interface Listener {
+    void onTopologyShown();
+
+    /** Receives only changes that the agent may request. */
+    void onChangeRequest(TopologyChange change, Connection connection);
+
+    void onEpochQuery(long epoch, Connection connection);
+  }
+
+  private static final long MAX_QUEUED_BYTES = 256 << 10;
+  private static final long FULL_QUEUE_RETRY_NANOS = MILLISECONDS.toNanos(10);
+  private static final long TOPOLOGY_REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  private final EventLoop loop;
+  private final int timeline;
+  private final Listener listener;
+  private final Map<String, List<Subscription>> subscriptionsByAgent = new LinkedHashMap<>();
+
+  /** The subscribers that may have a newer topology than the shown one. They are asked in turn. */
+  private final SequencedSet<Subscription> newerSubscriptions = new LinkedHashSet<>();
+
+  private final Map<String, SourceHistory> admittedSourcesByAgent = new HashMap<>();
+
+  private CoordinatorState state = CoordinatorState.INITIAL;
+  private Optional<TopologyPatch> lastPatch = Optional.empty();
+  private Topology shownTopology = Topology.NONE;
+  private long requestedIncarnation;
+  private boolean requestingTopology;
+
+  AgentSubscriptions(EventLoop loop, int timeline, Listener listener) {
+    this.loop = loop;
+    this.timeline = timeline;
+    this.listener = listener;
+  }
+
+  Acceptor.Session openSession(String agent, Connection connection) {
+    Subscription subscription = new Subscription(agent, connection);
+    subscriptionsByAgent.computeIfAbsent(agent, _ -> new ArrayList<>()).add(subscription);
+    return subscription;
+  }
+
+  void publishState(CoordinatorState committed) {
+    CoordinatorState previous = state;
+    state = committed;
+    if (!state.topology().equals(previous.topology())) {
+      lastPatch = TopologyPatch.compareTopologies(previous.topology(), state.topology());
+      updateAdmittedSources();
+    }
+    if (state.incarnation() != previous.incarnation()) {
+      // The agents may have accepted another content for the previous version.
+      lastPatch = Optional.empty();
+    }
+    requestPromises(state.incarnation());
+  }
+
+  /** Asks all present and future subscribers to promise at least {@code incarnation}. */
+  void requestPromises(long incarnation) {
+    requestedIncarnation = Math.max(requestedIncarnation, incarnation);
+    pushToAllAgents();
+  }
+
+  /**
+   * Returns the subscription of each open connection from one of {@code agents} whose topology is
+   * not newer than {@link #getShownTopology}.
+   */
+  List<SubscribeEpochs> listSubscriptions(Set<String> agents) {
+    return agents.stream()
+        .flatMap(agent -> subscriptionsByAgent.getOrDefault(agent, List.of()).stream())
+        .filter(subscription -> !subscription.hasNewerTopology())
+        .flatMap(subscription -> Stream.ofNullable(subscription.request))
+        .toList();
+  }
+
+  /** Returns what each open connection from {@code agent} has shown of its key. */
+  Stream<EpochKeyStored> streamStoredKeys(String agent) {
+    return subscriptionsByAgent.getOrDefault(agent, List.of()).stream()
+        .flatMap(subscription -> Stream.ofNullable(subscription.storedKey));
+  }
+
+  /** Returns the newest topology that an agent has stored. */
+  Topology getShownTopology() {
+    return shownTopology;
+  }
+
+  private void pushToAllAgents() {
+    subscriptionsByAgent
+        .values()
+        .forEach(subscriptions -> subscriptions.forEach(Subscription::pushUpdates));
+  }
+
+  private void showTopology(Topology topology) {
+    if (topology.timeline() <= timeline
+        && topology.getVersion().isNewerThan(shownTopology.getVersion())) {
+      shownTopology = topology;
+      updateAdmittedSources();
+      pushToAllAgents();
+      listener.onTopologyShown();
+    }
+  }
+
+  /**
+   * A source that was added later is admitted once another agent has stored that change. A new
+   * incarnation therefore learns of every admitted agent from those that it already knows.
+   */
+  private void updateAdmittedSources() {
+    Set<String> shownSources =
+        listOwnSources(shownTopology).stream()
+            .map(SourceHistory::getName)
+            .collect(Collectors.toSet());
+    List<SourceHistory> sources = listOwnSources(state.topology());
+    admittedSourcesByAgent.clear();
+    for (SourceHistory source : sources) {
+      if (shownSources.contains(source.getName())
+          || source.getFirstEpoch() == sources.getFirst().getFirstEpoch()) {
+        admittedSourcesByAgent.putIfAbsent(source.agent(), source);
+      }
+    }
+  }
+
+  private List<SourceHistory> listOwnSources(Topology topology) {
+    return topology.timeline() == timeline ? topology.listCurrentSources() : List.of();
+  }
+
+  private void requestNewerTopology() {
+    newerSubscriptions.removeIf(
+        subscription -> subscription.closed || !subscription.hasNewerTopology());
+    requestingTopology = !newerSubscriptions.isEmpty();
+    if (requestingTopology) {
+      Subscription next = newerSubscriptions.getFirst();
+      newerSubscriptions.addLast(next);
+      next.connection.send(new TopologyProtocol.RequestTopology());
+      loop.schedule(TOPOLOGY_REQUEST_INTERVAL_NANOS, this::requestNewerTopology);
+    }
+  }
+
+  private final class Subscription implements Acceptor.Session {
+    private final String agent;
+    private final Connection connection;
+    private @Nullable SubscribeEpochs request;
+    private @Nullable EpochKeyStored storedKey;
+    private @Nullable EpochKey sentKey;
+
+    private TopologyVersion storedVersion = Topology.NONE.getVersion();
+    private Topology sentTopology = Topology.NONE;
+    private long sentIncarnation;
+    private long sentEpoch;
+    private boolean pushScheduled;
+    private boolean closed;
+
+    Subscription(String agent, Connection connection) {
+      this.agent = agent;
+      this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      switch (message) {
+        case SubscribeEpochs subscription -> {
+          request = subscription;
+          sentIncarnation = subscription.promisedIncarnation();
+          sentEpoch = subscription.announcedEpoch();
+          pushUpdates();
+        }
+        case TopologyProtocol.TopologyStored(TopologyVersion version) -> acceptVersion(version);
+        case TopologyUpdate(Topology topology) -> showTopology(topology);
+        case ChangeTopology(TopologyChange change) when permitsChange(change) ->
+            listener.onChangeRequest(change, connection);
+
+        case EpochKeyStored stored -> storedKey = stored;
+        case QueryEpoch(long epoch) -> listener.onEpochQuery(epoch, connection);
+        default -> {}
+      }
+    }
+
+    @Override
+    public void onClose() {
+      closed = true;
+      requireNonNull(subscriptionsByAgent.get(agent)).remove(this);
+      subscriptionsByAgent.remove(agent, List.of());
+    }
+
+    private boolean hasNewerTopology() {
+      return storedVersion.isNewerThan(shownTopology.getVersion());
+    }
+
+    private void acceptVersion(TopologyVersion version) {
+      storedVersion = version.isNewerThan(storedVersion) ? version : storedVersion;
+      if (version.equals(sentTopology.getVersion())) {
+        showTopology(sentTopology);
+      } else if (hasNewerTopology()) {
+        newerSubscriptions.add(this);
+        if (!requestingTopology) {
+          requestNewerTopology();
+        }
+      }
+    }
+
+    private boolean permitsChange(TopologyChange change) {
+      return change instanceof SourceChange sourceChange
+          && !(change instanceof RequestReseed)
+          && findAdmittedSource()
+              .filter(source -> source.getName().equals(sourceChange.source()))
+              .isPresent();
+    }
+
+    private Optional<SourceHistory> findAdmittedSource() {
+      return request == null || request.promisedIncarnation() != state.incarnation()
+          ? Optional.empty()
+          : Optional.ofNullable(admittedSourcesByAgent.get(agent));
+    }
+
+    private void pushUpdates() {
+      if (request != null && sentIncarnation < requestedIncarnation) {
+        sentIncarnation = requestedIncarnation;
+        connection.send(new RequestPromise(sentIncarnation));
+      }
+      if (!pushScheduled && !closed) {
+        findAdmittedSource().ifPresent(this::pushRecords);
+      }
+    }
+
+    private void pushKey() {
+      EpochKey key = state.epochKey();
+      if (key != null && !key.equals(sentKey)) {
+        sentKey = key;
+        connection.send(new EpochKeyCommitted(key));
+      }
+    }
+
+    private void pushTopology() {
+      TopologyVersion sentVersion = sentTopology.getVersion();
+      TopologyVersion knownVersion =
+          sentVersion.isNewerThan(storedVersion) ? sentVersion : storedVersion;
+      if (state.topology().getVersion().isNewerThan(knownVersion)) {
+        sentTopology = state.topology();
+        connection.send(
+            lastPatch
+                .filter(patch -> patch.base().equals(knownVersion))
+                .<Message>map(TopologyProtocol.PatchTopology::new)
+                .orElse(new TopologyUpdate(sentTopology)));
+      }
+    }
+
+    /** Sends one block for each task, so that an agent that catches up does not delay an epoch. */
+    private void pushRecords(SourceHistory source) {
+      sentEpoch = Math.max(sentEpoch, source.getFirstEpoch() - 1);
+      boolean queueFull = connection.getQueuedBytes() >= MAX_QUEUED_BYTES;
+      if (!queueFull) {
+        pushKey();
+        pushTopology();
+      }
+      if (!queueFull && sentEpoch < state.getLastEpoch()) {
+        List<EpochRecord> records = state.history().listRecords(sentEpoch + 1);
+        connection.send(new EpochsOpened(records));
+        sentEpoch = records.getLast().epoch();
+      }
+      if (sentEpoch < state.getLastEpoch()) {
+        pushScheduled = true;
+        loop.schedule(
+            queueFull ? FULL_QUEUE_RETRY_NANOS : 0,
+            () -> {
+              pushScheduled = false;
+              pushUpdates();
+            });
+      }
+    }
+  }
+}

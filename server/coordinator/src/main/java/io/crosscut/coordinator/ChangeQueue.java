@@ -1,0 +1,105 @@
+package io.crosscut.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.consensus.GroupMember;
+import io.crosscut.platform.Connection;
+import io.crosscut.platform.UsageException;
+import io.crosscut.platform.codec.Cbor;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.message.TopologyProtocol.ChangeDeferred;
+import io.crosscut.protocol.message.TopologyProtocol.ChangeRefused;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyChange;
+import io.crosscut.protocol.topology.TopologyChange.DefineSources;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The topology changes that wait for the leader's next proposal. Requesters repeat lost ones. */
+final class ChangeQueue {
+  private record Request(TopologyChange change, Connection requester) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChangeQueue.class);
+  private static final int MAX_REQUESTS = 1024;
+  private static final int MAX_TOPOLOGY_BYTES = GroupMember.MAX_COMMAND_BYTES / 2;
+
+  private final ClusterConfig config;
+  private final AgentSubscriptions agents;
+  private final Set<Request> requests = new LinkedHashSet<>();
+
+  /** All agents can request a change in the same epoch, for example after a promotion. */
+  private final IdentityHashMap<SourceHistory, Integer> encodedSizes = new IdentityHashMap<>();
+
+  ChangeQueue(ClusterConfig config, AgentSubscriptions agents) {
+    this.config = config;
+    this.agents = agents;
+  }
+
+  void addRequest(TopologyChange change, Connection requester) {
+    if (requests.size() < MAX_REQUESTS) {
+      requests.add(new Request(change, requester));
+    }
+  }
+
+  /** Empties the queue, and returns the topology of {@code epoch}. */
+  Topology applyChanges(Topology previous, long epoch) {
+    Topology topology =
+        previous.timeline() < config.getTimeline()
+            ? previous.applyChange(DefineSources.fromConfig(config), config.getTimeline(), epoch)
+            : previous;
+    for (Request request : requests) {
+      try {
+        topology = applyRequest(topology, request, epoch);
+      } catch (UsageException e) {
+        request.requester.send(new ChangeRefused(requireNonNull(e.getMessage())));
+      }
+    }
+    requests.clear();
+    encodedSizes.clear();
+    return topology;
+  }
+
+  private Topology applyRequest(Topology topology, Request request, long epoch) {
+    Topology changed = topology.applyChange(request.change, config.getTimeline(), epoch);
+    if (changed.equals(topology)) {
+      return topology;
+    }
+    long byteCount = 0;
+    for (SourceHistory source : changed.sources()) {
+      byteCount += encodedSizes.computeIfAbsent(source, _ -> Cbor.encode(source).length);
+    }
+    if (byteCount > MAX_TOPOLOGY_BYTES) {
+      throw new UsageException(
+          "the topology would take "
+              + byteCount
+              + " bytes, above the limit of "
+              + MAX_TOPOLOGY_BYTES
+              + "; use fewer streams, or start a new backup");
+    }
+    Set<String> knownAgents =
+        topology.listCurrentSources().stream()
+            .map(SourceHistory::agent)
+            .collect(Collectors.toSet());
+    // A source cannot be removed, and no cut is saved without its agent.
+    List<String> absentAgents =
+        changed.listCurrentSources().stream()
+            .map(SourceHistory::agent)
+            .filter(
+                agent ->
+                    !knownAgents.contains(agent)
+                        && agents.listSubscriptions(Set.of(agent)).isEmpty())
+            .toList();
+    if (!absentAgents.isEmpty()) {
+      request.requester.send(new ChangeDeferred(absentAgents));
+      return topology;
+    }
+    LOGGER.info("proposing {} from epoch {}", request.change, epoch);
+    return changed;
+  }
+}

@@ -1,0 +1,190 @@
+package io.crosscut.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.consensus.GroupConfig;
+import io.crosscut.consensus.GroupMember;
+import io.crosscut.consensus.MemberStatus;
+import io.crosscut.platform.Address;
+import io.crosscut.platform.Connection;
+import io.crosscut.platform.Platform;
+import io.crosscut.platform.Role;
+import io.crosscut.platform.storage.DataDirectory;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
+import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
+import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyChange;
+import io.crosscut.protocol.writer.WriterRegistry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One of the three nodes that commit epochs and the topology through Raft, and announce them. */
+public final class Coordinator implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
+  private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final int SNAPSHOT_INTERVAL = 2048;
+
+  private final Platform platform;
+  private final ClusterConfig config;
+  private final Closeable directoryLock;
+  private final AgentSubscriptions agents;
+  private final WriterRegistry writers;
+  private final StandbyLinks standbys;
+  private final GroupMember<CoordinatorState> member;
+  private final OperatorSessions operators;
+  private MemberStatus status = MemberStatus.INITIAL;
+  private CoordinatorState state = CoordinatorState.INITIAL;
+  private @Nullable EpochOpener opener;
+
+  private Coordinator(Platform platform, ClusterConfig config, CoordinatorConfig node, Hello self)
+      throws IOException {
+    this.platform = platform;
+    this.config = config;
+    directoryLock =
+        DataDirectory.lock(platform.disk(), node.dataDirectory(), config.getIdentity(node));
+    agents = new AgentSubscriptions(platform.loop(), config.getTimeline(), new AgentListener());
+    writers = new WriterRegistry(platform, node.dataDirectory(), _ -> NewestMarker.NONE);
+    operators = new OperatorSessions(this::submitChange);
+    standbys = new StandbyLinks(platform, config, self);
+    Map<String, Address> peers =
+        config.coordinators().stream()
+            .filter(peer -> !peer.equals(node))
+            .collect(Collectors.toMap(CoordinatorConfig::name, CoordinatorConfig::address));
+    member =
+        new GroupMember<>(
+            platform,
+            new GroupConfig(self, peers, node.dataDirectory().resolve("raft"), SNAPSHOT_INTERVAL),
+            new EpochStateMachine(),
+            this::handleChange);
+  }
+
+  /** Starts the coordinator named {@code name}. It runs until the platform's event loop stops. */
+  public static Coordinator start(Platform platform, ClusterConfig config, String name)
+      throws IOException {
+    CoordinatorConfig node = config.getCoordinator(name);
+    Hello self = Hello.create(config, Role.COORDINATOR, name);
+    Coordinator coordinator = new Coordinator(platform, config, node, self);
+    Acceptor.listen(
+        platform,
+        node.address(),
+        self,
+        (peer, connection) -> {
+          Acceptor.requireTimeline(peer, self.timeline());
+          return coordinator.openSession(peer, connection);
+        });
+    platform
+        .loop()
+        .scheduleRepeatedly(
+            REPORT_INTERVAL_NANOS,
+            () -> coordinator.standbys.sendReport(coordinator.createReport()));
+    return coordinator;
+  }
+
+  /** Returns what this coordinator tells the standbys about itself. Call it on the event loop. */
+  public CoordinatorReport createReport() {
+    return new CoordinatorReport(
+        status.state().name().toLowerCase(Locale.ROOT), status.term(), state.getLastEpoch());
+  }
+
+  /** Releases the data directory. The platform's event loop must have stopped. */
+  @Override
+  public void close() throws IOException {
+    try (directoryLock) {
+      member.close();
+    }
+  }
+
+  private Optional<Acceptor.Session> openSession(Hello peer, Connection connection) {
+    return switch (peer.role()) {
+      case COORDINATOR -> member.openSession(peer.name(), connection);
+      case AGENT ->
+          Optional.of(
+              writers
+                  .openMember(peer, connection)
+                  .wrapSession(agents.openSession(peer.name(), connection)));
+      case OPERATOR -> Optional.of(operators.openSession(connection));
+      default -> Optional.empty();
+    };
+  }
+
+  private void handleChange(MemberStatus newStatus, CoordinatorState newState) {
+    state = newState;
+    agents.publishState(state);
+    publishTopology();
+    operators.publishTopology(
+        newStatus.isLeader() && state.topology().timeline() == config.getTimeline()
+            ? state.topology()
+            : Topology.NONE,
+        state.getLastEpoch());
+    if (!newStatus.equals(status)) {
+      changeStatus(newStatus);
+    } else if (opener != null) {
+      opener.recordCommit(state);
+    }
+  }
+
+  /** Standbys get only a topology that an agent has stored, which no later incarnation can lose. */
+  private void publishTopology() {
+    if (state.topology().equals(agents.getShownTopology())) {
+      standbys.publishTopology(state.topology());
+    }
+  }
+
+  private void submitChange(TopologyChange change, Connection requester) {
+    if (opener != null) {
+      opener.submitChange(change, requester);
+    }
+  }
+
+  private void changeStatus(MemberStatus newStatus) {
+    if (newStatus.state() != status.state()) {
+      LOGGER.info(
+          "{} in term {} at epoch {}", newStatus.state(), newStatus.term(), state.getLastEpoch());
+    }
+    status = newStatus;
+    if (opener != null) {
+      opener.stop();
+      opener = null;
+    }
+    if (newStatus.isLeader()) {
+      opener =
+          new EpochOpener(
+              platform,
+              config,
+              agents,
+              standbys,
+              command -> member.propose(newStatus.term(), command));
+      opener.start(state, newStatus.electedAfterRestart());
+    }
+  }
+
+  private final class AgentListener implements AgentSubscriptions.Listener {
+    @Override
+    public void onTopologyShown() {
+      publishTopology();
+    }
+
+    @Override
+    public void onChangeRequest(TopologyChange change, Connection connection) {
+      submitChange(change, connection);
+    }
+
+    @Override
+    public void onEpochQuery(long epoch, Connection connection) {
+      if (opener != null) {
+        opener.submitQuery(epoch, connection);
+      }
+    }
+  }
+}

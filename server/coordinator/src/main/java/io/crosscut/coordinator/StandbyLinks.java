@@ -1,0 +1,141 @@
+package io.crosscut.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.Message;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.message.ClockReading;
+import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
+import io.crosscut.protocol.message.EpochProtocol.StandbyBeacon;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
+import io.crosscut.protocol.session.Dialer;
+import io.crosscut.protocol.session.Endpoint;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyVersion;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The connections to the standbys, and what their beacons prove about their clocks. */
+final class StandbyLinks {
+  private static final long MAX_QUEUED_BYTES = 4 << 10;
+
+  /**
+   * The least delayed beacon gives the best bound, but one from before a pause of the standby's
+   * host overstates its clock. So only this many of the newest count.
+   */
+  private static final int BEACON_WINDOW_SIZE = 5;
+
+  /**
+   * A standby's clock had reached {@code reading} when the local one showed {@code
+   * receivedAtNanos}.
+   */
+  private record ClockBound(ClockReading reading, long receivedAtNanos) {
+    ClockReading extrapolateReading(long nowNanos) {
+      return new ClockReading(
+          reading.node(),
+          reading.bootId(),
+          reading.monotonicNanos() + ClockReading.subtractDriftMargin(nowNanos - receivedAtNanos));
+    }
+  }
+
+  private final Clock clock;
+  private final Map<String, Dialer> dialers = new TreeMap<>();
+  private final Map<String, StandbyBeacon> beacons = new TreeMap<>();
+  private final Map<String, Deque<ClockBound>> clockBounds = new TreeMap<>();
+  private long highestEpoch;
+  private Topology shownTopology = Topology.NONE;
+  private Topology publishedTopology = Topology.NONE;
+
+  StandbyLinks(Platform platform, ClusterConfig config, Hello self) {
+    clock = platform.clock();
+    for (StandbyConfig standby : config.listStandbys(ClusterConfig.CATALOG_GROUP)) {
+      dialers.put(
+          standby.name(),
+          new Dialer(
+              platform,
+              Endpoint.ofStandby(standby.name(), standby.getAddressFromPrimary()),
+              self,
+              message -> handleMessage(standby.name(), message)));
+    }
+  }
+
+  void sendReport(CoordinatorReport report) {
+    dialers.keySet().forEach(standby -> sendMessage(standby, report));
+  }
+
+  /** Sends {@code topology} to each standby that has an older one, now and after each beacon. */
+  void publishTopology(Topology topology) {
+    if (topology.isNewerThan(publishedTopology)) {
+      publishedTopology = topology;
+      beacons.forEach(this::updateTopology);
+    }
+  }
+
+  /** Returns the newest topology that a standby has sent. */
+  Topology getShownTopology() {
+    return shownTopology;
+  }
+
+  /**
+   * Returns for each standby that has sent a beacon the greatest reading that its clock has
+   * certainly reached.
+   */
+  List<ClockReading> listClockReadings() {
+    long nowNanos = clock.getMonotonicNanos();
+    return clockBounds.values().stream()
+        .map(
+            bounds ->
+                bounds.stream()
+                    .map(bound -> bound.extrapolateReading(nowNanos))
+                    .max(Comparator.comparingLong(ClockReading::monotonicNanos))
+                    .orElseThrow())
+        .toList();
+  }
+
+  boolean hasBeaconMajority() {
+    return clockBounds.size() > dialers.size() / 2;
+  }
+
+  long getHighestEpoch() {
+    return highestEpoch;
+  }
+
+  private void sendMessage(String standby, Message message) {
+    Dialer dialer = requireNonNull(dialers.get(standby));
+    if (dialer.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      dialer.send(message);
+    }
+  }
+
+  private void updateTopology(String standby, StandbyBeacon beacon) {
+    if (publishedTopology
+        .getVersion()
+        .isNewerThan(new TopologyVersion(beacon.topologyTimeline(), beacon.topologyEpoch()))) {
+      sendMessage(standby, new TopologyUpdate(publishedTopology));
+    }
+  }
+
+  private void handleMessage(String standby, Message message) {
+    if (message instanceof TopologyUpdate(Topology topology)) {
+      shownTopology = shownTopology.getNewest(topology);
+    } else if (message instanceof StandbyBeacon beacon) {
+      beacons.put(standby, beacon);
+      updateTopology(standby, beacon);
+      highestEpoch = Math.max(highestEpoch, beacon.highestEpoch());
+      Deque<ClockBound> bounds = clockBounds.computeIfAbsent(standby, _ -> new ArrayDeque<>());
+      bounds.removeIf(bound -> !bound.reading.bootId().equals(beacon.reading().bootId()));
+      bounds.addLast(new ClockBound(beacon.reading(), clock.getMonotonicNanos()));
+      if (bounds.size() > BEACON_WINDOW_SIZE) {
+        bounds.removeFirst();
+      }
+    }
+  }
+}

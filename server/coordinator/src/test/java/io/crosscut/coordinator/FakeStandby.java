@@ -1,0 +1,62 @@
+package io.crosscut.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.platform.Connection;
+import io.crosscut.platform.Platform;
+import io.crosscut.platform.Role;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.message.ClockReading;
+import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
+import io.crosscut.protocol.message.EpochProtocol.StandbyBeacon;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
+import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.protocol.topology.Topology;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Sends beacons, and keeps each coordinator's latest report. */
+final class FakeStandby {
+  final Map<String, CoordinatorReport> reports = new ConcurrentHashMap<>();
+  long highestEpoch;
+  Topology topology = Topology.NONE;
+
+  void start(Platform platform, ClusterConfig config, String name) {
+    Map<String, Connection> connections = new TreeMap<>();
+    Acceptor.listen(
+        platform,
+        config.getStandby(name).address(),
+        Hello.create(config, Role.STANDBY, name),
+        (peer, connection) -> {
+          connections.put(peer.name(), connection);
+          connection.send(new TopologyUpdate(topology));
+          return Optional.of(
+              message -> {
+                if (message instanceof TopologyUpdate update) {
+                  topology = topology.getNewest(update.topology());
+                } else {
+                  reports.put(peer.name(), (CoordinatorReport) message);
+                }
+              });
+        });
+    platform
+        .loop()
+        .scheduleRepeatedly(
+            MILLISECONDS.toNanos(50),
+            () -> {
+              ClockReading reading =
+                  new ClockReading(
+                      name, platform.clock().getBootId(), platform.clock().getMonotonicNanos());
+              connections
+                  .values()
+                  .forEach(
+                      connection ->
+                          connection.send(
+                              new StandbyBeacon(
+                                  reading, highestEpoch, topology.timeline(), topology.epoch())));
+            });
+  }
+}

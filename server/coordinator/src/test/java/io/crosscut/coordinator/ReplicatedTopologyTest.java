@@ -1,0 +1,177 @@
+package io.crosscut.coordinator;
+
+import static io.crosscut.simulation.SimulatedClusters.COORDINATORS;
+import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosscut.platform.UsageException;
+import io.crosscut.platform.codec.Json;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.epoch.TopologyClient;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyChange;
+import io.crosscut.protocol.topology.TopologyChange.DefineSources;
+import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
+import io.crosscut.protocol.topology.TopologyChange.RequestReseed;
+import io.crosscut.simulation.SimulatedClusters;
+import io.crosscut.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
+
+class ReplicatedTopologyTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final CoordinatorCluster cluster = new CoordinatorCluster(1, 10);
+  private final Simulation simulation = cluster.simulation;
+  private final FakeAgent agent = cluster.agents.get("agent-0");
+  private final String leader = cluster.runUntilConverged();
+
+  @Test
+  void addsASourceOnceItsAgentRunsDespiteAFailover() {
+    cluster.config = SimulatedClusters.createConfig(3, 1, 10);
+    DefineSources change = DefineSources.fromConfig(cluster.config);
+    assertThatThrownBy(() -> commitChange(change))
+        .hasMessageContaining("[agent-2] did not connect");
+
+    FakeAgent newAgent = new FakeAgent();
+    cluster.agents.put("agent-2", newAgent);
+    cluster.startStoppedNodes();
+    cluster.runUntilEpochsOpen(20);
+    assertThat(newAgent.topology).isEqualTo(Topology.NONE);
+    assertThat(newAgent.getHighestEpoch()).isZero();
+
+    // The new agent's first record is that of its source's first epoch.
+    cluster.gapsAllowed = true;
+    cluster.getProcess(leader).kill();
+    Topology topology = commitChange(change);
+    assertThat(topology.findSourceOfAgent(1, "agent-2").orElseThrow().getFirstEpoch())
+        .isEqualTo(topology.epoch());
+    assertThat(commitChange(change)).isEqualTo(topology);
+    assertAllNodesHave(topology);
+    assertThat(cluster.records.get(topology.epoch() - 1).topologyEpoch()).isOne();
+    assertThat(cluster.records.get(topology.epoch()).topologyEpoch()).isEqualTo(topology.epoch());
+  }
+
+  @Test
+  void refusesToRemoveASource() {
+    assertThatThrownBy(
+            () -> commitChange(DefineSources.fromConfig(SimulatedClusters.createConfig(1, 1, 10))))
+        .hasCauseInstanceOf(UsageException.class)
+        .hasMessageContaining("cannot be removed");
+  }
+
+  @Test
+  void duplicateReseedRequestDoesNotAcceptALaterBreak() {
+    String source = getSource("agent-0");
+    RequestReseed request =
+        RequestReseed.fromHistory(agent.topology.findSource(1, source).orElseThrow());
+    commitChange(request);
+    agent.feed.sendChange(new ReportBreak(source, 1, 1, "lost disk"));
+    cluster.runUntilEpochsOpen(5);
+
+    SourceHistory history = commitChange(request).findSource(1, source).orElseThrow();
+    assertThat(history.state()).isEqualTo(SourceHistory.State.DIVERGED);
+    assertThat(
+            commitChange(RequestReseed.fromHistory(history))
+                .findSource(1, source)
+                .orElseThrow()
+                .state())
+        .isEqualTo(SourceHistory.State.RESEED_REQUESTED);
+  }
+
+  @Test
+  void agentChangesOnlyItsOwnSourceAndCannotReseed() {
+    Topology initial = agent.topology;
+    agent.feed.sendChange(new ReportBreak(getSource("agent-1"), 1, 1, "another source"));
+    agent.feed.sendChange(new RequestReseed(getSource("agent-0"), 1, true));
+    agent.feed.sendChange(new ReportBreak(getSource("agent-0"), 1, 1, "x".repeat(5 << 20)));
+    assertAllNodesHave(initial);
+
+    agent.feed.sendChange(new ReportBreak(getSource("agent-0"), 1, 1, "lost disk"));
+    cluster.runUntilEpochsOpen(5);
+    assertThat(agent.topology.listCurrentSources())
+        .extracting(SourceHistory::state)
+        .containsExactly(SourceHistory.State.DIVERGED, SourceHistory.State.ACTIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoversTheTopologyAfterAllDisksAreLost(boolean fromStandbys) {
+    Topology topology = commitChange(new RequestReseed(getSource("agent-0"), 1, true));
+    assertAllNodesHave(topology);
+    COORDINATORS.forEach(name -> simulation.getHost(name).wipeDisk());
+    if (fromStandbys) {
+      wipeAgents();
+    } else {
+      STANDBYS.forEach(name -> simulation.getHost(name).wipeDisk());
+      cluster.standbys.replaceAll((_, _) -> new FakeStandby());
+    }
+    assertAllNodesHave(topology);
+  }
+
+  @Test
+  void newTimelineExtendsTheStandbysTopologyAboveTheirEpochs() {
+    assertAllNodesHave(agent.topology);
+    COORDINATORS.forEach(name -> simulation.getHost(name).wipeDisk());
+    wipeAgents();
+    long finalEpoch = cluster.getLastEpoch();
+    cluster.agents.remove("agent-1");
+    ObjectNode tree = Json.MAPPER.valueToTree(SimulatedClusters.createConfig(1, 1, 10));
+    cluster.config = Json.MAPPER.treeToValue(tree.put("timeline", 2), ClusterConfig.class);
+    cluster.startStoppedNodes();
+    cluster.runUntilConverged();
+
+    Topology topology = cluster.agents.get("agent-0").topology;
+    assertThat(topology.listSourcesAt(finalEpoch)).isEqualTo(agent.topology.sources());
+    assertThat(topology.listSourcesAt(finalEpoch + 1))
+        .extracting(SourceHistory::timeline)
+        .containsExactly(2);
+    assertAllNodesHave(topology);
+  }
+
+  private void wipeAgents() {
+    cluster.gapsAllowed = true;
+    cluster.agents.keySet().forEach(name -> simulation.getHost(getSource(name)).wipeDisk());
+    cluster.agents.replaceAll((_, _) -> new FakeAgent());
+    cluster.standbys.values().forEach(standby -> standby.highestEpoch = cluster.getLastEpoch());
+  }
+
+  private String getSource(String agentName) {
+    return cluster.config.getAgent(agentName).source();
+  }
+
+  private void assertAllNodesHave(Topology expected) {
+    cluster.startStoppedNodes();
+    cluster.runUntilConverged();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.agents.values()).extracting(node -> node.topology).containsOnly(expected);
+    assertThat(cluster.standbys.values()).extracting(node -> node.topology).containsOnly(expected);
+    assertThat(cluster.records.lastEntry().getValue().topologyEpoch()).isEqualTo(expected.epoch());
+  }
+
+  private Topology commitChange(TopologyChange change) {
+    List<CompletableFuture<TopologyClient.Result>> results = new ArrayList<>();
+    simulation
+        .getHost("operator")
+        .startProcess(
+            "operator",
+            platform ->
+                results.add(
+                    TopologyClient.submitChange(
+                        platform, cluster.config, TIMEOUT, _ -> Optional.of(change))));
+    simulation.runUntil(
+        "the request ends",
+        () -> !results.isEmpty() && results.getFirst().isDone(),
+        TIMEOUT.multipliedBy(2));
+    return results.getFirst().join().after();
+  }
+}

@@ -1,0 +1,59 @@
+package io.crosscut.monitor;
+
+import io.crosscut.platform.UsageException;
+import io.crosscut.protocol.tls.Credentials;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The metrics that every process exports about itself. Thread-safe. */
+final class NodeMetrics {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeMetrics.class);
+
+  private final Path dataDirectory;
+  private @Nullable Credentials credentials;
+
+  NodeMetrics(Path dataDirectory) {
+    this.dataDirectory = dataDirectory;
+  }
+
+  synchronized void setCredentials(Credentials loaded) {
+    credentials = loaded;
+  }
+
+  void addMetrics(Meters meters, NodeSample sample) {
+    meters.addFlag(
+        "crosscut_node_ready", "Whether the process does its role's work", sample.isReady());
+    meters.addFlag(
+        "crosscut_node_state", "The state of the process", true, "state", sample.state());
+    meters.addGauge(
+        "crosscut_disk_free_bytes",
+        "Free space for data_directory",
+        dataDirectory.toFile().getUsableSpace());
+    meters.addGauge(
+        "crosscut_certificate_expiry_timestamp_seconds",
+        "When the node's certificate expires",
+        findCertificateExpiryS());
+    sample.roleMetrics().accept(meters);
+    meters.addMeters(new JvmMemoryMetrics());
+    meters.addMeters(new FileDescriptorMetrics());
+    meters.addMeters(new UptimeMetrics());
+  }
+
+  /** Follows a rotated key file as the node's connections do, which also ignore an invalid one. */
+  private synchronized @Nullable Long findCertificateExpiryS() {
+    if (credentials == null) {
+      return null;
+    }
+    try {
+      credentials = credentials.reloadTrust().reloadKey();
+    } catch (UsageException e) {
+      LOGGER.debug("reporting the expiry of the previous certificate", e);
+    }
+    return credentials.getExpiry().getEpochSecond();
+  }
+}

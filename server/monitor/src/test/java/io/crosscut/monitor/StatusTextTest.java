@@ -1,0 +1,93 @@
+package io.crosscut.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.admin.ClusterStatus.BlockingStream;
+import io.crosscut.admin.ClusterStatus.GroupStatus;
+import io.crosscut.admin.ClusterStatus.PromotionStatus;
+import io.crosscut.admin.ClusterStatus.SourceStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StatusTextTest {
+  @Test
+  void showsEveryPartOfTheStatus() throws IOException {
+    assertThat(StatusText.formatStatus(SampleStatus.createReading(Map.of()), false))
+        .contains(
+            "Newest cut: 5000, at most 180 ms old",
+            "Moving:     database-0 from group 1 to 2",
+            "?.o##. peak 2.4 s",
+            "cuts 2000 to 5000, about 5.0 min; gaps 3000 to 3200; held 1500",
+            "40.0 Mbit/s, 40% of 100.0 Mbit/s; backlog 0 ms",
+            "25% of 1.0 GB");
+  }
+
+  @Test
+  void namesTheSilentSourceFirstAmongSeventyThatBlock() throws IOException {
+    List<SourceStatus> sources = new ArrayList<>();
+    List<BlockingStream> blockingStreams = new ArrayList<>();
+    for (int index = 0; index < 70; index++) {
+      String reason = index == 69 ? "not heard" : "db-" + index + " is still sending";
+      List<String> streams =
+          IntStream.range(16 * index, 16 * index + 16).mapToObj(stream -> "db/" + stream).toList();
+      sources.add(
+          new SourceStatus(
+              "db-" + index,
+              1 + index / 7,
+              null,
+              1,
+              9000L,
+              index == 69 ? null : 8000L,
+              0,
+              true,
+              false,
+              List.of(),
+              streams));
+      streams.forEach(stream -> blockingStreams.add(new BlockingStream(stream, reason)));
+    }
+    StatusReading reading =
+        SampleStatus.createReading(
+            Map.of(
+                "state",
+                "stale",
+                "sources",
+                sources,
+                "blocking_streams",
+                blockingStreams,
+                "groups",
+                IntStream.rangeClosed(1, 10)
+                    .mapToObj(group -> new GroupStatus(group, 3))
+                    .toList()));
+
+    List<String> lines = StatusText.formatStatus(reading, false).lines().toList();
+
+    assertThat(lines).hasSizeLessThan(40).allMatch(line -> line.length() <= 100);
+    assertThat(lines.get(2))
+        .isEqualTo("Blocked by: db/1104, db/1105, db/1106 and 13 more: not heard");
+    assertThat(StatusText.formatStatus(reading, true).lines())
+        .filteredOn(line -> line.startsWith("db-"))
+        .hasSize(70);
+  }
+
+  @Test
+  void namesAPromotionAndItsRemedy() throws IOException {
+    StatusReading reading =
+        SampleStatus.createReading(
+            Map.of(
+                "state", "promoted", "promotion", new PromotionStatus(1, 2, 5000L, "host:/warm")));
+    assertThat(StatusText.formatStatus(reading, false))
+        .contains("cut 5000 was promoted to timeline 2 in host:/warm; use the crosscut.toml");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"999, 999 ms", "1001, 1.1 s", "120001, 2.1 min", "86400000, 24.0 h"})
+  void roundsDurationsUp(long milliseconds, String expected) {
+    assertThat(Units.formatDuration(milliseconds)).isEqualTo(expected);
+  }
+}

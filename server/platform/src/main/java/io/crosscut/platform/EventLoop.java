@@ -1,0 +1,25 @@
+package io.crosscut.platform;
+
+import java.util.concurrent.Executor;
+
+/**
+ * The one thread that runs a node's protocol logic. Tasks must not block. An exception that escapes
+ * a task stops the node.
+ */
+public interface EventLoop extends Executor {
+  /** Runs {@code task} once, after at least {@code delayNanos}. */
+  void schedule(long delayNanos, Runnable task);
+
+  /** Creates a thread for blocking work whose results return to this loop. */
+  Worker createWorker(String name);
+
+  /** Runs {@code task} until the node stops, with {@code intervalNanos} before each run. */
+  default void scheduleRepeatedly(long intervalNanos, Runnable task) {
+    schedule(
+        intervalNanos,
+        () -> {
+          task.run();
+          scheduleRepeatedly(intervalNanos, task);
+        });
+  }
+}

@@ -1,0 +1,12 @@
+package io.crosscut.platform;
+
+/** Wrong usage or configuration. The message names the cause and the remedy; the exit code is 2. */
+public final class UsageException extends RuntimeException {
+  public UsageException(String message) {
+    super(message);
+  }
+
+  public UsageException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

@@ -1,0 +1,118 @@
+package io.crosscut.platform.storage;
+
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.Role;
+import io.crosscut.platform.UsageException;
+import io.crosscut.platform.codec.CorruptDataException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ties a directory to one node of one cluster, and to one process at a time. */
+public final class DataDirectory {
+  /** The owner of a data directory. */
+  public record Identity(UUID clusterId, Role role, String name) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+  private static final FileFormat FORMAT = new FileFormat("XIDN", 1);
+  private static final String IDENTITY_FILE = "identity";
+  private static final String LOCK_FILE = "lock";
+  private static final Set<String> NAMES_IN_UNUSED_DIRECTORY =
+      Set.of(LOCK_FILE, IDENTITY_FILE + AtomicFiles.TEMPORARY_SUFFIX, "lost+found");
+
+  private DataDirectory() {}
+
+  /**
+   * Locks {@code directory} until the result is closed, and claims it if it is absent or empty, or
+   * if its identity file is damaged beyond correction.
+   *
+   * @throws UsageException if another process, another node or unrelated files occupy it
+   */
+  public static Closeable lock(Disk disk, Path directory, Identity identity) throws IOException {
+    return tryClaim(disk, directory, identity)
+        .orElseThrow(
+            () ->
+                new UsageException(
+                    "data_directory "
+                        + directory
+                        + " is in use; stop the process that uses it first"));
+  }
+
+  /** Acts like {@link #lock}, but returns empty if another process has the lock. */
+  public static Optional<Closeable> tryClaim(Disk disk, Path directory, Identity identity)
+      throws IOException {
+    // Listed first: a concurrent claim writes the identity before any other file.
+    List<String> names = disk.listNames(directory);
+    Optional<Identity> owner;
+    boolean isDamaged = false;
+    try {
+      owner = readIdentity(disk, directory);
+    } catch (CorruptDataException _) {
+      owner = Optional.empty();
+      isDamaged = true;
+    }
+    if (owner.isPresent() && !owner.get().equals(identity)) {
+      throw new UsageException(
+          String.format(
+              "data_directory %s belongs to %s '%s' of cluster %s; give '%s' a directory of its"
+                  + " own",
+              directory,
+              owner.get().role(),
+              owner.get().name(),
+              owner.get().clusterId(),
+              identity.name()));
+    }
+    if (owner.isEmpty() && !isDamaged && !NAMES_IN_UNUSED_DIRECTORY.containsAll(names)) {
+      throw new UsageException(
+          "data_directory "
+              + directory
+              + " holds unrelated files or an unfinished restore; use an empty directory");
+    }
+    disk.createDirectories(directory);
+    Optional<Closeable> lock = tryLock(disk, directory);
+    if (lock.isPresent() && owner.isEmpty()) {
+      if (isDamaged) {
+        LOGGER.error(
+            "{} is damaged; writing it again for '{}' from the configuration",
+            directory.resolve(IDENTITY_FILE),
+            identity.name());
+      }
+      writeIdentity(disk, directory, identity);
+    }
+    return lock;
+  }
+
+  /** Locks {@code directory} whatever its identity; empty if a process is using it. */
+  public static Optional<Closeable> tryLock(Disk disk, Path directory) throws IOException {
+    return disk.tryLock(directory.resolve(LOCK_FILE));
+  }
+
+  /** Returns whether another process is using {@code directory}, which may be read-only. */
+  public static boolean isLocked(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE))) {
+      return channel.tryLock(0, Long.MAX_VALUE, true) == null;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  public static Optional<Identity> readIdentity(Disk disk, Path directory) throws IOException {
+    return AtomicFiles.readValue(disk, directory.resolve(IDENTITY_FILE), FORMAT, Identity.class);
+  }
+
+  /**
+   * Assigns {@code directory} to a node. A restore does this last, to make its result startable.
+   */
+  public static void writeIdentity(Disk disk, Path directory, Identity identity)
+      throws IOException {
+    AtomicFiles.writeValue(disk, directory.resolve(IDENTITY_FILE), FORMAT, identity);
+  }
+}

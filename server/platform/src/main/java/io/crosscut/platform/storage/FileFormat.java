@@ -1,0 +1,60 @@
+package io.crosscut.platform.storage;
+
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.DiskFile;
+import io.crosscut.platform.codec.CorruptDataException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+
+/** The header that starts every stored file: four ASCII characters and a version number. */
+public record FileFormat(String magic, int version) {
+  public static final int HEADER_BYTES = 8;
+
+  private static final int MAGIC_BYTES = 4;
+  private static final int MAX_VERSION = 15;
+
+  public ByteBuffer encodeHeader() {
+    return ByteBuffer.allocate(HEADER_BYTES)
+        .put(magic.getBytes(StandardCharsets.US_ASCII))
+        .putInt(version)
+        .flip();
+  }
+
+  /**
+   * Opens {@code path} and verifies that it has this format.
+   *
+   * @throws CorruptDataException if the header is damaged. Another release's version is a plain
+   *     {@link IOException}, because recovery must never truncate or replace such a file
+   */
+  public DiskFile openForReading(Disk disk, Path path) throws IOException {
+    DiskFile file = disk.openForReading(path);
+    try {
+      ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+      file.read(header.slice(0, (int) Math.min(HEADER_BYTES, file.getSize())), 0);
+      refuseOtherVersion(path, header);
+      if (!header.equals(encodeHeader())) {
+        throw new CorruptDataException(
+            path + " lacks the header of format " + magic + " version " + version);
+      }
+      return file;
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  /** A new version must differ from the released ones in two bits, or it reads as damage. */
+  void refuseOtherVersion(Path path, ByteBuffer header) throws IOException {
+    int storedVersion = header.getInt(MAGIC_BYTES);
+    if (header.getInt(0) == encodeHeader().getInt(0)
+        && storedVersion > 0
+        && storedVersion <= MAX_VERSION
+        && Integer.bitCount(storedVersion ^ version) > 1) {
+      throw new IOException(
+          "%s is in format %s version %d of another release; this release reads version %d"
+              .formatted(path, magic, storedVersion, version));
+    }
+  }
+}

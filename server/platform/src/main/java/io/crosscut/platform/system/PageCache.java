@@ -1,0 +1,49 @@
+package io.crosscut.platform.system;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/** Calls {@code posix_fadvise}, which the JDK does not expose. */
+final class PageCache {
+  private static final int O_RDONLY = 0;
+  private static final int POSIX_FADV_DONTNEED = 4;
+  private static final MethodHandle OPEN =
+      findFunction(
+          "open",
+          FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
+          Linker.Option.firstVariadicArg(2));
+  private static final MethodHandle FADVISE =
+      findFunction(
+          "posix_fadvise",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle CLOSE =
+      findFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
+  private PageCache() {}
+
+  /** Drops the clean cached pages of {@code file} before {@code endOffset}. Failure is harmless. */
+  static void evict(Path file, long endOffset) {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY);
+      if (descriptor >= 0) {
+        int _ = (int) FADVISE.invokeExact(descriptor, 0L, endOffset, POSIX_FADV_DONTNEED);
+        int _ = (int) CLOSE.invokeExact(descriptor);
+      }
+    } catch (Throwable e) {
+      throw new LinkageError("cannot call posix_fadvise for " + file, e);
+    }
+  }
+
+  private static MethodHandle findFunction(
+      String name, FunctionDescriptor descriptor, Linker.Option... options) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
+  }
+}

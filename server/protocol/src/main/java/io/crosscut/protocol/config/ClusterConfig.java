@@ -1,0 +1,185 @@
+package io.crosscut.protocol.config;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.crosscut.platform.UsageException;
+import io.crosscut.platform.storage.DataDirectory;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of {@code crosscut.toml}. A file with stand-ins only describes services without
+ * backup, such as a restored copy. {@link ConfigFiles} reads and validates it.
+ */
+public record ClusterConfig(
+    UUID clusterId,
+    @Nullable Integer timeline,
+    @Nullable Integer epochIntervalMs,
+    @Nullable Integer maxClockErrorMs,
+    @Nullable Double retentionS,
+    @Nullable Path controlDirectory,
+    @JsonProperty("coordinator") List<CoordinatorConfig> coordinators,
+    @JsonProperty("standby") List<StandbyConfig> standbys,
+    @JsonProperty("standin") List<StandinConfig> standins,
+    @JsonProperty("agent") List<AgentConfig> agents,
+    @Nullable LinkConfig link,
+    @Nullable TlsConfig tls) {
+
+  /** The replica group that keeps the catalog, and the default of every {@code group} key. */
+  public static final int CATALOG_GROUP = 1;
+
+  /** The number of coordinators, and of standbys in each replica group. */
+  public static final int GROUP_SIZE = 3;
+
+  /** A majority of a group. Any two majorities share a node. */
+  public static final int QUORUM = GROUP_SIZE / 2 + 1;
+
+  /** Returns a configuration that sets only {@code cluster_id} and the node tables. */
+  public static ClusterConfig createWithDefaults(
+      UUID id,
+      List<CoordinatorConfig> coordinators,
+      List<StandbyConfig> standbys,
+      List<StandinConfig> standins,
+      List<AgentConfig> agents) {
+    return new ClusterConfig(
+        id, null, null, null, null, null, coordinators, standbys, standins, agents, null, null);
+  }
+
+  public ClusterConfig withTls(TlsConfig newTls) {
+    return new ClusterConfig(
+        clusterId,
+        timeline,
+        epochIntervalMs,
+        maxClockErrorMs,
+        retentionS,
+        controlDirectory,
+        coordinators,
+        standbys,
+        standins,
+        agents,
+        link,
+        newTls);
+  }
+
+  /** Returns the directory of keys and certificates. {@link ConfigFiles#read} sets its default. */
+  public Path getTlsDirectory() {
+    return requireNonNull(tls == null ? null : tls.directory(), "tls.directory is not set");
+  }
+
+  /** Returns the operator whose certificate commands use. */
+  public String getOperatorName() {
+    return requireNonNullElse(tls == null ? null : tls.operator(), "admin");
+  }
+
+  public int getTimeline() {
+    return requireNonNullElse(timeline, 1);
+  }
+
+  public Duration getEpochInterval() {
+    return Duration.ofMillis(requireNonNullElse(epochIntervalMs, 100));
+  }
+
+  /** Returns the error of any source host's wall clock that {@code restore --time} allows for. */
+  public Duration getMaxClockError() {
+    return Duration.ofMillis(requireNonNullElse(maxClockErrorMs, 250));
+  }
+
+  /** Returns the time for which a saved cut stays restorable at least. */
+  public Duration getRetention() {
+    return retentionS == null
+        ? Duration.ofDays(1)
+        : Duration.ofMillis(Math.round(retentionS * 1000));
+  }
+
+  /** Returns the directory for control blocks, which should be on tmpfs. */
+  public Path getControlDirectory() {
+    // Promoted services can share a host with those of an earlier timeline.
+    String name = "crosscut-" + clusterId + (getTimeline() == 1 ? "" : "-" + getTimeline());
+    return requireNonNullElse(controlDirectory, Path.of("/dev/shm", name));
+  }
+
+  public List<NodeConfig> listNodes() {
+    return Stream.<List<? extends NodeConfig>>of(coordinators, standbys, standins, agents)
+        .<NodeConfig>flatMap(List::stream)
+        .toList();
+  }
+
+  /** Returns each node's host by node name. An agent runs on the host of its source. */
+  public Map<String, String> indexHostsByNode() {
+    Map<String, String> hosts = new HashMap<>();
+    for (NodeConfig node : listNodes()) {
+      node.findAddress().ifPresent(address -> hosts.put(node.name(), address.host()));
+    }
+    agents.forEach(agent -> hosts.put(agent.name(), requireNonNull(hosts.get(agent.source()))));
+    return hosts;
+  }
+
+  public NodeConfig getNode(String name) {
+    return getNode(listNodes(), "node", name);
+  }
+
+  public CoordinatorConfig getCoordinator(String name) {
+    return getNode(coordinators, "[[coordinator]]", name);
+  }
+
+  public StandbyConfig getStandby(String name) {
+    return getNode(standbys, "[[standby]]", name);
+  }
+
+  /** Returns the nodes of replica group {@code group}; none if it is not configured. */
+  public List<StandbyConfig> listStandbys(int group) {
+    return standbys.stream().filter(standby -> standby.getGroup() == group).toList();
+  }
+
+  /** Returns the other nodes of the replica group of {@code node}. */
+  public List<StandbyConfig> listPeers(StandbyConfig node) {
+    return listStandbys(node.getGroup()).stream()
+        .filter(peer -> !peer.name().equals(node.name()))
+        .toList();
+  }
+
+  public StandinConfig getStandin(String name) {
+    return getNode(standins, "[[standin]]", name);
+  }
+
+  public AgentConfig getAgent(String name) {
+    return getNode(agents, "[[agent]]", name);
+  }
+
+  /** Returns the agent that backs up the stand-in named {@code source}, if there is one. */
+  public Optional<AgentConfig> findAgentOf(String source) {
+    return agents.stream().filter(agent -> agent.source().equals(source)).findFirst();
+  }
+
+  public DataDirectory.Identity getIdentity(NodeConfig node) {
+    return new DataDirectory.Identity(clusterId, node.getRole(), node.name());
+  }
+
+  private static <T extends NodeConfig> T getNode(List<T> nodes, String kind, String name) {
+    return nodes.stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new UsageException(
+                    "the configuration has no "
+                        + kind
+                        + " named '"
+                        + name
+                        + "'; use one of "
+                        + nodes.stream().map(NodeConfig::name).toList()));
+  }
+}

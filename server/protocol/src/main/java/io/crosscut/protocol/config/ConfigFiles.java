@@ -1,0 +1,69 @@
+package io.crosscut.protocol.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.UsageException;
+import io.crosscut.platform.storage.AtomicFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import tools.jackson.databind.JsonNode;
+
+/** Reads and writes {@code crosscut.toml}. */
+public final class ConfigFiles {
+  public static final String FILE_NAME = "crosscut.toml";
+  public static final String DEFAULT_TLS_DIRECTORY = "tls";
+
+  private ConfigFiles() {}
+
+  /**
+   * Builds the deserializers of {@link #read} on another thread, while a command parses its
+   * arguments.
+   */
+  public static void initializeInBackground() {
+    Thread.ofPlatform()
+        .name("config-loader")
+        .daemon()
+        .start(new FutureTask<>(() -> TomlFiles.MAPPER.readerFor(ClusterConfig.class)));
+  }
+
+  /** Returns a valid configuration, or throws a {@link UsageException} that names the key. */
+  public static ClusterConfig read(Path file) {
+    ClusterConfig config =
+        TomlFiles.read(
+            file, ClusterConfig.class, DurationKey::convertDurations, ConfigValidator::validate);
+    TlsConfig tls = requireNonNullElse(config.tls(), new TlsConfig(null, null));
+    Path defaultTlsDirectory =
+        file.toAbsolutePath().normalize().resolveSibling(DEFAULT_TLS_DIRECTORY);
+    return config.withTls(
+        new TlsConfig(requireNonNullElse(tls.directory(), defaultTlsDirectory), tls.operator()));
+  }
+
+  /** Writes {@code config} with one table for each node, for operators to edit. */
+  public static void write(Disk disk, Path file, ClusterConfig config) throws IOException {
+    StringBuilder text = new StringBuilder();
+    appendTable(text, TomlFiles.MAPPER.valueToTree(config));
+    AtomicFiles.replace(disk, file, UTF_8.encode(text.toString()));
+  }
+
+  /** Jackson's TOML generator writes tables inline only, on one line. */
+  private static void appendTable(StringBuilder text, JsonNode table) {
+    StringBuilder subtables = new StringBuilder();
+    table.forEachEntry(
+        (key, value) -> {
+          if (value.isObject()) {
+            appendTable(subtables.append("\n[").append(key).append("]\n"), value);
+          } else if (value.path(0).isObject()) {
+            value.forEach(
+                element ->
+                    appendTable(subtables.append("\n[[").append(key).append("]]\n"), element));
+          } else if (!value.isNull() && !(value.isArray() && value.isEmpty())) {
+            text.append(TomlFiles.MAPPER.writeValueAsString(Map.of(key, value)));
+          }
+        });
+    text.append(subtables);
+  }
+}

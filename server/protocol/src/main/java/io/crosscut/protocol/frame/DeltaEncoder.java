@@ -1,0 +1,164 @@
+package io.crosscut.protocol.frame;
+
+import io.crosscut.connector.source.BlobObject;
+import io.crosscut.connector.source.RecordSink;
+import io.crosscut.connector.source.SourceRun;
+import io.crosscut.platform.codec.ByteWriter;
+import io.crosscut.protocol.frame.Transfer.BlobTransfer;
+import io.crosscut.protocol.frame.Transfer.FrameTransfer;
+import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.message.ShippingProtocol.Compression;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns records into the frames and manifests of consecutive deltas. */
+public final class DeltaEncoder implements RecordSink {
+  private final SequenceId sequence;
+  private final long session;
+  private final StreamChains chains;
+  private final ByteWriter frameContent = new ByteWriter();
+  private final List<Transfer> transfers = new ArrayList<>();
+  private final List<BlobExtent> blobs = new ArrayList<>();
+  private final Consumer<BlobObject> blobConsumer = this::addBlob;
+  private final CommitIndex.Builder commits = new CommitIndex.Builder();
+  private List<SourceRun> runs = List.of();
+  private long epoch;
+  private long previousChain;
+  private int recordFrameCount;
+  private long recordCount;
+  private long recordBytes;
+  private long blobBytes;
+
+  /** The number of leading {@link #transfers} that precede the last commit. */
+  private int committedTransferCount;
+
+  private Compression compression = Compression.LZ4;
+
+  /** Starts with the delta after {@code previous}, or with the sequence's first if it is null. */
+  public DeltaEncoder(SequenceId sequence, long session, @Nullable DeltaManifest previous) {
+    this.sequence = sequence;
+    this.session = session;
+    long[] previousChains = previous == null ? new long[0] : previous.chains();
+    chains = new StreamChains(previousChains);
+    previousChain = StreamChains.combineChains(previousChains);
+    epoch = previous == null ? sequence.getFirstNumber() : previous.getEpoch() + 1;
+  }
+
+  /** Returns the epoch of the delta that records are added to. */
+  public long getEpoch() {
+    return epoch;
+  }
+
+  /** Returns the framed size of all records so far. */
+  public long getRecordBytes() {
+    return recordBytes;
+  }
+
+  /** Returns the size of all blobs so far. */
+  public long getBlobBytes() {
+    return blobBytes;
+  }
+
+  /** Makes the next record frames smaller or cheaper. */
+  public void setMinimizesSize(boolean value) {
+    compression = value ? Compression.ZSTD : Compression.LZ4;
+  }
+
+  public int getTransferCount() {
+    return transfers.size();
+  }
+
+  @Override
+  public void acceptRecord(int streamIndex, byte[] bytes, int offset, int length)
+      throws IOException {
+    chains.addRecord(streamIndex, bytes, offset, length);
+    BlobExtent.findObjects(streamIndex, bytes, offset, length, blobConsumer);
+    int previousSize = frameContent.getSize();
+    RecordBatch.appendRecord(frameContent, streamIndex, bytes, offset, length);
+    recordBytes += frameContent.getSize() - previousSize;
+    recordCount++;
+    if (frameContent.getSize() >= Frames.TARGET_BYTES) {
+      finishFrame();
+    }
+  }
+
+  @Override
+  public void acceptCommit(long position, long fingerprint) {
+    commits.addCommit(position, fingerprint);
+    for (; committedTransferCount < transfers.size(); committedTransferCount++) {
+      if (transfers.get(committedTransferCount) instanceof BlobTransfer blob) {
+        transfers.set(
+            committedTransferCount,
+            new BlobTransfer(blob.epoch(), blob.object().withCommitPosition(position), 0));
+      }
+    }
+  }
+
+  /** Sets the runs that the next manifest lists. */
+  public void setRuns(List<SourceRun> newRuns) {
+    runs = newRuns;
+  }
+
+  /** Ends the current frame early, unless it is empty. */
+  public void finishFrame() {
+    if (frameContent.getSize() > 0) {
+      Frame frame =
+          Frames.encode(
+              sequence,
+              FrameSetId.forRecords(epoch, session),
+              recordFrameCount++,
+              frameContent.getArray(),
+              frameContent.getSize(),
+              compression);
+      transfers.add(new FrameTransfer(epoch, frame));
+      frameContent.clear();
+    }
+  }
+
+  /** Ends the current delta with its manifest. */
+  public void finishDelta(
+      MarkerEntry entry, DeltaManifest.Context context, DeltaManifest.@Nullable BaseEnd baseEnd) {
+    finishFrame();
+    DeltaManifest manifest =
+        new DeltaManifest(
+            entry,
+            session,
+            recordFrameCount,
+            recordCount,
+            List.copyOf(blobs),
+            previousChain,
+            chains.addMarker(entry.marker()),
+            context,
+            baseEnd);
+    transfers.add(
+        new FrameTransfer(
+            epoch,
+            sequence.isBase()
+                ? manifest.toFrame(sequence)
+                : manifest.toIndexedFrame(sequence, commits.finishIndex(runs))));
+    previousChain = manifest.getChain();
+    epoch++;
+    recordFrameCount = 0;
+    recordCount = 0;
+    blobs.clear();
+  }
+
+  /** Removes and returns the output so far. */
+  public List<Transfer> takeTransfers() {
+    List<Transfer> taken = List.copyOf(transfers);
+    transfers.clear();
+    committedTransferCount = 0;
+    return taken;
+  }
+
+  private void addBlob(BlobObject object) {
+    BlobExtent blob = BlobExtent.of(object.blob());
+    blobs.add(blob);
+    blobBytes += blob.size();
+    transfers.add(new BlobTransfer(epoch, object, 0));
+  }
+}

@@ -1,0 +1,122 @@
+package io.crosscut.protocol.frame;
+
+import io.crosscut.platform.codec.BinaryCodec;
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.message.CatalogProtocol.Delta;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes a delta: everything that one source committed between two consecutive markers. A part
+ * of a base has the same form, with its number as the epoch.
+ *
+ * @param previousChain {@link #getChain} of the preceding delta
+ * @param chains each stream's hash chain after the marker
+ */
+public record DeltaManifest(
+    MarkerEntry markerEntry,
+    long session,
+    int recordFrameCount,
+    long recordCount,
+    List<BlobExtent> blobs,
+    long previousChain,
+    long[] chains,
+    Context context,
+    @Nullable BaseEnd baseEnd) {
+  public DeltaManifest {
+    if (recordFrameCount < 0) {
+      throw new IllegalArgumentException("recordFrameCount " + recordFrameCount + " is negative");
+    }
+  }
+
+  /**
+   * What the agent knew when it created the manifest.
+   *
+   * @param topologyEpoch the version of a topology that has every change up to the delta's epoch
+   * @param savedEpoch a cut that was saved while the source's history was still intact
+   * @param sealed no write after the marker is acknowledged, because of a planned switchover
+   */
+  public record Context(long topologyEpoch, long savedEpoch, boolean sealed) {
+    public static final Context NONE = new Context(0, 0, false);
+  }
+
+  /**
+   * Marks the last part of a base.
+   *
+   * @param delta the last delta that compaction folded into the base; null for a seeded base
+   */
+  public record BaseEnd(@Nullable Delta delta) {}
+
+  /** The content of a manifest frame, after {@link #INDEXED_PREFIX}. */
+  record Indexed(DeltaManifest manifest, CommitIndex index) {}
+
+  /** A frame without it has only a manifest, which starts with a length that is not negative. */
+  private static final int INDEXED_PREFIX = -1;
+
+  public static DeltaManifest decode(Frame frame) throws CorruptDataException {
+    return decodeContent(frame).manifest();
+  }
+
+  public static CommitIndex decodeIndex(Frame frame) throws CorruptDataException {
+    return decodeContent(frame).index();
+  }
+
+  private static Indexed decodeContent(Frame frame) throws CorruptDataException {
+    byte[] content = Frames.decode(frame);
+    return content.length >= Integer.BYTES && ByteBuffer.wrap(content).getInt() == INDEXED_PREFIX
+        ? BinaryCodec.decode(
+            Arrays.copyOfRange(content, Integer.BYTES, content.length), Indexed.class)
+        : new Indexed(BinaryCodec.decode(content, DeltaManifest.class), CommitIndex.NONE);
+  }
+
+  /** Returns a frame without an index, as a part of a base has. */
+  public Frame toFrame(SequenceId sequence) {
+    byte[] content = BinaryCodec.encode(this, DeltaManifest.class);
+    return Frames.encode(sequence, getManifestSet(), 0, content, content.length);
+  }
+
+  Frame toIndexedFrame(SequenceId sequence, CommitIndex index) {
+    byte[] fields = BinaryCodec.encode(new Indexed(this, index), Indexed.class);
+    byte[] content =
+        ByteBuffer.allocate(Integer.BYTES + fields.length)
+            .putInt(INDEXED_PREFIX)
+            .put(fields)
+            .array();
+    return Frames.encode(sequence, getManifestSet(), 0, content, content.length);
+  }
+
+  public long getEpoch() {
+    return markerEntry.getEpoch();
+  }
+
+  /** Returns a hash of the source's whole history up to this delta's marker. */
+  public long getChain() {
+    return StreamChains.combineChains(chains);
+  }
+
+  public FrameSetId getManifestSet() {
+    return FrameSetId.forManifest(getEpoch(), session);
+  }
+
+  public FrameSetId getRecordSet() {
+    return FrameSetId.forRecords(getEpoch(), session);
+  }
+
+  /**
+   * Returns the frame count of each non-empty set of the delta: blobs, records, then the manifest.
+   */
+  public Map<FrameSetId, Integer> listFrameCounts() {
+    Map<FrameSetId, Integer> counts = new LinkedHashMap<>();
+    blobs.forEach(blob -> counts.put(blob.getFrameSet(), blob.getChunkCount()));
+    counts.put(getRecordSet(), recordFrameCount);
+    counts.put(getManifestSet(), 1);
+    counts.values().removeIf(count -> count == 0);
+    return counts;
+  }
+}

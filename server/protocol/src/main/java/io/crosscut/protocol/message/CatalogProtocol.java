@@ -1,0 +1,206 @@
+package io.crosscut.protocol.message;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.FrameSetId;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
+import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.protocol.metrics.AgeHistory;
+import io.crosscut.protocol.topology.Topology;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Read requests to a standby. Each request gets one reply, in any order. */
+public sealed interface CatalogProtocol extends ProtocolMessage {
+  /** A query with an id that the reply repeats. */
+  record Request(long id, Query query) implements CatalogProtocol {}
+
+  /** The answer to the request with the same id. */
+  record Reply(long id, Answer answer) implements CatalogProtocol {}
+
+  /** What a request asks. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+  sealed interface Query {}
+
+  /** What a reply says. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+  sealed interface Answer {}
+
+  /**
+   * Answered by {@link NodeReport} once the node's durable watermark reaches {@code awaitedEpoch},
+   * or after {@code maxWaitMs}.
+   *
+   * @param knownWatermark a watermark that another node reported, for this node to persist
+   * @param detailed if false, the report omits what grows with the cluster: {@code sources}, {@code
+   *     coordinators}, {@code promotion} and {@code missingCuts}
+   * @param historySeconds the length of the report's {@code ageHistory}
+   */
+  record ReadReport(
+      Watermark knownWatermark,
+      long awaitedEpoch,
+      long maxWaitMs,
+      boolean detailed,
+      int historySeconds)
+      implements Query {}
+
+  /**
+   * Answered at once by a detailed {@link NodeReport} that has the disk's watermark even if the
+   * node is still {@code recovering}. Those cuts were saved, but any number of later ones may
+   * exist.
+   */
+  record ReadLocalReport() implements Query {}
+
+  /** Answered by {@link StoredTopology}. */
+  record ReadTopology() implements Query {}
+
+  /** Answered by {@link StoredStart}, for cut {@code epoch} of a generation. */
+  record ReadStart(SequenceId sequence, long epoch) implements Query {}
+
+  /**
+   * Answered by {@link Verification}. The first query with a new id starts a scrub at full speed.
+   */
+  record Verify(long id) implements Query {}
+
+  /** Answered by {@link Deltas}: consecutive complete deltas, possibly fewer or none. */
+  record ReadDeltas(SequenceId sequence, long firstEpoch, int count) implements Query {}
+
+  /** Answered by {@link Deltas}: the newest complete delta, saved or not, if there is one. */
+  record ReadLastDelta(SequenceId sequence) implements Query {}
+
+  /**
+   * Answered by {@link StoredFrames}: consecutive frames of a complete delta, possibly fewer or
+   * none. A count beyond the last record frame continues with those of the following deltas.
+   */
+  record ReadFrames(SequenceId sequence, long epoch, FrameSetId set, int firstIndex, int count)
+      implements Query {}
+
+  /** Answered by {@link Verdicts}, for cut {@code epoch} of a generation. */
+  record CheckProofs(SequenceId sequence, long epoch, List<Proof> proofs) implements Query {}
+
+  /** Names the writes of a source up to {@code position}, as a causal token does. */
+  record Proof(long runId, long position, long fingerprint) {}
+
+  /** Whether a cut has the writes of a {@link Proof}; the most conclusive first. */
+  enum Verdict {
+    /** The cut's history has another fingerprint or run there, or ends before. */
+    ABSENT,
+    /** The cut's history has the fingerprint. */
+    MATCHES,
+    /** The fingerprint is gone, but the proof's run wrote that position of the cut's history. */
+    IN_RUN,
+    UNKNOWN;
+
+    public Verdict getStronger(Verdict other) {
+      return compareTo(other) <= 0 ? this : other;
+    }
+  }
+
+  /**
+   * The answer to {@link CheckProofs}.
+   *
+   * @param chain the hash of the node's history of the source up to the cut
+   * @param verdicts one for each proof; none if the node does not hold the cut
+   */
+  record Verdicts(long chain, List<Verdict> verdicts) implements Answer {}
+
+  /**
+   * One standby's view of the cluster.
+   *
+   * @param recovering the node has not yet compared its disk with its peers, so its watermark must
+   *     not be used
+   * @param timeline the node refuses earlier timelines
+   * @param provenAgeNanos an upper bound on the watermark's age, if this node's clock proves one
+   * @param wallClockAgeNanos the age by comparing wall clocks, if there is any age evidence
+   * @param coordinators the recent report of each coordinator that sent one
+   * @param promotion the newest one in the node's catalog log
+   */
+  record NodeReport(
+      boolean recovering,
+      int timeline,
+      Watermark watermark,
+      StorageReport storage,
+      @Nullable Long provenAgeNanos,
+      @Nullable Long wallClockAgeNanos,
+      List<SourceReport> sources,
+      Map<String, CoordinatorReport> coordinators,
+      @Nullable Promotion promotion,
+      AgeHistory ageHistory)
+      implements Answer {}
+
+  /**
+   * A node's disk, and the committed decisions that it has.
+   *
+   * @param missingCuts the restorable cuts that the node does not hold
+   * @param full the node stores no new data
+   * @param catalogRecovering the node has not caught up with the catalog log
+   * @param lostCuts what a catalog node knows to be missing on every reporting node of a group
+   * @param ownLostCuts what is lost if this node is the only one left
+   */
+  record StorageReport(
+      int topologyTimeline,
+      long topologyEpoch,
+      Retention retention,
+      IntervalSet missingCuts,
+      long usedBytes,
+      long limitBytes,
+      boolean full,
+      boolean compacting,
+      boolean catalogRecovering,
+      LostCuts lostCuts,
+      LostCuts ownLostCuts) {}
+
+  /**
+   * One source as a standby sees it.
+   *
+   * @param heldEpochs the epochs at which the node can reproduce the source
+   * @param chainBroken a delta of the newest generation does not continue the stored history
+   * @param agent the agent's latest report; null if it has sent none recently
+   * @param sentBytesPerS the recent rate of that report's {@code sentBytes}
+   */
+  record SourceReport(
+      String source,
+      IntervalSet heldEpochs,
+      boolean chainBroken,
+      @Nullable AgentReport agent,
+      long sentBytesPerS) {
+    public long heldEpoch() {
+      return heldEpochs.getLast();
+    }
+  }
+
+  /** The newest state before a cut that the node has: a base, or the empty state with no parts. */
+  record StoredStart(boolean found, long epoch, long partCount) implements Answer {}
+
+  /**
+   * The progress of a scrub.
+   *
+   * @param damagedCount the damaged deltas and parts that it has found
+   * @param repairedBytes what the node has fetched from peers for its oldest missing data so far
+   * @param corruptObjects the first objects that were shipped with wrong content
+   */
+  record Verification(
+      boolean finished,
+      long checkedBytes,
+      long damagedCount,
+      long repairedBytes,
+      IntervalSet missingCuts,
+      List<String> corruptObjects)
+      implements Answer {}
+
+  /** The sources that the node's cuts cover. */
+  record StoredTopology(Topology topology) implements Answer {}
+
+  /** A complete delta and the total payload of its record and blob frames. */
+  record Delta(DeltaManifest manifest, long compressedBytes) {}
+
+  /** The answer to {@link ReadDeltas}. */
+  record Deltas(List<Delta> deltas) implements Answer {}
+
+  /** The answer to {@link ReadFrames}. */
+  record StoredFrames(List<Frame> frames) implements Answer {}
+}

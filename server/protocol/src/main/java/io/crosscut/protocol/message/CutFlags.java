@@ -1,0 +1,77 @@
+package io.crosscut.protocol.message;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which cuts may not be causally closed. A break flags the cuts after its last closed one, through
+ * the first acknowledged cut that follows its generation.
+ */
+public record CutFlags(List<Flag> flags) {
+  public static final CutFlags NONE = new CutFlags(List.of());
+
+  /**
+   * The cuts that one break flags.
+   *
+   * @param lastBrokenEpoch see {@link #findLastBrokenEpoch}
+   * @param lastFlaggedEpoch null until an operator has acknowledged the break
+   */
+  public record Flag(
+      @JsonUnwrapped HistoryBreak historyBreak,
+      @JsonIgnore long lastBrokenEpoch,
+      @Nullable Long lastFlaggedEpoch) {
+    boolean coversCut(long epoch) {
+      return epoch > historyBreak.lastClosedEpoch()
+          && (lastFlaggedEpoch == null || epoch <= lastFlaggedEpoch);
+    }
+  }
+
+  public static CutFlags create(Topology topology, Retention retention) {
+    List<Flag> flags = new ArrayList<>();
+    for (SourceHistory source : topology.sources()) {
+      for (HistoryBreak historyBreak : source.breaks()) {
+        long lastBrokenEpoch = findLastBrokenEpoch(topology, source, historyBreak);
+        flags.add(
+            new Flag(
+                historyBreak,
+                lastBrokenEpoch,
+                retention.getPolicy().acknowledgedEpochs().stream()
+                    .filter(epoch -> epoch > lastBrokenEpoch)
+                    .findFirst()
+                    .orElse(null)));
+      }
+    }
+    return new CutFlags(flags);
+  }
+
+  /** Returns the breaks because of which cut {@code epoch} may not be closed. */
+  public List<HistoryBreak> listBreaks(long epoch) {
+    return flags.stream().filter(flag -> flag.coversCut(epoch)).map(Flag::historyBreak).toList();
+  }
+
+  /** Returns the flags that extend to every new cut. */
+  public List<Flag> listUnacknowledged() {
+    return flags.stream().filter(flag -> flag.lastFlaggedEpoch() == null).toList();
+  }
+
+  /**
+   * Returns the last epoch before the reseed or promotion that follows {@code historyBreak}, or
+   * {@link Topology#MAX_EPOCH} without one. A copy's break lasts until its latest report.
+   */
+  private static long findLastBrokenEpoch(
+      Topology topology, SourceHistory source, HistoryBreak historyBreak) {
+    return historyBreak.isFromCopy()
+        ? historyBreak.getReportEpoch()
+        : topology
+            .getEpochsOf(
+                new SequenceId(source.getName(), source.timeline(), historyBreak.generation(), 0))
+            .getLast();
+  }
+}

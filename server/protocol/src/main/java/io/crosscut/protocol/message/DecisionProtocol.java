@@ -1,0 +1,158 @@
+package io.crosscut.protocol.message;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator's requests about holds, leases and promotion. Each request gets at most one reply, in
+ * any order. Every operation is idempotent.
+ */
+public sealed interface DecisionProtocol extends ProtocolMessage {
+  /** The least time for which a lease outlives its last {@link PutLease}. */
+  Duration LEASE_DURATION = Duration.ofSeconds(60);
+
+  /** The time for which a seal request outlives its last {@link RequestSeal}. */
+  Duration SEAL_DURATION = Duration.ofSeconds(3);
+
+  /** An operation with an id that the reply repeats. */
+  record DecisionRequest(long id, Operation operation) implements DecisionProtocol {}
+
+  /** The outcome of the request with the same id. */
+  record DecisionReply(long id, Outcome outcome) implements DecisionProtocol {}
+
+  /** Keeps cut {@code cutEpoch} restorable, and the expiry floor at or below {@code floorLimit}. */
+  record LeaseGrant(long id, long cutEpoch, long floorLimit, String purpose) {}
+
+  /**
+   * The start of {@code timeline}.
+   *
+   * @param finalWatermark the saved cuts of all earlier timelines
+   * @param ownerId identifies the only directory whose services may write to {@code timeline}
+   * @param location the host and path of that directory, for messages
+   * @param sealed whether the sources were sealed, so that the final cut has every acknowledged
+   *     write
+   */
+  record Promotion(
+      int timeline, Watermark finalWatermark, UUID ownerId, String location, boolean sealed) {}
+
+  /** What a request asks. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+  sealed interface Operation {}
+
+  /** Passes through the catalog log. Only the leader answers it, with a {@link CatalogView}. */
+  sealed interface LogOperation extends Operation {}
+
+  /** A linearizable read. */
+  record ReadCatalog() implements LogOperation {}
+
+  /** Exempts a restorable cut from expiry. */
+  record PlaceHold(long epoch) implements LogOperation {}
+
+  /**
+   * Removes a hold unless it was placed after {@link Retention#version} {@code version}, so that a
+   * delayed duplicate cannot remove a later hold.
+   *
+   * @param gracePeriodMs the duration of a lease, with the epoch as its id, that replaces the hold
+   *     of a cut beyond the retention; null to expire such a cut at once
+   */
+  record ReleaseHold(long epoch, long version, @Nullable Long gracePeriodMs)
+      implements LogOperation {}
+
+  /** Sets the effective retention. The leader's configuration must have the same value. */
+  record SetRetention(long periodMs) implements LogOperation {}
+
+  /** Removes the flags of earlier generations' breaks from the cuts after {@code epoch}. */
+  record AcknowledgeBreaks(long epoch) implements LogOperation {}
+
+  /**
+   * Creates or renews a lease.
+   *
+   * @param floorLimit null for the present floor
+   */
+  record PutLease(long id, long cutEpoch, @Nullable Long floorLimit, String purpose)
+      implements LogOperation {}
+
+  /** Removes a lease. */
+  record ReleaseLease(long id) implements LogOperation {}
+
+  /** Has no effect if the timeline already has a promotion. */
+  record CommitPromotion(Promotion promotion) implements LogOperation {}
+
+  /**
+   * Makes one node refuse the timelines below {@code timeline}. Answered by {@link Fenced}.
+   *
+   * @param sealIds if not null, requests that cover a sealed cut; the node refuses unless one is
+   *     its own, and has lasted until now or until it was fenced
+   */
+  record Fence(int timeline, @Nullable List<Long> sealIds) implements Operation {}
+
+  /** Answered by {@link Confirmed} if the node has recovered, as its reply to a fence requires. */
+  record CheckRecovered() implements Operation {}
+
+  /** Answered by {@link Confirmed} if the node holds the cut. */
+  record CheckCut(long epoch) implements Operation {}
+
+  /** Answered by {@link Confirmed} if the node has persisted the promotion to {@code timeline}. */
+  record CheckPromotion(int timeline) implements Operation {}
+
+  /**
+   * Starts or renews one node's request that the agents of {@code timeline} seal their sources.
+   * Answered by {@link SealAcknowledged}, or by {@link Fenced} if that timeline has ended.
+   */
+  record RequestSeal(int timeline, long requesterId) implements Operation {}
+
+  /**
+   * Answered by {@link Confirmed} if every agent still confirms the node's seal request, or {@code
+   * timeline} has ended.
+   */
+  record CheckSeal(int timeline) implements Operation {}
+
+  /** Withdraws a {@link RequestSeal}. Answered by {@link Confirmed}. */
+  record CancelSeal(long requesterId) implements Operation {}
+
+  /** What a reply says. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+  sealed interface Outcome {}
+
+  /** The committed state after a {@link LogOperation}. */
+  record CatalogView(Retention retention, List<LeaseGrant> leases, List<Promotion> promotions)
+      implements Outcome {
+    public Optional<LeaseGrant> findLease(long id) {
+      return leases.stream().filter(lease -> lease.id() == id).findFirst();
+    }
+
+    public Optional<Promotion> findPromotion(int timeline) {
+      return promotions.stream().filter(promotion -> promotion.timeline() == timeline).findFirst();
+    }
+  }
+
+  /**
+   * The node is fenced, and has persisted {@code watermark}.
+   *
+   * @param sealId the node's acknowledged seal request, if that is known to have lasted until the
+   *     fence
+   * @param verifiedSealIds the {@link Fence#sealIds} that the node has accepted
+   */
+  record Fenced(Watermark watermark, @Nullable Long sealId, List<Long> verifiedSealIds)
+      implements Outcome {}
+
+  /**
+   * Every agent has seen the node's seal request.
+   *
+   * @param sealId changes whenever the node's request is interrupted; never 0
+   */
+  record SealAcknowledged(long sealId) implements Outcome {}
+
+  /** The operation has succeeded. */
+  record Confirmed() implements Outcome {}
+
+  /** The operation is invalid. {@code reason} names the cause and the remedy. */
+  record Refused(String reason) implements Outcome {}
+
+  /** This node cannot perform the operation now. A repetition may succeed. */
+  record Unavailable(String reason) implements Outcome {}
+}

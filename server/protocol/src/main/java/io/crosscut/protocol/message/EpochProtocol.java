@@ -1,0 +1,67 @@
+package io.crosscut.protocol.message;
+
+import io.crosscut.connector.source.EpochKey;
+import java.util.List;
+
+/**
+ * Messages from and to coordinators. Agents connect to coordinators, and coordinators to standbys.
+ */
+public sealed interface EpochProtocol extends ProtocolMessage {
+  /**
+   * From an agent to every coordinator, once on each connection, when its source is ready.
+   *
+   * @param announcedEpoch the last epoch whose record the agent has accepted, or 0
+   * @param sourceEpoch the greatest epoch that the source shows
+   * @param promisedIncarnation the only incarnation whose coordinators may answer
+   * @param acceptedIncarnation the last incarnation from which the agent has accepted anything
+   */
+  record SubscribeEpochs(
+      long announcedEpoch, long sourceEpoch, long promisedIncarnation, long acceptedIncarnation)
+      implements EpochProtocol {}
+
+  /**
+   * Asks an agent to accept nothing more from lower incarnations. An incarnation is one unbroken
+   * history of the coordinators' log. The agent stores its promise and subscribes again.
+   */
+  record RequestPromise(long incarnation) implements EpochProtocol {}
+
+  /** From a coordinator, before any topology or record that is committed with or after it. */
+  record EpochKeyCommitted(EpochKey key) implements EpochProtocol {}
+
+  /**
+   * From an agent, before its subscription, and in each epoch while {@code key} is in use but not
+   * enforced.
+   *
+   * @param isInUse whether the agent's service attaches MACs of the durable {@code key}
+   */
+  record EpochKeyStored(EpochKey key, boolean isInUse) implements EpochProtocol {}
+
+  /** From an agent whose source shows {@code epoch} before it has been announced. */
+  record QueryEpoch(long epoch) implements EpochProtocol {}
+
+  /** From the leader: it had not proposed {@code epoch} when it received the query. */
+  record EpochNotOpened(long epoch) implements EpochProtocol {}
+
+  /**
+   * Committed records in order, from any coordinator to its subscribers. Records are consecutive,
+   * within and across messages, except that those which the coordinator no longer has are omitted.
+   */
+  record EpochsOpened(List<EpochRecord> records) implements EpochProtocol {}
+
+  /**
+   * From a standby to every connected coordinator, periodically.
+   *
+   * @param reading the standby's clock just before it sent this message
+   * @param highestEpoch the greatest epoch that the standby knows to have been opened
+   */
+  record StandbyBeacon(
+      ClockReading reading, long highestEpoch, int topologyTimeline, long topologyEpoch)
+      implements EpochProtocol {}
+
+  /**
+   * From a coordinator to every standby, periodically, so that status needs no primary node.
+   *
+   * @param state {@code leader}, {@code follower} or {@code recovering}
+   */
+  record CoordinatorReport(String state, long term, long openEpoch) implements EpochProtocol {}
+}

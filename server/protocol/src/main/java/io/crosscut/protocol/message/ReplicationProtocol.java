@@ -1,0 +1,70 @@
+package io.crosscut.protocol.message;
+
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.protocol.message.ShippingProtocol.Inventory;
+import java.util.List;
+
+/** Messages between the standbys of a replica group. */
+public sealed interface ReplicationProtocol extends ProtocolMessage {
+  /**
+   * A node's durable state, sent to its peers when it changes, and periodically.
+   *
+   * @param timeline the timeline from which the node accepts data
+   * @param topologyEpoch the version of its topology of that timeline; 0 if it has none
+   * @param claims the cuts above the watermark that the node holds
+   * @param recipientWatermark the highest watermark that the recipient is known to have persisted
+   * @param closedEpoch by the sender's manifests, no further break of its sources can flag this cut
+   * @param forwardingDelayNanos an estimate of how long a forwarded frame takes to the recipient
+   * @param otherForwardingDelayNanos the same for the sender's other peer
+   * @param catchingUp the node is repairing cuts that were saved without it
+   */
+  record PeerState(
+      int timeline,
+      long topologyEpoch,
+      Watermark watermark,
+      List<HeldRange> claims,
+      long recipientWatermark,
+      List<SequenceEnd> sequences,
+      Retention retention,
+      long closedEpoch,
+      long forwardingDelayNanos,
+      long otherForwardingDelayNanos,
+      boolean catchingUp,
+      FloorProposal floor)
+      implements ReplicationProtocol {}
+
+  /**
+   * Lets a full catalog node expire cuts although the leader has space.
+   *
+   * @param candidateEpoch the floor that the sender last offered as the catalog's leader, or 0
+   * @param requestedEpoch a peer's candidate that would free space on the full sender, or 0
+   */
+  record FloorProposal(long candidateEpoch, long requestedEpoch) {}
+
+  /** The restorable cuts that the sender lacks. To each catalog node, from a node of any group. */
+  record MissingCuts(int group, LostCuts cuts) implements ReplicationProtocol {}
+
+  /** Consecutive held cuts of the same generations, with a hash of all chains at the last one. */
+  record HeldRange(long first, long last, long hash) {}
+
+  /** The newest delta or part of which a node has seen a manifest. */
+  record SequenceEnd(SequenceId sequence, long newestEpoch) {}
+
+  /**
+   * Asks for the oldest frames of deltas up to {@code throughEpoch} that {@code inventory} lacks.
+   */
+  record RepairRequest(SequenceId sequence, Inventory inventory, long throughEpoch, int stripe)
+      implements ReplicationProtocol {
+    /** Concurrent requests divide the epochs among themselves by their remainder. */
+    public static final int STRIPE_COUNT = 4;
+
+    public boolean coversEpoch(long epoch) {
+      return epoch % STRIPE_COUNT == stripe;
+    }
+  }
+
+  /** A bounded number of the requested frames. */
+  record RepairReply(SequenceId sequence, int stripe, List<Frame> frames)
+      implements ReplicationProtocol {}
+}

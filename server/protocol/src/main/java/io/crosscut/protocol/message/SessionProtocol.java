@@ -1,0 +1,42 @@
+package io.crosscut.protocol.message;
+
+import io.crosscut.platform.Address;
+import io.crosscut.platform.Role;
+import io.crosscut.protocol.config.ClusterConfig;
+import java.util.UUID;
+
+/** Identification and liveness, common to all connections. */
+public sealed interface SessionProtocol extends ProtocolMessage {
+  int VERSION = 2;
+
+  /** The first message on a connection, from the side that opened it. */
+  record Hello(int protocolVersion, UUID clusterId, int timeline, Role role, String name)
+      implements SessionProtocol {
+    public static Hello create(ClusterConfig config, Role role, String name) {
+      return new Hello(VERSION, config.clusterId(), config.getTimeline(), role, name);
+    }
+
+    /** Identifies a command as the operator whose certificate it uses. */
+    public static Hello createOperator(ClusterConfig config) {
+      return create(config, Role.OPERATOR, config.getOperatorName());
+    }
+  }
+
+  /**
+   * Precedes a {@link Hello}: the address at which the sender listens, or at which the receiver
+   * must listen if it is reached through a {@code link_address}.
+   */
+  record InstanceAddress(String name, Address address, int timeline) implements SessionProtocol {}
+
+  /** Rejects a {@link Hello}. Later messages on the connection are ignored. */
+  record Refusal(String reason) implements SessionProtocol {}
+
+  /** Sent periodically by the accepting side, so that silence means failure and not congestion. */
+  record Heartbeat() implements SessionProtocol {}
+
+  /** Measures the round trip. The accepting side returns it unchanged. */
+  record Ping(long sentAtNanos) implements SessionProtocol {}
+
+  /** Sent by a dialer only to open the connection's TCP windows. The acceptor discards it. */
+  record Padding(byte[] bytes) implements SessionProtocol {}
+}

@@ -1,0 +1,137 @@
+package io.crosscut.protocol.message;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.connector.source.Marker;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages that elect the one agent process that may add to a source's backup (rule 18). Standbys
+ * and coordinators are the witnesses: each votes for one process at a time, and remembers how far
+ * each process's log reached. See journal/one-writer.md.
+ */
+public sealed interface WriterProtocol extends ProtocolMessage {
+  /** A process's right to be the writer, from lowest to highest. */
+  enum Priority {
+    /** It is outdated, and has run beside a writer. It gets no vote until it is restarted. */
+    REFUSED,
+    /** It lacks a marker or a record that a witness has seen. */
+    OUTDATED,
+    /** It lacks nothing, but is not at the last writer's location, or has run beside a writer. */
+    RELOCATED,
+    CURRENT,
+    /** It lacks nothing, and two standbys have voted for it. */
+    WRITER
+  }
+
+  /** Precedes the frames on each of an agent's connections to a standby. */
+  record IdentifyProcess(long processId) implements WriterProtocol {}
+
+  /**
+   * One active process of an agent.
+   *
+   * @param processId random, but equal in the clones of a virtual machine's memory
+   * @param location the host and the directories, for the operator
+   * @param sequence the newest generation that the process knows of
+   * @param tail see {@link io.crosscut.connector.source.Source#readTail}; null if that has failed
+   * @param savedEpoch a cut that was saved before {@code tail} was read
+   * @param startMarker the journal's last marker when the process became active; a writer omits it
+   * @param trimmedEpoch the epoch before the journal's first marker
+   * @param hasOwnWrites its log has grown since it was found to lack a writer's tail
+   * @param ranBesideWriter a writer has seen this process running
+   */
+  record Candidate(
+      long processId,
+      String location,
+      SequenceId sequence,
+      Priority priority,
+      boolean elected,
+      @Nullable Marker tail,
+      long savedEpoch,
+      @Nullable Marker startMarker,
+      long trimmedEpoch,
+      boolean hasOwnWrites,
+      boolean ranBesideWriter) {
+    /** The greatest candidate gets a free vote. */
+    public static final Comparator<Candidate> ORDER =
+        Comparator.comparing(Candidate::priority)
+            .thenComparing(Candidate::elected)
+            .thenComparingLong(Candidate::processId);
+  }
+
+  /**
+   * What a witness stores of a writer's last claim. {@link Candidate} describes the components.
+   *
+   * @param formerWriter the last writer of the same generation at another location
+   */
+  record LastWriter(
+      String location,
+      SequenceId sequence,
+      Marker tail,
+      long savedEpoch,
+      @Nullable LastWriter formerWriter) {
+    /**
+     * Returns the writer that follows {@code previous}, with the non-null {@code tail} of {@code
+     * candidate}.
+     */
+    public static LastWriter fromCandidate(Candidate candidate, @Nullable LastWriter previous) {
+      LastWriter former = null;
+      if (previous != null && previous.sequence.equals(candidate.sequence())) {
+        former =
+            previous.location.equals(candidate.location())
+                ? previous.formerWriter
+                : new LastWriter(
+                    previous.location, previous.sequence, previous.tail, previous.savedEpoch, null);
+      }
+      return new LastWriter(
+          candidate.location(),
+          candidate.sequence(),
+          requireNonNull(candidate.tail()),
+          candidate.savedEpoch(),
+          former);
+    }
+
+    public boolean hasSameLog(LastWriter other) {
+      return location.equals(other.location)
+          && sequence.equals(other.sequence)
+          && Arrays.equals(tail.positions(), other.tail.positions());
+    }
+  }
+
+  /**
+   * From an active agent process to every witness, periodically.
+   *
+   * @param round raising it returns the vote, after the process has stopped counting it
+   * @param replacesPredecessor the process has been the writer, and its log contains the tail of
+   *     this witness's {@link WriterVote#predecessor}
+   * @param seenRivalIds from a writer, the ids of the running rivals that it has seen
+   */
+  record WriterClaim(
+      Candidate candidate, long round, boolean replacesPredecessor, List<Long> seenRivalIds)
+      implements WriterProtocol {}
+
+  /** The last claim on another connection of the same agent. */
+  record Rival(long id, Candidate candidate, boolean running) {}
+
+  /**
+   * From a witness, whenever its answer to a claim changes.
+   *
+   * @param grantId identifies the grant of the vote to {@code round}; 0 if there is none
+   * @param newestMarker what the witness had of the source at the grant, or else has now
+   * @param predecessor the last claim of a writer, at the same time
+   * @param seenByWriter the claim that has the vote lists this connection
+   */
+  record WriterVote(
+      long round,
+      long grantId,
+      NewestMarker newestMarker,
+      @Nullable LastWriter predecessor,
+      List<Rival> rivals,
+      boolean seenByWriter)
+      implements WriterProtocol {}
+}

@@ -1,0 +1,171 @@
+package io.crosscut.protocol.session;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.platform.Address;
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.Connection;
+import io.crosscut.platform.ConnectionHandler;
+import io.crosscut.platform.Message;
+import io.crosscut.platform.PeerIdentity;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.message.SessionProtocol.Heartbeat;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.SessionProtocol.Padding;
+import io.crosscut.protocol.message.SessionProtocol.Ping;
+import io.crosscut.protocol.message.SessionProtocol.Refusal;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Accepts connections from {@link Dialer}s, and refuses a peer of another cluster, or whose {@link
+ * Hello} differs from its certificate.
+ */
+public final class Acceptor {
+  /** Handles one accepted connection on the event loop. */
+  public interface Session {
+    void onMessage(Message message);
+
+    default void onClose() {}
+  }
+
+  /** Decides what an identified peer may do. */
+  @FunctionalInterface
+  public interface SessionFactory {
+    /**
+     * Returns the handler for {@code peer}, or empty if its role and name are not admitted.
+     *
+     * @throws RefusalException to refuse {@code peer} for another reason, such as its timeline
+     */
+    Optional<Session> openSession(Hello peer, Connection connection) throws RefusalException;
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Acceptor.class);
+  private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
+  private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+  private static final class ConnectionState {
+    boolean identified;
+    @Nullable Session session;
+    long lastReceivedAtNanos;
+  }
+
+  private final Clock clock;
+  private final Hello self;
+  private final SessionFactory factory;
+  private final Map<Connection, ConnectionState> states = new LinkedHashMap<>();
+
+  private Acceptor(Clock clock, Hello self, SessionFactory factory) {
+    this.clock = clock;
+    this.self = self;
+    this.factory = factory;
+  }
+
+  /** Accepts connections at {@code address} for the node that {@code self} identifies. */
+  public static void listen(
+      Platform platform, Address address, Hello self, SessionFactory factory) {
+    Acceptor acceptor = new Acceptor(platform.clock(), self, factory);
+    platform.network().listen(address, acceptor.new Handler());
+    platform.loop().scheduleRepeatedly(HEARTBEAT_INTERVAL_NANOS, acceptor::checkLiveness);
+  }
+
+  private void checkLiveness() {
+    long nowNanos = clock.getMonotonicNanos();
+    states.forEach(
+        (connection, state) -> {
+          if (nowNanos - state.lastReceivedAtNanos > SILENCE_TIMEOUT_NANOS) {
+            connection.close();
+          } else if (state.session != null) {
+            connection.send(new Heartbeat());
+          }
+        });
+  }
+
+  /** Refuses {@code peer} unless it is on {@code timeline}. Session factories call this. */
+  public static void requireTimeline(Hello peer, int timeline) throws RefusalException {
+    if (peer.timeline() != timeline) {
+      throw new RefusalException("it is on timeline " + timeline + ", not " + peer.timeline());
+    }
+  }
+
+  private Session admitPeer(Hello peer, Connection connection) throws RefusalException {
+    if (peer.protocolVersion() != self.protocolVersion()) {
+      throw new RefusalException(
+          "it uses protocol version " + self.protocolVersion() + ", not " + peer.protocolVersion());
+    }
+    if (!self.clusterId().equals(peer.clusterId())) {
+      throw new RefusalException(
+          "it belongs to cluster_id " + self.clusterId() + ", not " + peer.clusterId());
+    }
+    PeerIdentity claimed = new PeerIdentity(peer.clusterId(), peer.role(), peer.name());
+    PeerIdentity certified = connection.getPeerIdentity().orElse(claimed);
+    if (!certified.equals(claimed)) {
+      throw new RefusalException(
+          "the client certificate identifies " + certified + ", not " + claimed);
+    }
+    return factory
+        .openSession(peer, connection)
+        .orElseThrow(
+            () ->
+                new RefusalException(
+                    "its configuration does not admit " + peer.role() + " '" + peer.name() + "'"));
+  }
+
+  private final class Handler implements ConnectionHandler {
+    private long nextWarningAtNanos = clock.getMonotonicNanos();
+
+    @Override
+    public void onOpen(Connection connection) {
+      ConnectionState state = new ConnectionState();
+      state.lastReceivedAtNanos = clock.getMonotonicNanos();
+      states.put(connection, state);
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+      ConnectionState state = requireNonNull(states.get(connection));
+      if (state.session != null) {
+        state.lastReceivedAtNanos = clock.getMonotonicNanos();
+        if (message instanceof Ping) {
+          connection.send(message);
+        } else if (!(message instanceof Padding)) {
+          state.session.onMessage(message);
+        }
+      } else if (!state.identified && message instanceof Hello peer) {
+        state.identified = true;
+        try {
+          state.session = admitPeer(peer, connection);
+        } catch (RefusalException e) {
+          connection.send(new Refusal(requireNonNull(e.getMessage())));
+        }
+      } else if (!state.identified) {
+        connection.close();
+      }
+    }
+
+    /** Logs at a bounded rate, because anyone who reaches the port can cause this. */
+    @Override
+    public void onAuthenticationFailure(Connection connection, String reason) {
+      long nowNanos = clock.getMonotonicNanos();
+      if (nowNanos - nextWarningAtNanos >= 0) {
+        nextWarningAtNanos = nowNanos + WARNING_INTERVAL_NANOS;
+        LOGGER.warn("refused a connection, because {}", reason);
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      ConnectionState state = states.remove(connection);
+      if (state != null && state.session != null) {
+        state.session.onClose();
+      }
+    }
+  }
+}

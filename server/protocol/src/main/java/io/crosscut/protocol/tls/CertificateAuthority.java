@@ -1,0 +1,282 @@
+package io.crosscut.protocol.tls;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.crosscut.platform.Names;
+import io.crosscut.platform.PeerIdentity;
+import io.crosscut.platform.PrivateFiles;
+import io.crosscut.platform.Role;
+import io.crosscut.platform.UsageException;
+import io.crosscut.protocol.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Issues, rotates and revokes a cluster's certificates. Its whole state is authority.pem, from
+ * which trust.pem is derived. Each operation returns the files that must be copied to hosts.
+ */
+public final class CertificateAuthority {
+  public static final int DEFAULT_VALIDITY_DAYS = 365;
+
+  /** Work that runs while no other process uses the authority. */
+  @FunctionalInterface
+  public interface Operation<T> {
+    T apply(CertificateAuthority authority) throws IOException, GeneralSecurityException;
+  }
+
+  private static final String REMEDY =
+      "run this command on the host that has the cluster's authority.pem";
+
+  private final ClusterConfig config;
+  private final TlsDirectory directory;
+
+  /** Oldest first. The last one signs new certificates. */
+  private final List<Issuer> issuers = new ArrayList<>();
+
+  /** The unrevoked certificates of each identity. The last one supersedes the others. */
+  private final Map<PeerIdentity, List<X509Certificate>> issued = new LinkedHashMap<>();
+
+  private CertificateAuthority(ClusterConfig config) {
+    this.config = config;
+    directory = new TlsDirectory(config.getTlsDirectory());
+  }
+
+  /** Issues a key to each node and to the operator of {@code config} that has none. */
+  public static List<Path> issueMissing(ClusterConfig config) throws IOException {
+    return runLocked(
+        config,
+        authority -> authority.issueKeys(List.of(), Duration.ofDays(DEFAULT_VALIDITY_DAYS)));
+  }
+
+  /** Synchronized, because a file lock excludes only other processes. */
+  public static synchronized <T> T runLocked(ClusterConfig config, Operation<T> operation)
+      throws IOException {
+    CertificateAuthority authority = new CertificateAuthority(config);
+    PrivateFiles.createDirectories(config.getTlsDirectory());
+    try (FileChannel lockFile =
+            FileChannel.open(config.getTlsDirectory().resolve(".lock"), WRITE, CREATE);
+        var _ = lockFile.lock()) {
+      authority.readState();
+      return operation.apply(authority);
+    } catch (GeneralSecurityException e) {
+      throw new UsageException(
+          "cannot use "
+              + authority.directory.getAuthorityFile()
+              + ": "
+              + e.getMessage()
+              + "; "
+              + REMEDY,
+          e);
+    }
+  }
+
+  /**
+   * Acts like {@link #issueMissing}, for {@code operatorNames} too. Creates the first authority.
+   */
+  public List<Path> issueKeys(List<String> operatorNames, Duration validity)
+      throws IOException, GeneralSecurityException {
+    List<PeerIdentity> missing = listMissingIdentities(operatorNames);
+    List<Path> files = new ArrayList<>();
+    if (issuers.isEmpty()) {
+      files.addAll(addAuthority());
+    }
+    files.addAll(writeNewKeys(missing, validity));
+    return files;
+  }
+
+  /** Replaces the keys of {@code names}, or all keys if it is empty. The old keys stay valid. */
+  public List<Path> rotateKeys(List<String> names, Duration validity)
+      throws IOException, GeneralSecurityException {
+    requireAuthority();
+    return writeNewKeys(
+        names.isEmpty() ? List.copyOf(issued.keySet()) : findIdentities(names), validity);
+  }
+
+  /** Adds a trusted authority, which signs all later certificates. */
+  public List<Path> addAuthority() throws IOException, GeneralSecurityException {
+    issuers.add(Issuer.create(config.clusterId()));
+    return writeState();
+  }
+
+  /** Revokes the superseded certificates, and removes each older authority that then has none. */
+  public List<Path> retireSuperseded() throws IOException, GeneralSecurityException {
+    requireAuthority();
+    List<X509Certificate> revoked = new ArrayList<>();
+    for (List<X509Certificate> certificates : issued.values()) {
+      while (certificates.size() > 1) {
+        revoked.add(certificates.removeFirst());
+      }
+    }
+    issuers
+        .subList(0, issuers.size() - 1)
+        .removeIf(issuer -> streamIssuedCertificates().noneMatch(issuer::hasIssued));
+    return writeRevocations(revoked);
+  }
+
+  /** Revokes every certificate of {@code names}, and deletes their key files. */
+  public List<Path> revokeKeys(List<String> names) throws IOException, GeneralSecurityException {
+    requireAuthority();
+    List<X509Certificate> revoked = new ArrayList<>();
+    for (PeerIdentity identity : findIdentities(names)) {
+      revoked.addAll(issued.remove(identity));
+      Files.deleteIfExists(directory.getKeyFile(identity));
+    }
+    return writeRevocations(revoked);
+  }
+
+  /** Lists the authorities, the unrevoked certificates, and the identities that lack one. */
+  public List<CertificateStatus> listCertificates() {
+    List<CertificateStatus> statuses = new ArrayList<>();
+    addStatuses(
+        statuses, "authority", "authority", issuers.stream().map(Issuer::certificate).toList());
+    issued.forEach(
+        (identity, certificates) ->
+            addStatuses(statuses, identity.role().toString(), identity.name(), certificates));
+    for (PeerIdentity identity : listMissingIdentities(List.of())) {
+      statuses.add(
+          new CertificateStatus(
+              identity.role().toString(),
+              identity.name(),
+              CertificateStatus.State.MISSING,
+              null,
+              null));
+    }
+    return statuses;
+  }
+
+  private static void addStatuses(
+      List<CertificateStatus> statuses,
+      String role,
+      String name,
+      List<X509Certificate> certificates) {
+    for (X509Certificate certificate : certificates) {
+      statuses.add(
+          CertificateStatus.create(
+              role, name, certificate, !certificate.equals(certificates.getLast())));
+    }
+  }
+
+  private List<PeerIdentity> listMissingIdentities(List<String> operatorNames) {
+    return Stream.concat(
+            config.listNodes().stream()
+                .filter(node -> node.getRole() != Role.STANDIN)
+                .map(node -> new PeerIdentity(config.clusterId(), node.getRole(), node.name())),
+            Stream.concat(Stream.of(config.getOperatorName()), operatorNames.stream())
+                .map(
+                    name ->
+                        new PeerIdentity(
+                            config.clusterId(), Role.OPERATOR, Names.requireValid(name))))
+        .distinct()
+        .filter(identity -> !issued.containsKey(identity))
+        .toList();
+  }
+
+  private List<PeerIdentity> findIdentities(List<String> names) {
+    List<String> knownNames = issued.keySet().stream().map(PeerIdentity::name).toList();
+    for (String name : names) {
+      if (!knownNames.contains(name)) {
+        throw new UsageException(
+            "no certificate has the name '" + name + "'; use one of " + knownNames);
+      }
+    }
+    return issued.keySet().stream().filter(identity -> names.contains(identity.name())).toList();
+  }
+
+  private Stream<X509Certificate> streamIssuedCertificates() {
+    return issued.values().stream().flatMap(List::stream);
+  }
+
+  private void requireAuthority() {
+    if (issuers.isEmpty()) {
+      throw new UsageException(
+          directory.path()
+              + " holds no certificates; check tls.directory, or run 'crosscut certificates"
+              + " issue'");
+    }
+  }
+
+  /** Records the certificates before it writes their keys, so that every key can be revoked. */
+  private List<Path> writeNewKeys(Collection<PeerIdentity> identities, Duration validity)
+      throws IOException, GeneralSecurityException {
+    Map<Path, PemFile> keyFiles = new LinkedHashMap<>();
+    for (PeerIdentity identity : identities) {
+      PemFile keyFile = issuers.getLast().issueKey(identity, validity);
+      recordCertificate(keyFile.certificates().getFirst());
+      keyFiles.put(directory.getKeyFile(identity), keyFile);
+    }
+    writeState();
+    for (Map.Entry<Path, PemFile> keyFile : keyFiles.entrySet()) {
+      keyFile.getValue().write(keyFile.getKey());
+    }
+    return List.copyOf(keyFiles.keySet());
+  }
+
+  private void recordCertificate(X509Certificate certificate) throws GeneralSecurityException {
+    issued
+        .computeIfAbsent(IdentityUri.readIdentity(certificate), _ -> new ArrayList<>())
+        .add(certificate);
+  }
+
+  private List<Path> writeRevocations(List<X509Certificate> revoked)
+      throws IOException, GeneralSecurityException {
+    for (int index = 0; index < issuers.size(); index++) {
+      issuers.set(index, issuers.get(index).revokeCertificates(revoked));
+    }
+    return writeState();
+  }
+
+  /** The file's first certificates are the authorities', in the order of their keys. */
+  private void readState() throws GeneralSecurityException {
+    if (!Files.exists(directory.getAuthorityFile()) && !Files.exists(directory.getTrustFile())) {
+      return;
+    }
+    PemFile state = PemFile.read(directory.getAuthorityFile(), REMEDY);
+    int issuerCount = state.keys().size();
+    List<X509Certificate> certificates = state.certificates();
+    if (issuerCount == 0
+        || state.revocationLists().size() != issuerCount
+        || certificates.size() < issuerCount) {
+      throw new GeneralSecurityException("it is incomplete");
+    }
+    for (int index = 0; index < issuerCount; index++) {
+      issuers.add(
+          new Issuer(
+              state.keys().get(index),
+              certificates.get(index),
+              state.revocationLists().get(index)));
+    }
+    if (!issuers.getLast().belongsToCluster(config.clusterId())) {
+      throw new GeneralSecurityException("it does not belong to cluster_id " + config.clusterId());
+    }
+    for (X509Certificate certificate : certificates.subList(issuerCount, certificates.size())) {
+      recordCertificate(certificate);
+    }
+  }
+
+  private List<Path> writeState() throws IOException, GeneralSecurityException {
+    PemFile trust =
+        new PemFile(
+            List.of(),
+            issuers.stream().map(Issuer::certificate).toList(),
+            issuers.stream().map(Issuer::revocationList).toList());
+    new PemFile(
+            issuers.stream().map(Issuer::key).toList(),
+            Stream.concat(trust.certificates().stream(), streamIssuedCertificates()).toList(),
+            trust.revocationLists())
+        .write(directory.getAuthorityFile());
+    trust.write(directory.getTrustFile());
+    return List.of(directory.getTrustFile());
+  }
+}

@@ -1,0 +1,32 @@
+package io.crosscut.protocol.topology;
+
+/**
+ * One unbroken history of a source: a base, then a delta for each epoch from {@code firstEpoch}.
+ *
+ * @param snapshotId identifies the snapshot that is the base; 0 for {@link Cause#ADDED}
+ */
+public record Generation(long firstEpoch, Cause cause, long snapshotId) {
+  /** Why a generation started. */
+  public enum Cause {
+    /** The source joined the backup. The base is empty, and is not stored. */
+    ADDED,
+    /** The source held data before its first marker. */
+    EXISTING_DATA,
+    /** The source discarded log that two standbys did not have. */
+    BACKLOG_DROPPED,
+    /** The agent ended before two standbys had the preceding generation's base. */
+    SEEDING_INTERRUPTED,
+    /**
+     * A group was full of data that completed no cut. All earlier cuts that are unsaved are
+     * abandoned.
+     */
+    STANDBYS_FULL,
+    /** The source has replaced a damaged object, or the standbys have no intact base. */
+    DAMAGED_DATA,
+    OPERATOR_REQUEST
+  }
+
+  public boolean startsEmpty() {
+    return cause == Cause.ADDED;
+  }
+}

@@ -1,0 +1,245 @@
+package io.crosscut.protocol.topology;
+
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.platform.UsageException;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.topology.TopologyChange.FinishMove;
+import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
+import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
+import io.crosscut.protocol.topology.TopologyChange.RequestReseed;
+import io.crosscut.protocol.topology.TopologyChange.SourceChange;
+import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
+import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
+import io.crosscut.protocol.topology.TopologyChange.WithdrawBreak;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One source on one timeline.
+ *
+ * @param streamFirstEpochs for each stream of {@code definition}, the first cut that contains it
+ */
+public record SourceHistory(
+    int timeline,
+    SourceTopology definition,
+    String agent,
+    List<Long> streamFirstEpochs,
+    List<Generation> generations,
+    List<HistoryBreak> breaks,
+    State state,
+    Placement placement) {
+  /** What the agent may do. */
+  public enum State {
+    ACTIVE,
+    /** The newest generation has a break, and only an operator can allow another. */
+    DIVERGED,
+    RESEED_REQUESTED
+  }
+
+  static SourceHistory create(SourceDefinition definition, int timeline, long firstEpoch) {
+    return new SourceHistory(
+        timeline,
+        definition.source(),
+        definition.agent(),
+        Collections.nCopies(definition.source().streams().size(), firstEpoch),
+        List.of(new Generation(firstEpoch, Generation.Cause.ADDED, 0)),
+        List.of(),
+        State.ACTIVE,
+        Placement.create(firstEpoch, definition.group()));
+  }
+
+  public String getName() {
+    return definition.name();
+  }
+
+  public long getFirstEpoch() {
+    return generations.getFirst().firstEpoch();
+  }
+
+  /** Returns the streams that cut {@code cutEpoch} contains. */
+  public SourceTopology getDefinitionAt(long cutEpoch) {
+    return getFirstStreams(
+        (int) streamFirstEpochs.stream().filter(epoch -> epoch <= cutEpoch).count());
+  }
+
+  public SourceTopology getFirstStreams(int streamCount) {
+    return new SourceTopology(
+        getName(), definition.service(), definition.streams().subList(0, streamCount));
+  }
+
+  /** Returns the generation of cut {@code cutEpoch}, which must contain this source. */
+  public Generation getGenerationAt(long cutEpoch) {
+    return generations.reversed().stream()
+        .filter(generation -> generation.firstEpoch() <= cutEpoch)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the epochs from the start of {@code generation} until the next one starts. */
+  public IntervalSet getEpochsOf(Generation generation) {
+    int nextIndex = generations.indexOf(generation) + 1;
+    return IntervalSet.ofRange(
+        generation.firstEpoch(),
+        nextIndex == generations.size()
+            ? Topology.MAX_EPOCH
+            : generations.get(nextIndex).firstEpoch() - 1);
+  }
+
+  /** Returns the sequence of the deltas of {@code generation}. */
+  public SequenceId getSequence(Generation generation) {
+    return new SequenceId(getName(), timeline, generation.firstEpoch(), 0);
+  }
+
+  public SequenceId getCurrentSequence() {
+    return getSequence(generations.getLast());
+  }
+
+  /** Returns the sequence of the deltas that lead to cut {@code cutEpoch}. */
+  public SequenceId getSequenceAt(long cutEpoch) {
+    return getSequence(getGenerationAt(cutEpoch));
+  }
+
+  public boolean isCurrentGenerationBroken() {
+    return findCurrentBreak().isPresent();
+  }
+
+  /** Returns the break that has ended the newest generation. */
+  public Optional<HistoryBreak> findCurrentBreak() {
+    return breaks.stream()
+        .filter(loss -> loss.generation() == generations.getLast().firstEpoch())
+        .findFirst();
+  }
+
+  public Optional<HistoryBreak> findCopyBreak(String detail) {
+    return breaks.stream()
+        .filter(loss -> loss.isFromCopy() && loss.detail().equals(detail))
+        .findFirst();
+  }
+
+  public boolean hasIdentity(int sourceTimeline, String name) {
+    return timeline == sourceTimeline && getName().equals(name);
+  }
+
+  SourceHistory extendDefinition(SourceDefinition extended, long firstEpoch) {
+    List<String> streams = extended.source().streams();
+    if (!extended.source().service().equals(definition.service())
+        || Collections.indexOfSubList(streams, definition.streams()) != 0) {
+      throw new UsageException(
+          "[[standin]] '"
+              + getName()
+              + "' can only gain streams; keep service '"
+              + definition.service()
+              + "', and start its streams with "
+              + definition.streams());
+    }
+    return new SourceHistory(
+        timeline,
+        extended.source(),
+        extended.agent(),
+        concatenateLists(
+            streamFirstEpochs,
+            Collections.nCopies(streams.size() - streamFirstEpochs.size(), firstEpoch)),
+        generations,
+        breaks,
+        state,
+        placement.startMove(extended.group()));
+  }
+
+  SourceHistory applyChange(SourceChange change, long epoch) {
+    if (change.generation() != generations.getLast().firstEpoch()) {
+      return this;
+    }
+    return switch (change) {
+      case StartGeneration start ->
+          state == State.DIVERGED || epoch <= Math.max(start.highestEpoch(), start.generation())
+              ? this
+              : addEvents(
+                  List.of(new Generation(epoch, start.cause(), start.snapshotId())),
+                  List.of(),
+                  State.ACTIVE);
+      case FinishMove move ->
+          new SourceHistory(
+              timeline,
+              definition,
+              agent,
+              streamFirstEpochs,
+              generations,
+              breaks,
+              state,
+              placement.finishMove(move, epoch));
+      case ReportBreak report ->
+          isCurrentGenerationBroken()
+              ? this
+              : addEvents(
+                  List.of(),
+                  List.of(
+                      new HistoryBreak(
+                          getName(),
+                          report.generation(),
+                          report.lastClosedEpoch(),
+                          report.detail())),
+                  State.DIVERGED);
+      case WithdrawBreak withdrawal ->
+          findCurrentBreak()
+              .filter(loss -> state == State.DIVERGED && loss.detail().equals(withdrawal.detail()))
+              .map(loss -> replaceBreak(loss, List.of(), State.ACTIVE))
+              .orElse(this);
+      case ReportCopy report -> addCopyBreak(report, epoch);
+      case RequestReseed request ->
+          isCurrentGenerationBroken() && !request.acceptsBreak()
+              ? this
+              : addEvents(List.of(), List.of(), State.RESEED_REQUESTED);
+    };
+  }
+
+  /** A renewed break keeps its {@code lastClosedEpoch}, which precedes the copy's first write. */
+  private SourceHistory addCopyBreak(ReportCopy report, long epoch) {
+    Optional<HistoryBreak> earlier = findCopyBreak(report.detail());
+    if (earlier.map(HistoryBreak::getReportEpoch).orElse(0L) != report.replacedEpoch()) {
+      return this;
+    }
+    return replaceBreak(
+        earlier.orElse(null),
+        List.of(
+            new HistoryBreak(
+                getName(),
+                -epoch,
+                earlier.map(HistoryBreak::lastClosedEpoch).orElse(report.lastClosedEpoch()),
+                report.detail())),
+        state);
+  }
+
+  private SourceHistory replaceBreak(
+      @Nullable HistoryBreak removed, List<HistoryBreak> added, State newState) {
+    return new SourceHistory(
+        timeline,
+        definition,
+        agent,
+        streamFirstEpochs,
+        generations,
+        concatenateLists(breaks.stream().filter(loss -> !loss.equals(removed)).toList(), added),
+        newState,
+        placement);
+  }
+
+  private SourceHistory addEvents(
+      List<Generation> newGenerations, List<HistoryBreak> newBreaks, State newState) {
+    return new SourceHistory(
+        timeline,
+        definition,
+        agent,
+        streamFirstEpochs,
+        concatenateLists(generations, newGenerations),
+        concatenateLists(breaks, newBreaks),
+        newState,
+        placement);
+  }
+
+  private static <T> List<T> concatenateLists(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

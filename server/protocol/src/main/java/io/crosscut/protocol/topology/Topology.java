@@ -1,0 +1,190 @@
+package io.crosscut.protocol.topology;
+
+import io.crosscut.platform.UsageException;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.topology.TopologyChange.DefineSources;
+import io.crosscut.protocol.topology.TopologyChange.SourceChange;
+import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Which sources, streams and generations every cut covers. Changes only add to it, so a newer
+ * topology also describes all earlier cuts.
+ *
+ * @param epoch the epoch from which the last change applies; with {@code timeline}, the version
+ * @param sources the sources of all timelines, oldest first
+ */
+public record Topology(int timeline, long epoch, List<SourceHistory> sources) {
+  /** The end of a range of epochs that is still open. */
+  public static final long MAX_EPOCH = Long.MAX_VALUE - 1;
+
+  public static final Topology NONE = new Topology(0, 0, List.of());
+
+  /** Returns the topology with which a new backup of {@code config} starts. */
+  public static Topology fromConfig(ClusterConfig config) {
+    return NONE.applyChange(DefineSources.fromConfig(config), config.getTimeline(), 0);
+  }
+
+  /**
+   * Returns the topology after {@code change}, which is committed with the record of {@code
+   * changeEpoch}. Returns this instance if the change is a repetition or does not apply.
+   *
+   * @throws UsageException if the change is invalid
+   */
+  public Topology applyChange(TopologyChange change, int changeTimeline, long changeEpoch) {
+    List<SourceHistory> changed =
+        switch (change) {
+          case DefineSources definition ->
+              defineSources(definition, changeTimeline, sources.isEmpty() ? 1 : changeEpoch);
+          case SourceChange sourceChange ->
+              sources.stream()
+                  .map(
+                      source ->
+                          source.hasIdentity(changeTimeline, sourceChange.source())
+                              ? source.applyChange(sourceChange, changeEpoch)
+                              : source)
+                  .toList();
+        };
+    return changed.equals(sources) ? this : new Topology(changeTimeline, changeEpoch, changed);
+  }
+
+  public TopologyVersion getVersion() {
+    return new TopologyVersion(timeline, epoch);
+  }
+
+  public boolean isNewerThan(Topology other) {
+    return getVersion().isNewerThan(other.getVersion());
+  }
+
+  public Topology getNewest(Topology other) {
+    return other.isNewerThan(this) ? other : this;
+  }
+
+  public Optional<SourceHistory> findSource(int sourceTimeline, String name) {
+    return sources.stream().filter(source -> source.hasIdentity(sourceTimeline, name)).findFirst();
+  }
+
+  public Optional<SourceHistory> findSourceOfAgent(int sourceTimeline, String agent) {
+    return sources.stream()
+        .filter(source -> source.timeline() == sourceTimeline && source.agent().equals(agent))
+        .findFirst();
+  }
+
+  /** Returns the sources of the newest timeline. */
+  public List<SourceHistory> listCurrentSources() {
+    return listSourcesAt(Long.MAX_VALUE);
+  }
+
+  /** Returns the sources of cut {@code cutEpoch}. */
+  public List<SourceHistory> listSourcesAt(long cutEpoch) {
+    List<SourceHistory> added =
+        sources.stream().filter(source -> source.getFirstEpoch() <= cutEpoch).toList();
+    return added.stream()
+        .filter(source -> source.timeline() == added.getLast().timeline())
+        .toList();
+  }
+
+  public Optional<Generation> findGeneration(SequenceId sequence) {
+    return streamGenerations(sequence)
+        .filter(generation -> generation.firstEpoch() == sequence.generation())
+        .findFirst();
+  }
+
+  /** Returns the epochs of the cuts that contain {@code source}. */
+  public IntervalSet getEpochsOf(SourceHistory source) {
+    return IntervalSet.ofRange(source.getFirstEpoch(), findLastEpochOf(source.timeline()));
+  }
+
+  /**
+   * Returns the epochs of the cuts that need the generation of {@code sequence}, if it is known.
+   */
+  public IntervalSet getEpochsOf(SequenceId sequence) {
+    return findSource(sequence.timeline(), sequence.source())
+        .flatMap(
+            source ->
+                findGeneration(sequence)
+                    .map(
+                        generation ->
+                            source.getEpochsOf(generation).intersect(getEpochsOf(source))))
+        .orElse(IntervalSet.EMPTY);
+  }
+
+  /** Returns the epoch below which unsaved cuts are abandoned, or 0. */
+  public long findAbandonmentEpoch() {
+    return sources.stream()
+        .filter(source -> source.timeline() == timeline)
+        .flatMap(source -> source.generations().stream())
+        .filter(generation -> generation.cause() == Generation.Cause.STANDBYS_FULL)
+        .mapToLong(Generation::firstEpoch)
+        .reduce(0, Math::max);
+  }
+
+  /** Returns the delta sequence of every generation that a cut up to {@code cutEpoch} needs. */
+  public List<SequenceId> listSequencesThrough(long cutEpoch) {
+    return sources.stream()
+        .flatMap(source -> source.generations().stream().map(source::getSequence))
+        .filter(sequence -> sequence.generation() <= cutEpoch)
+        .toList();
+  }
+
+  /** Returns the breaks that flag cut {@code cutEpoch} as possibly not closed. */
+  public List<HistoryBreak> listBreaksBefore(long cutEpoch) {
+    return sources.stream()
+        .flatMap(source -> source.breaks().stream())
+        .filter(historyBreak -> historyBreak.lastClosedEpoch() < cutEpoch)
+        .toList();
+  }
+
+  private List<SourceHistory> defineSources(
+      DefineSources change, int changeTimeline, long firstEpoch) {
+    Map<String, SourceDefinition> definitions = new TreeMap<>();
+    change.sources().forEach(definition -> definitions.put(definition.source().name(), definition));
+    List<SourceHistory> changed = new ArrayList<>();
+    for (SourceHistory source : sources) {
+      if (source.timeline() != changeTimeline) {
+        changed.add(source);
+        continue;
+      }
+      SourceDefinition definition = definitions.remove(source.getName());
+      if (definition == null) {
+        throw new UsageException(
+            "source '"
+                + source.getName()
+                + "' cannot be removed from the backup; restore its [[standin]] and [[agent]]"
+                + " tables");
+      }
+      changed.add(source.extendDefinition(definition, firstEpoch));
+    }
+    definitions
+        .values()
+        .forEach(
+            definition ->
+                changed.add(SourceHistory.create(definition, changeTimeline, firstEpoch)));
+    return changed;
+  }
+
+  private Stream<Generation> streamGenerations(SequenceId sequence) {
+    return findSource(sequence.timeline(), sequence.source())
+        .map(SourceHistory::generations)
+        .orElse(List.of())
+        .stream();
+  }
+
+  private long findLastEpochOf(int sourceTimeline) {
+    return sourceTimeline >= timeline
+        ? MAX_EPOCH
+        : sources.stream()
+                .filter(source -> source.timeline() > sourceTimeline)
+                .findFirst()
+                .orElseThrow()
+                .getFirstEpoch()
+            - 1;
+  }
+}

@@ -1,0 +1,94 @@
+package io.crosscut.protocol.topology;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.protocol.config.ClusterConfig;
+import java.util.List;
+
+/** A request to change the {@link Topology}. Repeating one has no effect. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface TopologyChange {
+  /** A source, the name of its agent, and the replica group that is to save it. */
+  record SourceDefinition(SourceTopology source, String agent, int group) {}
+
+  /**
+   * From an operator, and from the first leader of a timeline: adds the sources and appended
+   * streams that {@code sources}, the complete list, has beyond the timeline's present ones. It
+   * also starts to move each source whose group differs.
+   */
+  record DefineSources(List<SourceDefinition> sources) implements TopologyChange {
+    public static DefineSources fromConfig(ClusterConfig config) {
+      return new DefineSources(
+          config.agents().stream()
+              .map(
+                  agent ->
+                      new SourceDefinition(
+                          config.getStandin(agent.source()).toSourceTopology(),
+                          agent.name(),
+                          agent.getGroup()))
+              .toList());
+    }
+  }
+
+  /** A change that applies only while {@code generation} is the source's newest. */
+  sealed interface SourceChange extends TopologyChange {
+    String source();
+
+    /** Returns the generation's first epoch. */
+    long generation();
+  }
+
+  /**
+   * From the source's agent, which has opened a snapshot.
+   *
+   * @param snapshotId lets the agent recognize the generation that belongs to its snapshot
+   * @param highestEpoch the highest epoch in the snapshot; the change applies only in a later one
+   */
+  record StartGeneration(
+      String source, long generation, Generation.Cause cause, long snapshotId, long highestEpoch)
+      implements SourceChange {}
+
+  /**
+   * From the source's agent: {@code group}, the target of a move, has copied the source.
+   *
+   * @param assignmentEpoch the first epoch of the assignment that ends
+   */
+  record FinishMove(String source, long generation, long assignmentEpoch, int group)
+      implements SourceChange {}
+
+  /** From the source's agent: production has lost acknowledged writes. See {@link HistoryBreak}. */
+  record ReportBreak(String source, long generation, long lastClosedEpoch, String detail)
+      implements SourceChange {}
+
+  /**
+   * From the source's agent, which has lost nothing: an old image has reported the break with
+   * {@code detail}.
+   */
+  record WithdrawBreak(String source, long generation, String detail) implements SourceChange {}
+
+  /**
+   * From the source's agent: a refused copy has accepted writes. Adds a {@link HistoryBreak} with
+   * {@code detail}, or renews it.
+   *
+   * @param replacedEpoch the {@link HistoryBreak#getReportEpoch} of the break to renew, or 0
+   */
+  record ReportCopy(
+      String source, long generation, long lastClosedEpoch, String detail, long replacedEpoch)
+      implements SourceChange {}
+
+  /**
+   * From an operator only: makes the agent start a generation.
+   *
+   * @param acceptsBreak false if the operator saw no break in {@code generation}, so that a delayed
+   *     duplicate cannot accept one
+   */
+  record RequestReseed(String source, long generation, boolean acceptsBreak)
+      implements SourceChange {
+    public static RequestReseed fromHistory(SourceHistory history) {
+      return new RequestReseed(
+          history.getName(),
+          history.generations().getLast().firstEpoch(),
+          history.isCurrentGenerationBroken());
+    }
+  }
+}

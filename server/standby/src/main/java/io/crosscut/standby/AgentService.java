@@ -1,0 +1,245 @@
+package io.crosscut.standby;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.platform.Connection;
+import io.crosscut.platform.Message;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.frame.PartialSetTable;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.CatalogProtocol.ReadDeltas;
+import io.crosscut.protocol.message.CatalogProtocol.Request;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
+import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import io.crosscut.protocol.message.ShippingProtocol.DirectFrame;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.protocol.message.ShippingProtocol.Inventory;
+import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
+import io.crosscut.protocol.message.ShippingProtocol.SubscribeBase;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.writer.WriterRegistry;
+import io.crosscut.standby.compaction.DiskBudget;
+import io.crosscut.standby.store.Holdings;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Receives the agents' frames and reports, and tells them what this node has. */
+final class AgentService {
+  /** Stores and forwards the agents' frames. */
+  interface FrameReceiver {
+    void acceptFrame(Frame frame, boolean needsForwarding);
+
+    /** See {@link Acknowledgement#requestsDirectFrames}. */
+    boolean requestsDirectFrames();
+  }
+
+  private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+  private static final int ROUNDS_PER_SPARE_ACKNOWLEDGEMENT = 20;
+
+  private static final long MAX_QUEUED_BYTES = 64 << 10;
+
+  private final RandomGenerator random;
+  private final StoreWriter writer;
+  private final RecoveryGate gate;
+  private final DiskBudget budget;
+  private final ReadService readService;
+  private final FrameReceiver frameReceiver;
+  private final Set<AgentSession> sessions = new LinkedHashSet<>();
+  private final WriterRegistry writers;
+  private final LinkScheduler scheduler;
+  private final LossDetector losses;
+  private long acknowledgementRound;
+  private long sealRequestId;
+
+  AgentService(
+      Platform platform,
+      Path dataDirectory,
+      StoreWriter writer,
+      RecoveryGate gate,
+      DiskBudget budget,
+      ReadService readService,
+      LinkScheduler scheduler,
+      LossDetector losses,
+      FrameReceiver frameReceiver) {
+    random = platform.random();
+    this.writer = writer;
+    this.gate = gate;
+    this.budget = budget;
+    this.readService = readService;
+    this.frameReceiver = frameReceiver;
+    this.scheduler = scheduler;
+    this.losses = losses;
+    writers =
+        new WriterRegistry(
+            platform,
+            dataDirectory,
+            agent ->
+                findSourceOf(agent)
+                    .map(writer.getHoldings()::getNewestMarker)
+                    .orElse(NewestMarker.NONE));
+    platform.loop().scheduleRepeatedly(ACKNOWLEDGEMENT_INTERVAL_NANOS, this::sendAcknowledgements);
+  }
+
+  /** Admits any agent of the timeline. It can ship once it has a source and this node's vote. */
+  Acceptor.Session openSession(Hello agent, Connection connection) {
+    AgentSession session = new AgentSession(agent, connection);
+    sessions.add(session);
+    return session.member.wrapSession(session);
+  }
+
+  private Optional<SourceHistory> findSourceOf(Hello agent) {
+    return writer.getView().findSourceOfAgent(agent.timeline(), agent.name());
+  }
+
+  /** Returns the recent reports, by agent name. */
+  Map<String, AgentReport> getReports() {
+    return scheduler.getReports();
+  }
+
+  void setSealRequested(boolean requested) {
+    if (requested != (sealRequestId != 0)) {
+      sealRequestId = requested ? random.nextLong(1, Long.MAX_VALUE) : 0;
+    }
+  }
+
+  /** Returns whether every agent has seen the present request to seal. */
+  boolean isSealAcknowledged() {
+    Map<String, AgentReport> recent = getReports();
+    return sealRequestId != 0
+        && writer.getView().listAssignedSources().stream()
+            .allMatch(
+                source -> {
+                  AgentReport report = recent.get(source.agent());
+                  return report != null && report.sealRequestIds().contains(sealRequestId);
+                });
+  }
+
+  /**
+   * No cut waits for an acknowledgement, so one for each interval suffices, not one for each fsync.
+   */
+  private void sendAcknowledgements() {
+    writer.setConfirmingPaused(sessions.stream().anyMatch(AgentSession::mayReportBreak));
+    boolean includeSpares = acknowledgementRound++ % ROUNDS_PER_SPARE_ACKNOWLEDGEMENT == 0;
+    LinkScheduler.Schedule schedule =
+        scheduler.updateSchedule(
+            writer.getView().listAssignedSources().stream().map(SourceHistory::agent).toList());
+    for (AgentSession session : sessions) {
+      if (session.isFenced()) {
+        session.connection.close();
+      } else if (session.subscribed
+          && (includeSpares || !session.spare)
+          && (session.subscribedBase == null || session.member.mayWrite())
+          && session.connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+        findSourceOf(session.agent)
+            .ifPresent(source -> session.sendAcknowledgement(source, schedule));
+      }
+    }
+  }
+
+  private final class AgentSession implements Acceptor.Session {
+    final Hello agent;
+    final Connection connection;
+    final WriterRegistry.Member member;
+    boolean subscribed;
+    boolean spare;
+    private final PartialSetTable reportedSets = new PartialSetTable();
+    private boolean seeding;
+    private @Nullable SequenceId subscribedBase;
+
+    AgentSession(Hello agent, Connection connection) {
+      this.agent = agent;
+      this.connection = connection;
+      member = writers.openMember(agent, connection);
+    }
+
+    /** Returns whether the source may have lost writes, and the topology does not flag that yet. */
+    boolean mayReportBreak() {
+      return member.holdsVoteWhileOutdated()
+          && findSourceOf(agent).filter(source -> !source.isCurrentGenerationBroken()).isPresent();
+    }
+
+    boolean isFenced() {
+      return agent.timeline() < writer.getTimeline();
+    }
+
+    void sendAcknowledgement(SourceHistory source, LinkScheduler.Schedule schedule) {
+      Holdings holdings = writer.getHoldings();
+      SequenceId sequence = requireNonNullElse(subscribedBase, source.getCurrentSequence());
+      // A node that does not store the source would delete what it acknowledged.
+      boolean stored =
+          writer.getView().getShare(sequence.getDeltas()).lastStoredEpoch()
+              >= Math.max(1, writer.getRetention().floorEpoch());
+      Watermark watermark = holdings.getWatermark();
+      connection.send(
+          new Acknowledgement(
+              sequence,
+              reportedSets.extractChanges(
+                  stored ? holdings.getSequence(sequence).inventory() : Inventory.EMPTY),
+              holdings.getNewestMarker(source),
+              !holdings.listBaseEpochs(sequence.getDeltas()).isEmpty(),
+              watermark.timeline() == agent.timeline() ? watermark.epoch() : 0,
+              schedule.getOldestEpochOfOthers(agent.name()),
+              schedule.backloggedCount(),
+              !stored
+                  || writer.isCongested(sequence)
+                  || budget.isFull()
+                  || (!sequence.isBase() && budget.isReservedForOthers(source, seeding)),
+              frameReceiver.requestsDirectFrames(),
+              !sequence.isBase() && schedule.pausedAgents().contains(agent.name())
+                  ? 0
+                  : budget.getWindowBytes(),
+              stored && budget.needsReseed(source),
+              losses.getBaseState(sequence),
+              sealRequestId,
+              !gate.isOpen()));
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      switch (message) {
+        case Frame frame when member.mayWrite() && ownsSequence(frame.sequence()) ->
+            frameReceiver.acceptFrame(frame, true);
+        case DirectFrame(Frame frame) when member.mayWrite() && ownsSequence(frame.sequence()) ->
+            frameReceiver.acceptFrame(frame, false);
+        case AgentReport report -> {
+          subscribed = true;
+          spare = report.state() == AgentState.SPARE;
+          seeding = report.seeding() != null;
+          if (!spare && !member.isOutvoted()) {
+            scheduler.addReport(agent.name(), report);
+          }
+        }
+        case SubscribeBase(SequenceId base) when ownsSequence(base) -> {
+          subscribed = true;
+          subscribedBase = base;
+        }
+        case Request(long id, ReadDeltas query) when ownsSequence(query.sequence()) ->
+            readService.scheduleRead(connection, id, reply -> readService.readDeltas(query, reply));
+        default -> connection.close();
+      }
+    }
+
+    @Override
+    public void onClose() {
+      sessions.remove(this);
+      readService.cancelReads(connection);
+    }
+
+    private boolean ownsSequence(SequenceId sequence) {
+      return !isFenced()
+          && findSourceOf(agent)
+              .filter(source -> source.hasIdentity(sequence.timeline(), sequence.source()))
+              .isPresent();
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.crosscut.standby;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.platform.Message;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.GroupProtocol.CatalogUpdate;
+import io.crosscut.protocol.message.GroupProtocol.Confirmation;
+import io.crosscut.protocol.message.GroupProtocol.ExpiryVote;
+import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
+import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.TopologyProtocol.PatchTopology;
+import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.session.Dialer;
+import io.crosscut.protocol.session.Endpoint;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyPatch;
+import io.crosscut.standby.compaction.Compactor;
+import io.crosscut.standby.compaction.ExpiryEstimate;
+import io.crosscut.standby.store.Holdings;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The connections from a node of another replica group to the catalog nodes. */
+final class CatalogLinks {
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+  private static final long MAX_QUEUED_BYTES = 64 << 10;
+
+  private final StoreWriter writer;
+  private final LinkScheduler scheduler;
+  private final Compactor compactor;
+  private final Map<String, Dialer> dialers = new LinkedHashMap<>();
+  private final RecentReports<CatalogUpdate> updates;
+  private final Set<Integer> sealedTimelines = new HashSet<>();
+  private IntervalSet sentCuts = IntervalSet.EMPTY;
+  private Retention retention = Retention.NONE;
+  private ExpiryVote expiryVote = ExpiryVote.NONE;
+
+  CatalogLinks(
+      Platform platform,
+      ClusterConfig config,
+      Hello hello,
+      StoreWriter writer,
+      LinkScheduler scheduler,
+      Compactor compactor) {
+    this.writer = writer;
+    this.scheduler = scheduler;
+    this.compactor = compactor;
+    updates = new RecentReports<>(platform.clock());
+    for (StandbyConfig node : config.listStandbys(ClusterConfig.CATALOG_GROUP)) {
+      dialers.put(
+          node.name(),
+          new Dialer(
+              platform,
+              Endpoint.ofStandby(node.name(), node.address()),
+              hello,
+              message -> handleMessage(node.name(), message)));
+    }
+    platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::runInterval);
+  }
+
+  /** Reports the cuts that the last batch has confirmed. */
+  void publishConfirmation() {
+    if (!writer.getConfirmation().cuts().subtract(sentCuts).isEmpty()) {
+      sendProgress(dialers.values(), false);
+    }
+  }
+
+  /**
+   * Returns whether a catalog node has reported that a planned switchover ended {@code timeline}.
+   */
+  boolean isSealed(int timeline) {
+    return sealedTimelines.contains(timeline);
+  }
+
+  void sendMissingCuts(MissingCuts report) {
+    sendMessage(dialers.values(), report);
+  }
+
+  private void runInterval() {
+    Collection<CatalogUpdate> recent = updates.listRecent().values();
+    long floorCandidate =
+        recent.stream().mapToLong(CatalogUpdate::floorCandidate).reduce(0, Math::max);
+    retention = writer.getHoldings().getRetention();
+    expiryVote =
+        floorCandidate > retention.floorEpoch()
+            ? ExpiryEstimate.createVote(writer, compactor, floorCandidate)
+            : ExpiryVote.NONE;
+    scheduler.setForeignBacklogEpoch(
+        recent.stream().mapToLong(CatalogUpdate::oldestBacklogEpoch).max().orElse(Long.MAX_VALUE));
+    sendProgress(dialers.values(), false);
+  }
+
+  private void sendProgress(Collection<Dialer> receivers, boolean requestsTopology) {
+    Holdings holdings = writer.getHoldings();
+    int timeline = holdings.getState().timeline();
+    Confirmation confirmation = writer.getConfirmation();
+    Watermark watermark = holdings.getWatermark();
+    if (watermark.timeline() == timeline) {
+      // The only catalog node that has saved these cuts may lose its disk.
+      confirmation =
+          confirmation.unite(new Confirmation(watermark.savedEpochs(), watermark.ageEvidence()));
+    }
+    sentCuts = confirmation.cuts();
+    GroupProgress progress =
+        new GroupProgress(
+            holdings.view().getGroup(),
+            timeline,
+            holdings.getTopology().epoch(),
+            confirmation,
+            holdings.findHighestEpoch(),
+            ClosedCutTracker.findClosedEpoch(holdings),
+            scheduler.findOldestBacklogEpoch(),
+            retention,
+            expiryVote,
+            requestsTopology);
+    sendMessage(receivers, progress);
+  }
+
+  private static void sendMessage(Collection<Dialer> receivers, Message message) {
+    for (Dialer dialer : receivers) {
+      if (dialer.getQueuedBytes() < MAX_QUEUED_BYTES) {
+        dialer.send(message);
+      }
+    }
+  }
+
+  private void handleMessage(String node, Message message) {
+    Topology known = writer.getView().getTopology();
+    if (message instanceof TopologyUpdate(Topology topology)) {
+      writer.adoptTopology(topology);
+    } else if (message instanceof PatchTopology(TopologyPatch patch)
+        && patch.base().equals(known.getVersion())) {
+      writer.adoptTopology(patch.applyTo(known));
+    } else if (message instanceof CatalogUpdate update
+        && update.topologyVersion().isNewerThan(known.getVersion())) {
+      sendProgress(List.of(requireNonNull(dialers.get(node))), true);
+    } else if (message instanceof CatalogUpdate update) {
+      updates.addReport(node, update);
+      sealedTimelines.addAll(update.sealedTimelines());
+      writer.adoptState(update.timeline(), update.watermark(), update.retention());
+    }
+  }
+}

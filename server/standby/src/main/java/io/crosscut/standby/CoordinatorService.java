@@ -1,0 +1,109 @@
+package io.crosscut.standby;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.Connection;
+import io.crosscut.platform.Message;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.message.ClockReading;
+import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
+import io.crosscut.protocol.message.EpochProtocol.StandbyBeacon;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
+import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.protocol.topology.Topology;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Sends clock readings to the coordinators, and receives their reports and the topology. */
+final class CoordinatorService {
+  private static final long BEACON_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MAX_QUEUED_BYTES = 64 << 10;
+
+  private final Clock clock;
+  private final String nodeName;
+  private final StoreWriter writer;
+  private final RecoveryGate gate;
+  private final GroupService groups;
+  private final Set<CoordinatorSession> sessions = new LinkedHashSet<>();
+  private final RecentReports<CoordinatorReport> reports;
+
+  CoordinatorService(
+      Platform platform,
+      String nodeName,
+      StoreWriter writer,
+      RecoveryGate gate,
+      GroupService groups) {
+    this.groups = groups;
+    clock = platform.clock();
+    this.nodeName = nodeName;
+    this.writer = writer;
+    this.gate = gate;
+    reports = new RecentReports<>(clock);
+    platform.loop().scheduleRepeatedly(BEACON_INTERVAL_NANOS, this::sendBeacons);
+  }
+
+  Acceptor.Session openSession(Hello coordinator, Connection connection) {
+    CoordinatorSession session = new CoordinatorSession(coordinator, connection);
+    sessions.add(session);
+    return session;
+  }
+
+  Map<String, CoordinatorReport> getReports() {
+    return reports.listRecent();
+  }
+
+  /** Coordinators without a log trust two beacons, so a disk that may be old sends none. */
+  private void sendBeacons() {
+    Topology topology = writer.getView().getTopology();
+    long highestEpoch = Math.max(writer.getHoldings().findHighestEpoch(), groups.getHighestEpoch());
+    StandbyBeacon beacon =
+        new StandbyBeacon(
+            new ClockReading(nodeName, clock.getBootId(), clock.getMonotonicNanos()),
+            Math.max(highestEpoch, topology.epoch()),
+            topology.timeline(),
+            topology.epoch());
+    for (CoordinatorSession session : sessions) {
+      if (session.isFenced()) {
+        session.connection.close();
+      } else if (gate.isOpen() && session.connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+        if (!session.topologySent) {
+          session.topologySent = true;
+          session.connection.send(new TopologyUpdate(topology));
+        }
+        session.connection.send(beacon);
+      }
+    }
+  }
+
+  private final class CoordinatorSession implements Acceptor.Session {
+    final Hello coordinator;
+    final Connection connection;
+    boolean topologySent;
+
+    CoordinatorSession(Hello coordinator, Connection connection) {
+      this.coordinator = coordinator;
+      this.connection = connection;
+    }
+
+    boolean isFenced() {
+      return coordinator.timeline() < writer.getTimeline();
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      switch (message) {
+        case CoordinatorReport report -> reports.addReport(coordinator.name(), report);
+        case TopologyUpdate(Topology topology) when !isFenced() -> writer.adoptTopology(topology);
+        default -> connection.close();
+      }
+    }
+
+    @Override
+    public void onClose() {
+      sessions.remove(this);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.crosscut.standby;
+
+import io.crosscut.platform.codec.Hashes;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.message.EpochRecord;
+import io.crosscut.protocol.message.GroupProtocol.Confirmation;
+import io.crosscut.protocol.message.ReplicationProtocol.HeldRange;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.standby.store.GroupView;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.StoreEntry.DeltaEntry;
+import io.crosscut.standby.store.StoreReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the cuts whose share this node and one peer hold with equal hashes (rule 10). For the disk
+ * thread.
+ */
+final class CutConfirmer {
+  private record HeldCut(long hash, @Nullable EpochRecord ageEvidence) {}
+
+  private static final int MAX_CACHED_EPOCHS = 64;
+
+  private final StoreReader reader;
+  private final NavigableMap<Long, Map<SequenceId, DeltaManifest>> recentManifests =
+      new TreeMap<>();
+
+  CutConfirmer(StoreReader reader) {
+    this.reader = reader;
+  }
+
+  /** Returns the cuts that can still become saved: newer ones of the node's own timeline. */
+  static IntervalSet findOpenEpochs(Holdings holdings) {
+    Watermark watermark = holdings.getWatermark();
+    Topology topology = holdings.getTopology();
+    int timeline = holdings.getState().timeline();
+    // Between the fence and the final watermark, the end of the old timeline is undecided.
+    if (topology.sources().isEmpty()
+        || topology.timeline() != timeline
+        || (watermark.epoch() > 0 && watermark.timeline() != timeline)) {
+      return IntervalSet.EMPTY;
+    }
+    long firstEpoch = Math.max(watermark.epoch() + 1, holdings.view().getFirstOpenEpoch());
+    return IntervalSet.ofRange(firstEpoch, Topology.MAX_EPOCH);
+  }
+
+  /** Keeps the manifests of new deltas, so that saving a cut normally reads nothing. */
+  void addDeltas(List<DeltaEntry> entries) {
+    for (DeltaEntry entry : entries) {
+      DeltaManifest manifest = entry.delta().manifest();
+      recentManifests
+          .computeIfAbsent(manifest.getEpoch(), _ -> new HashMap<>())
+          .put(entry.sequence(), manifest);
+      if (recentManifests.size() > MAX_CACHED_EPOCHS) {
+        recentManifests.pollFirstEntry();
+      }
+    }
+  }
+
+  /** Describes {@code candidates} to the peers. A hash covers one generation of each source. */
+  List<HeldRange> createClaims(GroupView view, IntervalSet candidates) {
+    List<HeldRange> claims = new ArrayList<>();
+    for (IntervalSet.Range range : candidates.listRanges()) {
+      for (long first = range.first(); first <= range.last(); ) {
+        long last = Math.min(range.last(), view.findLastSimilarEpoch(first));
+        Optional<HeldCut> cut = readCut(view, last);
+        if (cut.isPresent()) {
+          claims.add(new HeldRange(first, last, cut.get().hash()));
+        }
+        first = last + 1;
+      }
+    }
+    return claims;
+  }
+
+  /**
+   * Of two nodes, the one that holds more compares their hashes, and the other adopts its result.
+   */
+  Confirmation confirmClaims(GroupView view, IntervalSet candidates, List<HeldRange> claims) {
+    Confirmation confirmation = Confirmation.NONE;
+    for (HeldRange claim : claims) {
+      if (candidates.contains(claim.last())) {
+        Optional<HeldCut> cut =
+            readCut(view, claim.last()).filter(held -> held.hash() == claim.hash());
+        if (cut.isPresent()) {
+          IntervalSet cuts = candidates.intersect(IntervalSet.ofRange(claim.first(), claim.last()));
+          confirmation = confirmation.unite(new Confirmation(cuts, cut.get().ageEvidence()));
+        }
+      }
+    }
+    return confirmation;
+  }
+
+  /** Empty if a manifest is damaged, which the scrub finds and repairs. */
+  private Optional<HeldCut> readCut(GroupView view, long epoch) {
+    long hash = 0;
+    List<MarkerEntry> markers = new ArrayList<>();
+    for (SequenceId sequence : view.listSequencesAt(epoch)) {
+      DeltaManifest manifest = recentManifests.getOrDefault(epoch, Map.of()).get(sequence);
+      if (manifest == null) {
+        try (reader) {
+          manifest = reader.readDelta(sequence, epoch).manifest();
+        } catch (IOException damaged) {
+          return Optional.empty();
+        }
+      }
+      hash = Hashes.extendChain(hash, manifest.getChain());
+      markers.add(manifest.markerEntry());
+    }
+    return Optional.of(new HeldCut(hash, MarkerEntry.findAgeEvidence(markers).orElse(null)));
+  }
+}

@@ -1,0 +1,204 @@
+package io.crosscut.standby;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.platform.Connection;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.message.GroupProtocol.CatalogUpdate;
+import io.crosscut.protocol.message.GroupProtocol.ExpiryVote;
+import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
+import io.crosscut.protocol.message.ReplicationProtocol.FloorProposal;
+import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
+import io.crosscut.protocol.message.TopologyProtocol.PatchTopology;
+import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyPatch;
+import io.crosscut.standby.store.Holdings;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * On a catalog node, receives the other groups' progress, and tells them what is saved and decided.
+ */
+final class GroupService {
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final long MAX_QUEUED_BYTES = 64 << 10;
+
+  private final StoreWriter writer;
+  private final LinkScheduler scheduler;
+  private final Supplier<List<Integer>> sealedTimelines;
+  private final LongPredicate needsFloor;
+  private final RecentReports<GroupProgress> reports;
+  private final RecentReports<PeerState> peerStates;
+  private final ClosedCutTracker closedCuts = new ClosedCutTracker();
+  private final Map<Connection, Integer> groupsBySubscriber = new LinkedHashMap<>();
+  private List<Map.Entry<Integer, Long>> oldestBacklogs = List.of();
+  private Watermark sentWatermark = Watermark.NONE;
+  private Topology sentTopology = Topology.NONE;
+  private boolean sentInInterval;
+  private long floorCandidate;
+  private long highestEpoch;
+
+  GroupService(
+      Platform platform,
+      StoreWriter writer,
+      LinkScheduler scheduler,
+      Supplier<List<Integer>> sealedTimelines,
+      LongPredicate needsFloor) {
+    this.needsFloor = needsFloor;
+    this.sealedTimelines = sealedTimelines;
+    this.writer = writer;
+    this.scheduler = scheduler;
+    reports = new RecentReports<>(platform.clock());
+    peerStates = new RecentReports<>(platform.clock());
+    if (writer.getView().getGroup() == ClusterConfig.CATALOG_GROUP) {
+      platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::runInterval);
+    }
+  }
+
+  void acceptProgress(String node, Connection connection, GroupProgress progress) {
+    groupsBySubscriber.put(connection, progress.group());
+    if (progress.requestsTopology() && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      connection.send(new TopologyUpdate(sentTopology));
+    }
+    reports.addReport(node, progress);
+    highestEpoch = Math.max(highestEpoch, progress.highestEpoch());
+    writer.adoptRetention(progress.retention());
+    writer.updateProgress(node, progress);
+  }
+
+  void acceptPeerState(String node, PeerState state) {
+    peerStates.addReport(node, state);
+  }
+
+  void removeConnection(String node, Connection connection) {
+    if (groupsBySubscriber.remove(connection) != null) {
+      writer.removeNode(node);
+    }
+  }
+
+  /** See {@link ClosedCutTracker}. */
+  long findClosedEpoch() {
+    return closedCuts.updateClosedEpoch(
+        writer.getHoldings(), peerStates.listRecent().values(), reports.listRecent().values());
+  }
+
+  /** Returns the greatest epoch that another group knows to have been opened. */
+  long getHighestEpoch() {
+    return highestEpoch;
+  }
+
+  FloorProposal createFloorProposal() {
+    long candidateEpoch =
+        peerStates.listRecent().values().stream()
+            .mapToLong(peer -> peer.floor().candidateEpoch())
+            .reduce(0, Math::max);
+    boolean requested =
+        candidateEpoch > writer.getRetention().floorEpoch() && needsFloor.test(candidateEpoch);
+    return new FloorProposal(floorCandidate, requested ? candidateEpoch : 0);
+  }
+
+  private boolean isFloorRequestedByPeer() {
+    long floorEpoch = writer.getRetention().floorEpoch();
+    return peerStates.listRecent().values().stream()
+        .anyMatch(
+            peer ->
+                peer.retention().floorEpoch() == floorEpoch
+                    && peer.floor().requestedEpoch() > floorEpoch);
+  }
+
+  /**
+   * Offers {@code floorEpoch} to the peers and the other groups, and returns whether to commit it.
+   * All groups then rewrite their bases, so a node that has space must not cause more writing than
+   * expiry frees.
+   */
+  boolean isExpiryDue(long floorEpoch, ExpiryVote ownVote) {
+    floorCandidate = floorEpoch;
+    List<ExpiryVote> votes =
+        reports.listRecent().values().stream()
+            .filter(
+                progress -> progress.retention().floorEpoch() == writer.getRetention().floorEpoch())
+            .map(GroupProgress::expiryVote)
+            .toList();
+    ExpiryVote total =
+        Stream.concat(
+                Collections.nCopies(ClusterConfig.GROUP_SIZE, ownVote).stream(), votes.stream())
+            .reduce(ExpiryVote.NONE, ExpiryVote::add);
+    return total.urgent()
+        || isFloorRequestedByPeer()
+        || (total.requested() && total.gainBytes() >= 0);
+  }
+
+  /** Passes on the watermark and the topology of the last batch. */
+  void publishWatermark() {
+    Holdings holdings = writer.getHoldings();
+    if (!groupsBySubscriber.isEmpty()
+        && (!holdings.getWatermark().equals(sentWatermark)
+            || !holdings.getTopology().equals(sentTopology))) {
+      sendUpdates();
+    }
+  }
+
+  private void runInterval() {
+    Map<Integer, Long> backlogs = new TreeMap<>();
+    backlogs.put(ClusterConfig.CATALOG_GROUP, scheduler.findOldestBacklogEpoch());
+    reports
+        .listRecent()
+        .values()
+        .forEach(
+            progress -> backlogs.merge(progress.group(), progress.oldestBacklogEpoch(), Math::max));
+    oldestBacklogs =
+        backlogs.entrySet().stream().sorted(Map.Entry.comparingByValue()).limit(2).toList();
+    scheduler.setForeignBacklogEpoch(findForeignBacklogEpoch(ClusterConfig.CATALOG_GROUP));
+    if (!sentInInterval) {
+      sendUpdates();
+    }
+    sentInInterval = false;
+  }
+
+  private long findForeignBacklogEpoch(int group) {
+    return oldestBacklogs.stream()
+        .filter(backlog -> backlog.getKey() != group)
+        .mapToLong(Map.Entry::getValue)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private void sendUpdates() {
+    Holdings holdings = writer.getHoldings();
+    sentWatermark = holdings.getWatermark();
+    sentInInterval = true;
+    Optional<PatchTopology> patch =
+        holdings.getTopology().equals(sentTopology)
+            ? Optional.empty()
+            : TopologyPatch.compareTopologies(sentTopology, holdings.getTopology())
+                .map(PatchTopology::new);
+    sentTopology = holdings.getTopology();
+    List<Integer> sealed = sealedTimelines.get();
+    groupsBySubscriber.forEach(
+        (connection, group) -> {
+          if (connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+            patch.ifPresent(connection::send);
+            connection.send(
+                new CatalogUpdate(
+                    holdings.getState().timeline(),
+                    sentTopology.getVersion(),
+                    sentWatermark,
+                    holdings.getRetention(),
+                    floorCandidate,
+                    findForeignBacklogEpoch(group),
+                    sealed));
+          }
+        });
+  }
+}

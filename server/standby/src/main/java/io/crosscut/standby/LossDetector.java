@@ -1,0 +1,228 @@
+package io.crosscut.standby;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
+import io.crosscut.protocol.message.ShippingProtocol.BaseState;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.SequenceSnapshot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the saved cuts that no standby has any more. Every node tells the catalog nodes which cuts
+ * it lacks of each source, and they intersect the reports of each group. The result is not stored,
+ * so it ends when a copy returns. See journal/lost-cuts.md.
+ */
+final class LossDetector {
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final int INTERVALS_PER_UNCHANGED_REPORT = 4;
+  private static final long REPORT_EXPIRY_NANOS = SECONDS.toNanos(3);
+
+  /** Long enough for nodes to complete a base from each other's frames. */
+  private static final int INTERVALS_BEFORE_RESEED = 12;
+
+  /** The node's state of a generation has ended at {@code heldEpoch} for so many intervals. */
+  private record Stall(BaseState state, long heldEpoch, int intervalCount) {}
+
+  private final String nodeName;
+  private final StoreWriter writer;
+  private final RecoveryGate gate;
+  private final Consumer<MissingCuts> sender;
+  private final RecentReports<MissingCuts> reports;
+  private Map<SequenceId, Stall> stalls = Map.of();
+  private Map<Integer, List<LostCuts>> reportsByGroup = Map.of();
+  private LostCuts lostCuts = LostCuts.NONE;
+  private @Nullable LostCuts previousCuts;
+  private @Nullable MissingCuts sentReport;
+  private long intervalCount;
+
+  /** {@code sender} passes a report to the other catalog nodes. */
+  LossDetector(
+      Platform platform,
+      String nodeName,
+      StoreWriter writer,
+      RecoveryGate gate,
+      Consumer<MissingCuts> sender) {
+    this.nodeName = nodeName;
+    this.writer = writer;
+    this.gate = gate;
+    this.sender = sender;
+    reports = new RecentReports<>(platform.clock(), REPORT_EXPIRY_NANOS);
+    platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::runInterval);
+  }
+
+  /** A loss limits the floor at once, because another catalog node may already report it. */
+  void acceptReport(String node, MissingCuts report) {
+    reports.addReport(node, report);
+    if (!report.cuts().equals(LostCuts.NONE)) {
+      combineReports();
+    }
+  }
+
+  /**
+   * Returns the cuts that every reporting node of a group lacks, if at least two report. A saved
+   * cut was on two nodes, so two that lack it prove a loss, whereas one may only be behind.
+   */
+  LostCuts getLostCuts() {
+    return lostCuts;
+  }
+
+  /** Returns the cuts that this node has lacked for an interval. */
+  LostCuts getOwnMissingCuts() {
+    return sentReport == null ? LostCuts.NONE : sentReport.cuts();
+  }
+
+  /**
+   * Returns the highest floor that keeps a cut which some node of every group has (rules 14 and
+   * 19).
+   */
+  long getFloorLimit() {
+    Holdings holdings = writer.getHoldings();
+    IntervalSet retained =
+        holdings
+            .getWatermark()
+            .savedEpochs()
+            .subtract(IntervalSet.ofRange(0, holdings.getRetention().floorEpoch() - 1));
+    IntervalSet intact = retained;
+    for (Map.Entry<Integer, IntervalSet> share : holdings.view().getEpochsByGroup().entrySet()) {
+      List<LostCuts> nodes = reportsByGroup.get(share.getKey());
+      if (nodes != null) {
+        intact = intact.subtract(intersectReports(nodes).getEpochs());
+      } else if (share.getValue().contains(retained.getLast())) {
+        return 0;
+      }
+    }
+    return intact.isEmpty() ? Long.MAX_VALUE : intact.getLast();
+  }
+
+  /** The agent itself notices a delta that two nodes lack, and sends it again if it can. */
+  BaseState getBaseState(SequenceId generation) {
+    Stall stall = stalls.get(generation);
+    return stall != null && stall.intervalCount() >= INTERVALS_BEFORE_RESEED
+        ? stall.state()
+        : BaseState.USABLE;
+  }
+
+  private void runInterval() {
+    Holdings holdings = writer.getHoldings();
+    // A node that lacks the watermark or its topology does not know what it lacks.
+    if (gate.isOpen()
+        && !holdings
+            .getWatermark()
+            .topologyVersion()
+            .isNewerThan(holdings.getTopology().getVersion())) {
+      sendReport(holdings);
+      updateStalls(holdings);
+    }
+    if (holdings.view().getGroup() == ClusterConfig.CATALOG_GROUP) {
+      combineReports();
+    }
+  }
+
+  /** Omits the newest cuts, which a node lacks only for a moment. */
+  private void sendReport(Holdings holdings) {
+    LostCuts current = holdings.getMissingCutsBySource();
+    MissingCuts report =
+        new MissingCuts(
+            holdings.view().getGroup(),
+            previousCuts == null ? current : selectLastingRanges(current, previousCuts));
+    previousCuts = current;
+    reports.addReport(nodeName, report);
+    if (intervalCount++ % INTERVALS_PER_UNCHANGED_REPORT == 0 || !report.equals(sentReport)) {
+      sentReport = report;
+      sender.accept(report);
+    }
+  }
+
+  /** Keeps a whole range, because cuts may have been saved on top of the damage meanwhile. */
+  private static LostCuts selectLastingRanges(LostCuts current, LostCuts previous) {
+    Map<String, IntervalSet> lasting = new TreeMap<>();
+    current
+        .intersect(previous)
+        .epochsBySource()
+        .forEach(
+            (source, common) -> {
+              for (IntervalSet.Range range :
+                  requireNonNull(current.epochsBySource().get(source)).listRanges()) {
+                if (common.findFirstPresent(range.first()) <= range.last()) {
+                  lasting.merge(
+                      source, IntervalSet.ofRange(range.first(), range.last()), IntervalSet::unite);
+                }
+              }
+            });
+    return new LostCuts(lasting);
+  }
+
+  private void combineReports() {
+    reportsByGroup = new TreeMap<>();
+    reports
+        .listRecent()
+        .values()
+        .forEach(
+            report ->
+                reportsByGroup
+                    .computeIfAbsent(report.group(), _ -> new ArrayList<>())
+                    .add(report.cuts()));
+    lostCuts =
+        reportsByGroup.values().stream()
+            .filter(nodes -> nodes.size() >= ClusterConfig.QUORUM)
+            .map(LossDetector::intersectReports)
+            .reduce(LostCuts.NONE, LostCuts::unite);
+  }
+
+  private static LostCuts intersectReports(List<LostCuts> nodes) {
+    return nodes.stream().reduce(LostCuts::intersect).orElseThrow();
+  }
+
+  private void updateStalls(Holdings holdings) {
+    Map<SequenceId, Stall> updated = new HashMap<>();
+    for (SourceHistory source : holdings.view().listAssignedSources()) {
+      SequenceId generation = source.getCurrentSequence();
+      long heldEpoch =
+          Math.max(holdings.getHeldEpochs(source).getLast(), generation.generation() - 1);
+      BaseState state = computeBaseState(holdings, generation, heldEpoch);
+      if (state != BaseState.USABLE) {
+        Stall previous = stalls.get(generation);
+        boolean unchanged =
+            previous != null && previous.state() == state && previous.heldEpoch() == heldEpoch;
+        updated.put(
+            generation,
+            new Stall(
+                state, heldEpoch, unchanged ? requireNonNull(previous).intervalCount() + 1 : 1));
+      }
+    }
+    stalls = updated;
+  }
+
+  private static BaseState computeBaseState(
+      Holdings holdings, SequenceId generation, long heldEpoch) {
+    SequenceSnapshot content = holdings.getSequence(generation);
+    boolean hadBase =
+        holdings.getWatermark().epoch() >= generation.generation()
+            || !content.corruptEpochs().isEmpty();
+    // A broken chain is a divergence, which only an operator may accept.
+    if (!hadBase || !content.brokenEpochs().isEmpty()) {
+      return BaseState.USABLE;
+    }
+    if (heldEpoch < holdings.getCompleteThrough(generation)) {
+      return BaseState.MISSING;
+    }
+    return heldEpoch < holdings.getRetention().floorEpoch()
+        ? BaseState.BELOW_FLOOR
+        : BaseState.USABLE;
+  }
+}

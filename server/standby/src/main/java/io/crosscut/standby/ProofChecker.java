@@ -1,0 +1,109 @@
+package io.crosscut.standby;
+
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.SourceRun;
+import io.crosscut.protocol.frame.CommitIndex;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.CatalogProtocol.Proof;
+import io.crosscut.protocol.message.CatalogProtocol.Verdict;
+import io.crosscut.standby.store.SequenceSnapshot;
+import io.crosscut.standby.store.StoreReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** Decides whether one source's share of a cut has the writes that a token's proofs name. */
+final class ProofChecker {
+  private final StoreReader reader;
+  private final SequenceId sequence;
+  private final Marker cutMarker;
+
+  /** The deltas from here to the cut are stored, and each continues its predecessor. */
+  private final long firstEpoch;
+
+  private final CommitIndex cutIndex;
+
+  /** Saves the search for a proof that is near its predecessor. */
+  private CommitIndex lastIndex = CommitIndex.NONE;
+
+  ProofChecker(StoreReader reader, SequenceId sequence, SequenceSnapshot content, DeltaManifest cut)
+      throws IOException {
+    this.reader = reader;
+    this.sequence = sequence;
+    cutMarker = cut.markerEntry().marker();
+    firstEpoch = content.findUnbrokenStart(cut.getEpoch());
+    cutIndex =
+        firstEpoch > cut.getEpoch()
+            ? CommitIndex.NONE
+            : reader.readCommitIndex(sequence, cut.getEpoch());
+  }
+
+  List<Verdict> checkProofs(List<Proof> proofs) throws IOException {
+    List<Verdict> verdicts = new ArrayList<>();
+    for (Proof proof : proofs) {
+      verdicts.add(checkProof(proof));
+    }
+    return verdicts;
+  }
+
+  private Verdict checkProof(Proof proof) throws IOException {
+    long position = proof.position();
+    if (position == 0) {
+      return Verdict.MATCHES;
+    }
+    if (position >= cutMarker.positions()[0]) {
+      return position == cutMarker.positions()[0]
+          ? compareFingerprint(proof, OptionalLong.of(cutMarker.fingerprints()[0]))
+          : Verdict.ABSENT;
+    }
+    if (!lastIndex.covers(position)) {
+      lastIndex = cutIndex.covers(position) ? cutIndex : readIndexAround(position);
+    }
+    return lastIndex.covers(position)
+        ? compareFingerprint(proof, lastIndex.findFingerprint(position))
+        : checkRun(proof);
+  }
+
+  private static Verdict compareFingerprint(Proof proof, OptionalLong fingerprint) {
+    return fingerprint.equals(OptionalLong.of(proof.fingerprint()))
+        ? Verdict.MATCHES
+        : Verdict.ABSENT;
+  }
+
+  /**
+   * Returns the index of the first stored delta whose marker is at or after {@code position}. Most
+   * proofs are recent, so this is an exponential search from the cut.
+   */
+  private CommitIndex readIndexAround(long position) throws IOException {
+    long lowEpoch = firstEpoch;
+    long highEpoch = cutMarker.epoch();
+    for (long step = 1; lowEpoch < highEpoch; step *= 2) {
+      step = Math.min(step, (highEpoch - lowEpoch + 1) / 2);
+      long epoch = highEpoch - step;
+      if (reader.readDelta(sequence, epoch).manifest().markerEntry().marker().positions()[0]
+          >= position) {
+        highEpoch = epoch;
+      } else {
+        lowEpoch = epoch + 1;
+      }
+    }
+    return highEpoch == cutMarker.epoch() ? cutIndex : reader.readCommitIndex(sequence, highEpoch);
+  }
+
+  /** Needs no delta but the cut's, so it also answers for commits that are in a base. */
+  private Verdict checkRun(Proof proof) {
+    List<SourceRun> runs = cutIndex.runs();
+    for (SourceRun run : runs) {
+      if (run.id() == proof.runId()) {
+        return proof.position() <= run.endPosition() ? Verdict.IN_RUN : Verdict.ABSENT;
+      }
+    }
+    boolean mayBeUnlisted =
+        runs.isEmpty()
+            || (runs.size() == SourceRun.MAX_LISTED_COUNT
+                && proof.position() < runs.getFirst().endPosition());
+    return mayBeUnlisted ? Verdict.UNKNOWN : Verdict.ABSENT;
+  }
+}

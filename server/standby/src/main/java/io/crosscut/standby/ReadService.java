@@ -1,0 +1,330 @@
+package io.crosscut.standby;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.Connection;
+import io.crosscut.platform.Platform;
+import io.crosscut.platform.Worker;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.FrameSetId;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.CatalogProtocol.Answer;
+import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
+import io.crosscut.protocol.message.CatalogProtocol.Delta;
+import io.crosscut.protocol.message.CatalogProtocol.Deltas;
+import io.crosscut.protocol.message.CatalogProtocol.ReadDeltas;
+import io.crosscut.protocol.message.CatalogProtocol.ReadFrames;
+import io.crosscut.protocol.message.CatalogProtocol.ReadStart;
+import io.crosscut.protocol.message.CatalogProtocol.Reply;
+import io.crosscut.protocol.message.CatalogProtocol.StoredFrames;
+import io.crosscut.protocol.message.CatalogProtocol.StoredStart;
+import io.crosscut.protocol.message.CatalogProtocol.Verdicts;
+import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
+import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.SequenceSnapshot;
+import io.crosscut.standby.store.StoreLayout;
+import io.crosscut.standby.store.StoreReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Reads stored data for restores, agents and peers. Damaged data is reported as absent, so that the
+ * requester turns to another node.
+ */
+public final class ReadService {
+  private static final int THREAD_COUNT = 8;
+  private static final int MAX_REPLY_BYTES = 1 << 20;
+
+  /** Larger, because a sequence has only one repair request outstanding. */
+  private static final int MAX_REPAIR_REPLY_BYTES = 3 << 20;
+
+  private static final int MAX_REPLY_ITEMS = 512;
+  private static final int MAX_QUEUED_PROOF_CHECKS = 1024;
+
+  /** A restore that began before a compaction ended keeps its input by reading it this often. */
+  private static final long READ_GRACE_NANOS = SECONDS.toNanos(5);
+
+  /** Adds the items of one delta to a reply. */
+  @FunctionalInterface
+  private interface DeltaRead<T> {
+    void readDelta(StoreReader reader, long epoch, ReplyBuilder<T> reply) throws IOException;
+  }
+
+  private static final class ReplyBuilder<T> {
+    final List<T> items = new ArrayList<>();
+    final int maxBytes;
+    final int maxItems;
+    long byteCount;
+    long failedEpoch;
+
+    ReplyBuilder(int maxBytes, int maxItems) {
+      this.maxItems = Math.min(maxItems, MAX_REPLY_ITEMS);
+      this.maxBytes = maxBytes;
+    }
+
+    boolean addItem(T item, long itemBytes) {
+      items.add(item);
+      byteCount += itemBytes;
+      return hasCapacity();
+    }
+
+    boolean hasCapacity() {
+      return byteCount < maxBytes && items.size() < maxItems && failedEpoch == 0;
+    }
+  }
+
+  private static final class ReaderThread {
+    final Worker worker;
+    final StoreReader reader;
+    int taskCount;
+
+    ReaderThread(Worker worker, StoreReader reader) {
+      this.worker = worker;
+      this.reader = reader;
+    }
+  }
+
+  private final Clock clock;
+  private final StoreWriter writer;
+  private final Scrubber scrubber;
+  private final List<ReaderThread> threads;
+
+  /** Is separate, so that no wait is delayed by a restore. */
+  private final ReaderThread proofThread;
+
+  private final ReplyScheduler replies;
+  private long graceEndNanos;
+
+  ReadService(Platform platform, StoreLayout layout, StoreWriter writer, Scrubber scrubber) {
+    clock = platform.clock();
+    this.writer = writer;
+    this.scrubber = scrubber;
+    replies = new ReplyScheduler(platform.loop());
+    graceEndNanos = clock.getMonotonicNanos();
+    threads =
+        IntStream.range(0, THREAD_COUNT)
+            .mapToObj(
+                index ->
+                    new ReaderThread(
+                        platform.loop().createWorker("store-reader-" + index),
+                        new StoreReader(platform.disk(), layout)))
+            .toList();
+    proofThread =
+        new ReaderThread(
+            platform.loop().createWorker("proof-reader"), new StoreReader(platform.disk(), layout));
+  }
+
+  /** Returns whether a restore is reading data that a base at the floor replaces. */
+  public boolean isReadingExpiredData() {
+    return clock.getMonotonicNanos() - graceEndNanos < 0;
+  }
+
+  /** Closes the readers' files, so that the space of deleted ones is freed. */
+  public void releaseFiles() {
+    for (ReaderThread thread : Stream.concat(threads.stream(), Stream.of(proofThread)).toList()) {
+      thread.worker.submit(
+          () -> {
+            thread.reader.close();
+            return true;
+          },
+          _ -> {});
+    }
+  }
+
+  /** Damaged parts and deltas do not matter here, because a restore reads each from any node. */
+  StoredStart findStart(ReadStart query) {
+    Holdings holdings = writer.getHoldings();
+    Long start = holdings.listStartEpochs(query.sequence()).floor(query.epoch());
+    // Deltas below the floor that this node lacks may be gone from every node.
+    boolean found =
+        start != null
+            && holdings.getSequence(query.sequence()).findUnbrokenEnd(start)
+                >= Math.min(query.epoch(), holdings.getRetention().floorEpoch());
+    return found
+        ? new StoredStart(
+            true,
+            requireNonNull(start),
+            holdings.getSequence(query.sequence().getBaseAt(start)).partCount())
+        : new StoredStart(false, 0, 0);
+  }
+
+  /** Answers {@code requestId} with the result of {@code read}, once there is memory for it. */
+  void scheduleRead(Connection connection, long requestId, Consumer<Consumer<Answer>> read) {
+    replies.submitRead(
+        connection,
+        MAX_REPLY_BYTES,
+        sender -> read.accept(answer -> sender.accept(new Reply(requestId, answer))));
+  }
+
+  void scheduleRepairRead(Connection connection, RepairRequest request) {
+    replies.submitRead(
+        connection, MAX_REPAIR_REPLY_BYTES, sender -> readRepairFrames(request, sender::accept));
+  }
+
+  /** See {@link ReplyScheduler#cancelReads}. */
+  void cancelReads(Connection connection) {
+    replies.cancelReads(connection);
+  }
+
+  void readDeltas(ReadDeltas query, Consumer<Answer> callback) {
+    Holdings holdings = writer.getHoldings();
+    SequenceId sequence = query.sequence();
+    SequenceSnapshot content = holdings.getSequence(sequence);
+    Set<Long> baseEpochs = holdings.listBaseEpochs(sequence).tailSet(sequence.generation());
+    this.<Delta>submitRead(
+        sequence,
+        new ReplyBuilder<>(MAX_REPLY_BYTES, query.count()),
+        listEpochs(query.firstEpoch(), MAX_REPLY_ITEMS)
+            .takeWhile(epoch -> content.isStored(epoch) || baseEpochs.contains(epoch)),
+        (reader, epoch, reply) -> {
+          Delta delta = readDelta(reader, holdings, sequence, epoch);
+          reply.addItem(
+              delta, 64L * (delta.manifest().blobs().size() + delta.manifest().chains().length));
+        },
+        deltas -> callback.accept(new Deltas(deltas)));
+  }
+
+  /** Answers with no verdict unless this node holds the source's share of the cut. */
+  void checkProofs(CheckProofs query, Consumer<Answer> callback) {
+    Holdings holdings = writer.getHoldings();
+    SequenceId sequence = query.sequence();
+    SequenceSnapshot content = holdings.getSequence(sequence);
+    Verdicts noVerdicts = new Verdicts(0, List.of());
+    if (query.epoch() < sequence.generation()
+        || holdings.findStartEpoch(sequence, query.epoch()).isEmpty()
+        || proofThread.taskCount >= MAX_QUEUED_PROOF_CHECKS) {
+      callback.accept(noVerdicts);
+      return;
+    }
+    this.<Verdicts>submitRead(
+        proofThread,
+        sequence,
+        new ReplyBuilder<>(MAX_REPLY_BYTES, 1),
+        LongStream.of(query.epoch()),
+        (reader, epoch, reply) -> {
+          Delta delta = readDelta(reader, holdings, sequence, epoch);
+          ProofChecker checker = new ProofChecker(reader, sequence, content, delta.manifest());
+          reply.addItem(
+              new Verdicts(delta.manifest().getChain(), checker.checkProofs(query.proofs())), 0);
+        },
+        answers -> callback.accept(answers.isEmpty() ? noVerdicts : answers.getFirst()));
+  }
+
+  void readFrames(ReadFrames query, Consumer<Answer> callback) {
+    Holdings holdings = writer.getHoldings();
+    SequenceId sequence = query.sequence();
+    if ((sequence.isBase() ? sequence.baseEpoch() + 1 : query.epoch())
+        <= holdings.getRetention().floorEpoch()) {
+      graceEndNanos = clock.getMonotonicNanos() + READ_GRACE_NANOS;
+    }
+    int epochCount = query.set().kind() == FrameSetId.Kind.RECORDS ? MAX_REPLY_ITEMS : 1;
+    this.<Frame>submitRead(
+        sequence,
+        new ReplyBuilder<>(MAX_REPLY_BYTES, query.count()),
+        listEpochs(query.epoch(), epochCount).takeWhile(holdings.getSequence(sequence)::isStored),
+        (reader, epoch, reply) ->
+            reader.readFrames(
+                epoch == query.epoch()
+                    ? query
+                    : new ReadFrames(
+                        sequence,
+                        epoch,
+                        reader.readDelta(sequence, epoch).manifest().getRecordSet(),
+                        0,
+                        query.count()),
+                frame -> reply.addItem(frame, frame.payload().length)),
+        frames -> callback.accept(new StoredFrames(frames)));
+  }
+
+  /** Reads the oldest frames that the sender of {@code request} lacks. */
+  private void readRepairFrames(RepairRequest request, Consumer<RepairReply> callback) {
+    writer.planRepair(
+        request,
+        plan ->
+            this.<Frame>submitRead(
+                request.sequence(),
+                new ReplyBuilder<>(MAX_REPAIR_REPLY_BYTES, MAX_REPLY_ITEMS),
+                plan.listEpochs(),
+                (reader, epoch, reply) ->
+                    reader.readRepairFrames(
+                        plan, epoch, frame -> reply.addItem(frame, frame.payload().length)),
+                frames ->
+                    callback.accept(
+                        new RepairReply(request.sequence(), request.stripe(), frames))));
+  }
+
+  private static LongStream listEpochs(long firstEpoch, int count) {
+    return LongStream.range(0, count).map(index -> firstEpoch + index);
+  }
+
+  /** Reads a stored delta, or the last one that the base at {@code epoch} has replaced. */
+  private static Delta readDelta(
+      StoreReader reader, Holdings holdings, SequenceId sequence, long epoch) throws IOException {
+    if (holdings.getSequence(sequence).isStored(epoch)) {
+      return reader.readDelta(sequence, epoch);
+    }
+    SequenceId base = sequence.getBaseAt(epoch);
+    DeltaManifest lastPart =
+        reader.readDelta(base, holdings.getSequence(base).partCount()).manifest();
+    return requireNonNull(requireNonNull(lastPart.baseEnd()).delta());
+  }
+
+  private <T> void submitRead(
+      SequenceId sequence,
+      ReplyBuilder<T> emptyReply,
+      LongStream epochs,
+      DeltaRead<T> read,
+      Consumer<List<T>> callback) {
+    ReaderThread thread =
+        Collections.min(threads, Comparator.comparingInt(candidate -> candidate.taskCount));
+    submitRead(thread, sequence, emptyReply, epochs, read, callback);
+  }
+
+  private <T> void submitRead(
+      ReaderThread thread,
+      SequenceId sequence,
+      ReplyBuilder<T> emptyReply,
+      LongStream epochs,
+      DeltaRead<T> read,
+      Consumer<List<T>> callback) {
+    thread.taskCount++;
+    thread.worker.submit(
+        () -> buildReply(thread.reader, emptyReply, epochs.iterator(), read),
+        reply -> {
+          thread.taskCount--;
+          if (reply.failedEpoch > 0) {
+            scrubber.checkSoon(sequence, reply.failedEpoch);
+          }
+          callback.accept(reply.items);
+        });
+  }
+
+  private static <T> ReplyBuilder<T> buildReply(
+      StoreReader reader, ReplyBuilder<T> reply, Iterator<Long> epochs, DeltaRead<T> read)
+      throws IOException {
+
+    while (reply.hasCapacity() && epochs.hasNext()) {
+      long epoch = epochs.next();
+      try {
+        read.readDelta(reader, epoch, reply);
+      } catch (IOException damagedOrExpired) {
+        reply.failedEpoch = epoch;
+        reader.close();
+      }
+    }
+    return reply;
+  }
+}

@@ -1,0 +1,39 @@
+package io.crosscut.standby;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.platform.Clock;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The latest report of each node, for as long as it describes the present. */
+final class RecentReports<T> {
+  private static final long DEFAULT_EXPIRY_NANOS = MILLISECONDS.toNanos(500);
+
+  private record Received<T>(T report, long receivedAtNanos) {}
+
+  private final Clock clock;
+  private final long expiryNanos;
+  private final Map<String, Received<T>> reports = new TreeMap<>();
+
+  RecentReports(Clock clock) {
+    this(clock, DEFAULT_EXPIRY_NANOS);
+  }
+
+  RecentReports(Clock clock, long expiryNanos) {
+    this.clock = clock;
+    this.expiryNanos = expiryNanos;
+  }
+
+  void addReport(String name, T report) {
+    reports.put(name, new Received<>(report, clock.getMonotonicNanos()));
+  }
+
+  Map<String, T> listRecent() {
+    long nowNanos = clock.getMonotonicNanos();
+    reports.values().removeIf(received -> nowNanos - received.receivedAtNanos() >= expiryNanos);
+    Map<String, T> recent = new TreeMap<>();
+    reports.forEach((name, received) -> recent.put(name, received.report()));
+    return recent;
+  }
+}

@@ -1,0 +1,398 @@
+package io.crosscut.standby;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.platform.Connection;
+import io.crosscut.platform.Message;
+import io.crosscut.platform.Platform;
+import io.crosscut.platform.Role;
+import io.crosscut.platform.storage.DataDirectory;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.frame.Frames;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.CatalogProtocol.Answer;
+import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
+import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
+import io.crosscut.protocol.message.CatalogProtocol.ReadDeltas;
+import io.crosscut.protocol.message.CatalogProtocol.ReadFrames;
+import io.crosscut.protocol.message.CatalogProtocol.ReadLastDelta;
+import io.crosscut.protocol.message.CatalogProtocol.ReadLocalReport;
+import io.crosscut.protocol.message.CatalogProtocol.ReadReport;
+import io.crosscut.protocol.message.CatalogProtocol.ReadStart;
+import io.crosscut.protocol.message.CatalogProtocol.ReadTopology;
+import io.crosscut.protocol.message.CatalogProtocol.Reply;
+import io.crosscut.protocol.message.CatalogProtocol.Request;
+import io.crosscut.protocol.message.CatalogProtocol.StoredTopology;
+import io.crosscut.protocol.message.CatalogProtocol.Verify;
+import io.crosscut.protocol.message.ConsensusProtocol;
+import io.crosscut.protocol.message.DecisionProtocol;
+import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
+import io.crosscut.protocol.message.GroupProtocol.ListSequences;
+import io.crosscut.protocol.message.GroupProtocol.SequenceList;
+import io.crosscut.protocol.message.ReplicationProtocol.FloorProposal;
+import io.crosscut.protocol.message.ReplicationProtocol.HeldRange;
+import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
+import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
+import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.protocol.message.ShippingProtocol.TimelineSealed;
+import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.protocol.session.RefusalException;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.standby.catalog.CatalogService;
+import io.crosscut.standby.compaction.Compactor;
+import io.crosscut.standby.compaction.DeferredDeletionDisk;
+import io.crosscut.standby.compaction.DiskBudget;
+import io.crosscut.standby.replication.MoveLinks;
+import io.crosscut.standby.replication.Peer;
+import io.crosscut.standby.replication.Repairer;
+import io.crosscut.standby.store.StoreLayout;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A standby node: connects its parts, and routes each message by the role of its sender. */
+public final class Standby {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Standby.class);
+  private static final long PEER_STATE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  private final ClusterConfig config;
+
+  /** Referenced, because collecting the lock would release it. */
+  @SuppressWarnings("unused")
+  private final Closeable directoryLock;
+
+  private final StoreWriter writer;
+  private final DiskBudget budget;
+  private final Scrubber scrubber;
+  private final ReadService readService;
+  private final Repairer repairer;
+  private final RecoveryGate gate;
+  private final LossDetector losses;
+  private final AgentService agents;
+  private final CoordinatorService coordinators;
+  private final ReportService reportService;
+  private final CatalogService catalog;
+  private final GroupService groups;
+  private final MoveLinks moveLinks;
+  private final Optional<CatalogLinks> catalogLinks;
+  private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private Watermark sharedWatermark = Watermark.NONE;
+  private List<HeldRange> sharedClaims = List.of();
+
+  private Standby(Platform platform, ClusterConfig config, StandbyConfig self) throws IOException {
+    this.config = config;
+
+    directoryLock =
+        DataDirectory.lock(platform.disk(), self.dataDirectory(), config.getIdentity(self));
+    GroupMembership.claimGroup(platform.disk(), self);
+    StoreLayout layout = new StoreLayout(self.dataDirectory());
+    DeferredDeletionDisk disk = new DeferredDeletionDisk(platform.disk(), layout);
+    writer =
+        new StoreWriter(
+            new Platform(
+                platform.clock(), platform.loop(), platform.network(), disk, platform.random()),
+            layout,
+            self,
+            config.getTimeline(),
+            this::publishHoldings);
+    budget = new DiskBudget(platform, self, config.getEpochInterval(), writer);
+    scrubber = new Scrubber(platform, layout, writer);
+    readService = new ReadService(platform, layout, writer, scrubber);
+    Compactor compactor =
+        new Compactor(platform, disk, layout, writer, readService, scrubber, budget);
+    repairer = new Repairer(platform, writer, budget);
+    gate = new RecoveryGate(platform.loop(), writer, config.listPeers(self).size());
+    losses = new LossDetector(platform, self.name(), writer, gate, this::sendMissingCuts);
+    LinkScheduler scheduler = new LinkScheduler(platform.clock(), config.getEpochInterval());
+    groups =
+        new GroupService(
+            platform,
+            writer,
+            scheduler,
+            this::listSealedTimelines,
+            floorEpoch -> budget.isFull() && compactor.isWorthCompacting(floorEpoch));
+    agents =
+        new AgentService(
+            platform,
+            self.dataDirectory(),
+            writer,
+            gate,
+            budget,
+            readService,
+            scheduler,
+            losses,
+            new AgentFrameReceiver());
+    coordinators = new CoordinatorService(platform, self.name(), writer, gate, groups);
+    Hello hello = Hello.create(config, Role.STANDBY, self.name());
+    catalog =
+        new CatalogService(
+            platform,
+            config,
+            self,
+            hello,
+            new StandbyCatalogHost(writer, gate, compactor, agents, groups, losses));
+    reportService =
+        new ReportService(
+            platform,
+            config,
+            self.name(),
+            writer,
+            gate,
+            agents,
+            coordinators,
+            budget,
+            compactor,
+            catalog,
+            losses);
+    config
+        .listPeers(self)
+        .forEach(
+            standby ->
+                peers.put(
+                    standby.name(), new Peer(platform, standby, hello, repairer::acceptReply)));
+    moveLinks = new MoveLinks(platform, config, hello, writer, repairer);
+    catalogLinks =
+        self.getGroup() == ClusterConfig.CATALOG_GROUP
+            ? Optional.empty()
+            : Optional.of(new CatalogLinks(platform, config, hello, writer, scheduler, compactor));
+    Acceptor.listen(platform, self.address(), hello, this::openSession);
+    platform.loop().scheduleRepeatedly(PEER_STATE_INTERVAL_NANOS, this::shareState);
+  }
+
+  /** Recovers the node's store and starts serving. Call it on the event loop. */
+  public static Standby start(Platform platform, ClusterConfig config, String name)
+      throws IOException {
+    return new Standby(platform, config, config.getStandby(name));
+  }
+
+  /**
+   * Applies added replica groups, and an edited {@code retention_s} and {@code disk_limit_bytes},
+   * on the event loop.
+   */
+  public void updateConfig(ClusterConfig edited, StandbyConfig editedSelf) {
+    catalog.updateConfig(edited);
+    budget.updateConfig(editedSelf);
+    moveLinks.updateConfig(edited);
+  }
+
+  /** Returns this node's view, as for a {@link ReadReport}. Call it on the event loop. */
+  public NodeReport createReport(boolean detailed) {
+    return reportService.createReport(detailed, 0);
+  }
+
+  public boolean isCatalogRecovering() {
+    return catalog.isRecovering();
+  }
+
+  private void publishHoldings() {
+    if (!writer.getClaims().equals(sharedClaims)
+        || !writer.getHoldings().getWatermark().equals(sharedWatermark)) {
+      shareState();
+    }
+    reportService.answerSatisfiedWaiters();
+    catalogLinks.ifPresent(CatalogLinks::publishConfirmation);
+    groups.publishWatermark();
+  }
+
+  private void shareState() {
+    sharedWatermark = writer.getHoldings().getWatermark();
+    sharedClaims = writer.getClaims();
+    long closedEpoch = ClosedCutTracker.findClosedEpoch(writer.getHoldings());
+    FloorProposal floor = groups.createFloorProposal();
+    peers
+        .values()
+        .forEach(
+            peer ->
+                peer.sendState(
+                    writer.getHoldings(),
+                    sharedClaims,
+                    closedEpoch,
+                    repairer.isCatchingUp(),
+                    floor,
+                    peers.values()));
+  }
+
+  private void sendMissingCuts(MissingCuts report) {
+    catalogLinks.ifPresentOrElse(
+        links -> links.sendMissingCuts(report),
+        () -> peers.values().forEach(peer -> peer.sendMissingCuts(report)));
+  }
+
+  private List<Integer> listSealedTimelines() {
+    return catalog.listSealedTimelines();
+  }
+
+  private boolean isSealed(int timeline) {
+    return listSealedTimelines().contains(timeline)
+        || catalogLinks.filter(links -> links.isSealed(timeline)).isPresent();
+  }
+
+  private Optional<Acceptor.Session> openSession(Hello remote, Connection connection)
+      throws RefusalException {
+    if (remote.role() == Role.AGENT && isSealed(remote.timeline())) {
+      connection.send(new TimelineSealed());
+    }
+    if (remote.role() == Role.AGENT || remote.role() == Role.COORDINATOR) {
+      Acceptor.requireTimeline(remote, writer.getTimeline());
+    }
+    return switch (remote.role()) {
+      case AGENT -> Optional.of(agents.openSession(remote, connection));
+      case STANDBY -> Optional.of(new StandbySession(remote.name(), connection));
+      case COORDINATOR ->
+          config.coordinators().stream()
+              .filter(coordinator -> coordinator.name().equals(remote.name()))
+              .findFirst()
+              .map(_ -> coordinators.openSession(remote, connection));
+      case OPERATOR -> Optional.of(new OperatorSession(connection));
+      case STANDIN, LINK -> Optional.empty();
+    };
+  }
+
+  private void answerRequest(Request request, Connection connection) {
+    Consumer<Answer> reply = answer -> connection.send(new Reply(request.id(), answer));
+    switch (request.query()) {
+      case ReadReport query -> reportService.answerQuery(query, reply);
+      case ReadLocalReport _ -> reply.accept(reportService.createLocalReport());
+      case ReadTopology _ -> reply.accept(new StoredTopology(writer.getHoldings().getTopology()));
+      case CheckProofs query -> readService.checkProofs(query, reply);
+      case ReadStart query -> reply.accept(readService.findStart(query));
+      case ReadDeltas query ->
+          readService.scheduleRead(
+              connection, request.id(), sender -> readService.readDeltas(query, sender));
+      case ReadLastDelta(SequenceId sequence) ->
+          readService.scheduleRead(
+              connection,
+              request.id(),
+              sender ->
+                  readService.readDeltas(
+                      new ReadDeltas(
+                          sequence,
+                          writer.getHoldings().getSequence(sequence).getStoredEpochs().getLast(),
+                          1),
+                      sender));
+      case ReadFrames query ->
+          readService.scheduleRead(
+              connection, request.id(), sender -> readService.readFrames(query, sender));
+      case Verify query -> reply.accept(scrubber.verifyStore(query, repairer.getRepairedBytes()));
+    }
+  }
+
+  /** Stores {@code frame} if there is space, and returns whether it is intact. */
+  private boolean acceptFrame(Frame frame) {
+    if (!Frames.hasValidChecksum(frame)) {
+      LOGGER.warn(
+          "dropping damaged frame {} of {} from {}", frame.index(), frame.set(), frame.sequence());
+      return false;
+    }
+    if (!budget.isFull()) {
+      writer.offerFrame(frame);
+    }
+    return true;
+  }
+
+  private final class AgentFrameReceiver implements AgentService.FrameReceiver {
+    @Override
+    public void acceptFrame(Frame frame, boolean needsForwarding) {
+      if (Standby.this.acceptFrame(frame) && needsForwarding) {
+        Peer.forwardFrame(frame, peers.values());
+      }
+    }
+
+    @Override
+    public boolean requestsDirectFrames() {
+      return Peer.isOverloadedByFailure(peers.values());
+    }
+  }
+
+  private final class OperatorSession implements Acceptor.Session {
+    private final Connection connection;
+
+    OperatorSession(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      if (message instanceof Request request) {
+        answerRequest(request, connection);
+      } else if (message instanceof DecisionProtocol decision) {
+        catalog.handleOperatorMessage(decision, connection);
+      }
+    }
+
+    @Override
+    public void onClose() {
+      readService.cancelReads(connection);
+    }
+  }
+
+  /** A connection from a standby of any group. */
+  private final class StandbySession implements Acceptor.Session {
+    private final String name;
+    private final Connection connection;
+    private boolean carriesState;
+    private Optional<Acceptor.Session> catalogSession = Optional.empty();
+
+    StandbySession(String name, Connection connection) {
+      this.name = name;
+      this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      switch (message) {
+        case Frame frame -> acceptFrame(frame);
+        case TopologyUpdate(Topology topology) -> writer.adoptTopology(topology);
+        case ConsensusProtocol _ -> {
+          catalogSession = catalogSession.or(() -> catalog.openPeerSession(name, connection));
+          catalogSession.ifPresentOrElse(session -> session.onMessage(message), connection::close);
+        }
+        case PeerState state when peers.containsKey(name) ->
+            acceptState(requireNonNull(peers.get(name)), state);
+        case RepairRequest request -> readService.scheduleRepairRead(connection, request);
+        case MissingCuts report when catalogLinks.isEmpty() -> losses.acceptReport(name, report);
+        case GroupProgress progress when catalogLinks.isEmpty() ->
+            groups.acceptProgress(name, connection, progress);
+        case ListSequences(List<String> sources) ->
+            connection.send(
+                new SequenceList(
+                    writer.getHoldings().listSequenceEnds().stream()
+                        .filter(end -> sources.contains(end.sequence().source()))
+                        .toList()));
+        case Request request -> answerRequest(request, connection);
+        default -> connection.close();
+      }
+    }
+
+    private void acceptState(Peer peer, PeerState state) {
+      carriesState = true;
+      gate.acceptPeerState(name, state);
+      repairer.updateSource(
+          peer, state.sequences(), state.forwardingDelayNanos(), state.otherForwardingDelayNanos());
+      peer.acceptState(state);
+      groups.acceptPeerState(name, state);
+    }
+
+    @Override
+    public void onClose() {
+      catalogSession.ifPresent(Acceptor.Session::onClose);
+      groups.removeConnection(name, connection);
+      readService.cancelReads(connection);
+      if (carriesState) {
+        writer.removeNode(name);
+      }
+    }
+  }
+}

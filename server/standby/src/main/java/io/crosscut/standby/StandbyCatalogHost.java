@@ -1,0 +1,105 @@
+package io.crosscut.standby;
+
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.standby.catalog.CatalogHost;
+import io.crosscut.standby.compaction.Compactor;
+import io.crosscut.standby.compaction.ExpiryEstimate;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.NodeState;
+import java.util.function.Consumer;
+
+/** Connects the catalog log to the rest of a standby. */
+record StandbyCatalogHost(
+    StoreWriter writer,
+    RecoveryGate gate,
+    Compactor compactor,
+    AgentService agents,
+    GroupService groups,
+    LossDetector losses)
+    implements CatalogHost {
+  @Override
+  public int getTimeline() {
+    return writer.getTimeline();
+  }
+
+  @Override
+  public Watermark getWatermark() {
+    return writer.getHoldings().getWatermark();
+  }
+
+  @Override
+  public long getAnnouncedEpoch() {
+    NodeState state = writer.getHoldings().getState();
+    return Math.min(
+        state.watermark().epoch(), state.peerWatermarks().values().stream().reduce(0L, Math::max));
+  }
+
+  @Override
+  public boolean isRecovering() {
+    return !gate.isOpen();
+  }
+
+  @Override
+  public boolean holdsCut(long epoch) {
+    Holdings holdings = writer.getHoldings();
+    // A fenced node adopts no watermark, but still receives the topology that precedes one.
+    return holdings.getHeldCuts().contains(epoch)
+        || (epoch <= writer.getReportedEpoch()
+            && !writer.hasPendingTopology()
+            && !holdings.getIncompleteCuts().contains(epoch));
+  }
+
+  @Override
+  public Topology getTopology() {
+    return writer.getHoldings().getTopology();
+  }
+
+  @Override
+  public long findClosedEpoch() {
+    return groups.findClosedEpoch();
+  }
+
+  @Override
+  public long getFloorLimit() {
+    return losses.getFloorLimit();
+  }
+
+  @Override
+  public boolean isWorthCompacting(long floorEpoch) {
+    return groups.isExpiryDue(floorEpoch, ExpiryEstimate.createVote(writer, compactor, floorEpoch));
+  }
+
+  @Override
+  public Retention getRetention() {
+    return writer.getRetention();
+  }
+
+  @Override
+  public void applyRetention(Retention retention) {
+    writer.adoptRetention(retention);
+  }
+
+  @Override
+  public void fenceTimeline(int timeline, Consumer<Watermark> callback) {
+    writer.fenceTimeline(timeline);
+    gate.runWhenOpen(() -> writer.runWhenDurable(() -> callback.accept(getWatermark())));
+  }
+
+  @Override
+  public void adoptWatermark(Watermark watermark, Runnable callback) {
+    writer.adoptWatermark(watermark);
+    writer.runWhenDurable(callback);
+  }
+
+  @Override
+  public void setSealRequested(boolean requested) {
+    agents.setSealRequested(requested);
+  }
+
+  @Override
+  public boolean isSealAcknowledged() {
+    return agents.isSealAcknowledged();
+  }
+}

@@ -1,0 +1,448 @@
+package io.crosscut.standby;
+
+import io.crosscut.platform.Platform;
+import io.crosscut.platform.Worker;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.GroupProtocol.Confirmation;
+import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
+import io.crosscut.protocol.message.ReplicationProtocol.HeldRange;
+import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
+import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.standby.compaction.DiskBudget;
+import io.crosscut.standby.store.BaseStores;
+import io.crosscut.standby.store.DeltaCheck;
+import io.crosscut.standby.store.FrameStore;
+import io.crosscut.standby.store.FrameStore.DeferredWrite;
+import io.crosscut.standby.store.GroupView;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.RepairPlan;
+import io.crosscut.standby.store.StoreLayout;
+import io.crosscut.standby.store.StoreReader;
+import io.crosscut.standby.store.StoreSnapshot;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Persists frames and what the node learns from others, and publishes what is durable. Bases,
+ * checkpoints and deletions have their own thread, so that no cut waits for them.
+ */
+public final class StoreWriter {
+  private record BatchResult(
+      Holdings holdings,
+      IntervalSet candidates,
+      List<HeldRange> claims,
+      Confirmation confirmation,
+      Optional<DeferredWrite> checkpoint) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreWriter.class);
+
+  /** Both limits are part of the heap budget in journal/standby-memory.md. */
+  private static final long MAX_QUEUED_DELTA_BYTES = 96 << 20;
+
+  private static final long MAX_QUEUED_BASE_BYTES = 48 << 20;
+
+  private final FrameStore deltaStore;
+  private final BaseStores baseStores;
+  private final CutConfirmer confirmer;
+  private final CutCombiner combiner = new CutCombiner();
+  private final BatchQueue<BatchResult> deltaQueue;
+  private final BatchQueue<Map<SequenceId, StoreSnapshot>> baseQueue;
+
+  /** Covers the tasks, of either disk thread, that can write a checkpoint. */
+  private final WorkerMutex checkpointMutex = new WorkerMutex();
+
+  private final Runnable holdingsListener;
+  private final Map<String, PeerState> peers = new TreeMap<>();
+  private final Map<String, GroupProgress> otherGroups = new TreeMap<>();
+  private int timeline;
+  private long reportedEpoch;
+  private Watermark knownWatermark = Watermark.NONE;
+  private boolean needsBothPeers;
+  private boolean confirmingPaused;
+  private GroupView view;
+  private Topology refusedTopology = Topology.NONE;
+  private Retention retention;
+  private BatchResult lastBatch;
+  private Holdings holdings;
+
+  /**
+   * Recovers the stores, and calls {@code holdingsListener} on the event loop after each batch.
+   *
+   * @param initialTimeline the timeline of an empty disk
+   */
+  StoreWriter(
+      Platform platform,
+      StoreLayout layout,
+      StandbyConfig self,
+      int initialTimeline,
+      Runnable holdingsListener)
+      throws IOException {
+    this.holdingsListener = holdingsListener;
+    deltaStore =
+        new FrameStore(platform.disk(), layout.getDeltaDirectory(), DiskBudget.MAX_SEGMENT_BYTES);
+    // A whole batch in one write, so that the device's latency does not limit the rate.
+    deltaStore.bypassCache(BatchQueue.MAX_BATCH_BYTES);
+    baseStores = new BaseStores(platform.disk(), layout);
+    confirmer = new CutConfirmer(new StoreReader(platform.disk(), layout));
+    holdings =
+        new Holdings(deltaStore.createSnapshot(), baseStores.createSnapshots(), self.getGroup());
+    lastBatch =
+        new BatchResult(
+            holdings, IntervalSet.EMPTY, List.of(), Confirmation.NONE, Optional.empty());
+    timeline =
+        holdings.getState().timeline() == 0 ? initialTimeline : holdings.getState().timeline();
+    needsBothPeers = holdings.getState().needsBothPeers();
+    view = holdings.view();
+    retention = holdings.getRetention();
+    deltaQueue =
+        new BatchQueue<>(
+            platform.loop(),
+            "delta-writer",
+            MAX_QUEUED_DELTA_BYTES,
+            this::createDeltaTask,
+            this::finishDeltaBatch);
+    baseQueue =
+        new BatchQueue<>(
+            platform.loop(),
+            "base-writer",
+            MAX_QUEUED_BASE_BYTES,
+            this::createBaseTask,
+            this::finishBaseBatch);
+  }
+
+  /** Sets the size of the segments of the deltas' log. */
+  public void setSegmentBytes(long byteCount) {
+    deltaStore.setSegmentBytes(byteCount);
+  }
+
+  /** Returns what is durable. */
+  public Holdings getHoldings() {
+    return holdings;
+  }
+
+  /** Returns the held cuts that are not known to be saved. */
+  List<HeldRange> getClaims() {
+    return lastBatch.claims();
+  }
+
+  /** Returns the timeline from which the node accepts data, which may not be durable yet. */
+  int getTimeline() {
+    return timeline;
+  }
+
+  /** Returns the newest known topology, which may not be durable yet. */
+  GroupView getView() {
+    return view;
+  }
+
+  /** Returns the unsaved cuts that this node has confirmed with a peer. */
+  Confirmation getConfirmation() {
+    return lastBatch.confirmation();
+  }
+
+  /** Returns the newest known retention, which may not be durable yet. */
+  public Retention getRetention() {
+    return retention;
+  }
+
+  /** Returns the newest cut that another standby has reported as saved, even after a fence. */
+  long getReportedEpoch() {
+    return reportedEpoch;
+  }
+
+  boolean isCongested(SequenceId sequence) {
+    return getQueue(sequence).isCongested();
+  }
+
+  /**
+   * Returns whether a topology is known that the holdings do not have yet, and that may need more
+   * data.
+   */
+  public boolean hasPendingTopology() {
+    return !view.getTopology().equals(holdings.getTopology());
+  }
+
+  /** Returns the bytes that only the deltas up to {@code epoch} need. */
+  public long getDeltaBytesThrough(long epoch) {
+    return deltaStore.getBytesThrough(epoch);
+  }
+
+  /** Stores a frame of a running agent, unless its timeline is fenced or the queue is full. */
+  void offerFrame(Frame frame) {
+    if (frame.sequence().timeline() >= timeline) {
+      getQueue(frame.sequence()).offerFrame(frame);
+    }
+  }
+
+  /**
+   * Stores frames of {@code sequence}, and runs {@code callback} when the holdings include them.
+   */
+  public void storeFrames(SequenceId sequence, List<Frame> frames, Runnable callback) {
+    getQueue(sequence).storeFrames(frames, callback);
+  }
+
+  /** Runs {@code callback} when the holdings include everything learned so far. */
+  void runWhenDurable(Runnable callback) {
+    deltaQueue.storeFrames(List.of(), callback);
+  }
+
+  /** Refuses data and watermarks of timelines below {@code newTimeline} (rule 16). */
+  void fenceTimeline(int newTimeline) {
+    if (newTimeline > timeline) {
+      timeline = newTimeline;
+      deltaQueue.requestBatch();
+    }
+  }
+
+  /** Persists {@code watermark}, which another node has established, unless it is fenced. */
+  void adoptWatermark(Watermark watermark) {
+    // A node that has lost its disk may have announced the watermark before the fence.
+    if (watermark.timeline() >= timeline || needsBothPeers) {
+      knownWatermark = knownWatermark.getMaximum(watermark);
+      timeline = Math.max(timeline, watermark.timeline());
+      if (!holdings.getWatermark().includes(watermark)) {
+        deltaQueue.requestBatch();
+      }
+    }
+  }
+
+  /**
+   * Coordinators can recover a topology from an agent, which must not be able to redefine a cut.
+   */
+  void adoptTopology(Topology committed) {
+    Topology topology = view.getTopology();
+    if (!committed.isNewerThan(topology) || committed.equals(refusedTopology)) {
+      return;
+    }
+    Watermark watermark = holdings.getWatermark();
+    long epoch = watermark.epoch();
+    // A promotion can drop unannounced cuts, and the next timeline can reuse their epochs.
+    if (topology.sources().isEmpty()
+        || watermark.topologyVersion().isNewerThan(topology.getVersion())
+        || committed.timeline() > watermark.timeline()
+        || committed.listSequencesThrough(epoch).equals(topology.listSequencesThrough(epoch))) {
+      view = view.updateTopology(committed);
+      deltaQueue.requestBatch();
+    } else {
+      refusedTopology = committed;
+      LOGGER.error(
+          "refusing the topology of epoch {}, because it redefines saved cuts up to {}",
+          committed.epoch(),
+          epoch);
+    }
+  }
+
+  void adoptRetention(Retention committed) {
+    if (committed.isNewerThan(retention)) {
+      retention = committed;
+      deltaQueue.requestBatch();
+    }
+  }
+
+  /** Persists what another standby has persisted. */
+  void adoptState(int otherTimeline, Watermark watermark, Retention committed) {
+    reportedEpoch = Math.max(reportedEpoch, watermark.epoch());
+    fenceTimeline(otherTimeline);
+    adoptWatermark(watermark);
+    adoptRetention(committed);
+  }
+
+  /**
+   * Withdraws this node's confirmation of unsaved cuts while {@code paused}. A cut that another
+   * source completes after a loss may not be closed, and a promotion could take it before the break
+   * flags it.
+   */
+  void setConfirmingPaused(boolean paused) {
+    if (paused != confirmingPaused) {
+      confirmingPaused = paused;
+      deltaQueue.requestBatch();
+    }
+  }
+
+  /** Takes the progress of node {@code name} of another group. */
+  void updateProgress(String name, GroupProgress progress) {
+    otherGroups.put(name, progress);
+    if (progress.confirmation().cuts().getLast() > holdings.getWatermark().epoch()) {
+      deltaQueue.requestBatch();
+    }
+  }
+
+  void updatePeer(String name, PeerState peer) {
+    PeerState previous = peers.put(name, peer);
+    adoptState(peer.timeline(), peer.watermark(), peer.retention());
+    if (canConfirmClaim() || previous == null || previous.topologyEpoch() != peer.topologyEpoch()) {
+      deltaQueue.requestBatch();
+    }
+  }
+
+  /** Forgets a disconnected node's claim, because the node may return without its disk. */
+  void removeNode(String name) {
+    otherGroups.remove(name);
+    peers.remove(name);
+  }
+
+  /** Sets the flag for the next batch. */
+  void setNeedsBothPeers(boolean value) {
+    needsBothPeers = value;
+  }
+
+  void planRepair(RepairRequest request, Consumer<RepairPlan> callback) {
+    getQueue(request.sequence())
+        .runBetweenBatches(
+            () ->
+                request.sequence().isBase()
+                    ? baseStores.planRepair(request)
+                    : deltaStore.planRepair(request),
+            callback);
+  }
+
+  /** See {@link FrameStore#reopenDeltas}. */
+  void reopenDeltas(
+      SequenceId sequence, List<DeltaCheck> checks, Consumer<List<DeltaCheck>> callback) {
+    checkpointMutex.submitTask(
+        getQueue(sequence)::modifyStore,
+        () ->
+            sequence.isBase()
+                ? baseStores.reopenParts(sequence, checks)
+                : deltaStore.reopenDeltas(checks),
+        callback);
+  }
+
+  /** Deletes {@code bases}, and the deltas that {@link FrameStore#expireDeltas} describes. */
+  public void deleteData(
+      List<SequenceId> bases, Map<SequenceId, Long> lastEpochs, Runnable callback) {
+    Holdings judged = holdings;
+    deltaQueue.modifyStore(
+        () -> deltaStore.expireDeltas(lastEpochs),
+        expiry ->
+            checkpointMutex.submitTask(
+                baseQueue::modifyStore,
+                () -> {
+                  expiry.performWrite();
+                  for (SequenceId base : bases) {
+                    // A base that has become complete meanwhile may already be part of a saved cut.
+                    if (judged.getSequence(base).isCompleteBase() || !baseStores.isComplete(base)) {
+                      baseStores.deleteBase(base);
+                    }
+                  }
+                  return true;
+                },
+                _ ->
+                    deltaQueue.modifyStore(
+                        () -> {
+                          deltaStore.trimIndex();
+                          return true;
+                        },
+                        _ -> callback.run())));
+  }
+
+  private BatchQueue<?> getQueue(SequenceId sequence) {
+    return sequence.isBase() ? baseQueue : deltaQueue;
+  }
+
+  private boolean canConfirmClaim() {
+    return peers.values().stream()
+        .flatMap(peer -> peer.claims().stream())
+        .anyMatch(claim -> lastBatch.candidates().contains(claim.last()));
+  }
+
+  private Worker.Task<BatchResult> createDeltaTask(List<Frame> frames) {
+    KnownState known =
+        new KnownState(
+            timeline,
+            knownWatermark,
+            needsBothPeers,
+            view.getTopology(),
+            retention,
+            new TreeMap<>(peers),
+            List.copyOf(otherGroups.values()));
+    Holdings previous = holdings;
+    IntervalSet openEpochs =
+        timeline == previous.getState().timeline()
+            ? CutConfirmer.findOpenEpochs(previous)
+            : IntervalSet.EMPTY;
+    IntervalSet candidates =
+        confirmingPaused ? IntervalSet.EMPTY : lastBatch.candidates().intersect(openEpochs);
+    return () -> {
+      Confirmation confirmation =
+          confirmer.confirmClaims(previous.view(), candidates, known.listPeerClaims());
+      Watermark saved = previous.getWatermark().getMaximum(known.watermark());
+      if (previous.view().getGroup() == ClusterConfig.CATALOG_GROUP) {
+        Map<Integer, Confirmation> confirmations =
+            known.collectConfirmations(previous.getTopology());
+        confirmations.put(ClusterConfig.CATALOG_GROUP, confirmation);
+        saved =
+            known.finalizeAbandonedCuts(
+                combiner.saveCuts(previous.view(), openEpochs, confirmations, saved));
+      }
+      deltaStore.appendMetadata(
+          known.createNodeState(previous.getState(), saved), known.topology(), known.retention());
+      for (Frame frame : frames) {
+        deltaStore.appendFrame(frame);
+      }
+      confirmer.addDeltas(deltaStore.commit());
+      Holdings updated = previous.updateDeltas(deltaStore.createSnapshot());
+      IntervalSet newCandidates =
+          CutConfirmer.findOpenEpochs(updated).intersect(updated.getHeldCuts());
+      return new BatchResult(
+          updated,
+          newCandidates,
+          confirmer.createClaims(updated.view(), newCandidates),
+          confirmation,
+          deltaStore.prepareDueCheckpoint());
+    };
+  }
+
+  private void finishDeltaBatch(BatchResult result) {
+    boolean hasNewCandidates = !result.candidates().equals(lastBatch.candidates());
+    lastBatch = result;
+    result
+        .checkpoint()
+        .ifPresent(
+            checkpoint ->
+                checkpointMutex.submitTask(
+                    baseQueue::runBetweenBatches,
+                    () -> {
+                      checkpoint.performWrite();
+                      return true;
+                    },
+                    _ -> {}));
+    holdings = result.holdings().updateBases(holdings.bases());
+    if (hasNewCandidates && canConfirmClaim()) {
+      deltaQueue.requestBatch();
+    }
+    holdingsListener.run();
+  }
+
+  private Worker.Task<Map<SequenceId, StoreSnapshot>> createBaseTask(List<Frame> frames) {
+    return () -> {
+      baseStores.writeFrames(frames);
+      return baseStores.createSnapshots();
+    };
+  }
+
+  private void finishBaseBatch(Map<SequenceId, StoreSnapshot> bases) {
+    Holdings previous = holdings;
+    holdings = holdings.updateBases(bases);
+    if (bases.keySet().stream()
+        .anyMatch(
+            base ->
+                holdings.getSequence(base).isCompleteBase()
+                    != previous.getSequence(base).isCompleteBase())) {
+      deltaQueue.requestBatch();
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.crosscut.standby.catalog;
+
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.CutFlags;
+import io.crosscut.protocol.message.CutFlags.Flag;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.standby.catalog.CatalogCommand.HoldClosedCut;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Chooses the holds that keep a closed cut restorable, before and after the report of a break. */
+final class AutomaticHolds {
+  private AutomaticHolds() {}
+
+  /** Returns the command for the oldest break that {@code state} has not handled. */
+  static Optional<HoldClosedCut> findBreakHold(CatalogState state, CatalogHost host, long timeMs) {
+    List<Flag> flags = CutFlags.create(host.getTopology(), state.retention()).flags();
+    // The floor cannot pass a cut that is not announced, so its hold can wait.
+    return flags.stream()
+        .filter(flag -> getLastClosedEpoch(flag) <= host.getAnnouncedEpoch())
+        .filter(flag -> !state.listHandledBreakEpochs().contains(getLastClosedEpoch(flag)))
+        .min(Comparator.comparingLong(AutomaticHolds::getLastClosedEpoch))
+        .map(
+            flag ->
+                new HoldClosedCut(
+                    timeMs,
+                    getLastClosedEpoch(flag),
+                    sharesIncident(flag, flags)
+                        ? 0
+                        : selectCut(flag, state.retention(), host.getWatermark().savedEpochs())));
+  }
+
+  /** Returns the provisional hold that must accompany {@code floorEpoch}, or 0. */
+  static long findProvisionalEpoch(Retention retention, long floorEpoch, CatalogHost host) {
+    long closedEpoch = host.findClosedEpoch();
+    long provisionalEpoch = retention.getPolicy().provisionalEpoch();
+    if (closedEpoch >= floorEpoch) {
+      return 0;
+    }
+    if (floorEpoch == retention.floorEpoch()
+        || (provisionalEpoch > 0 && closedEpoch < retention.floorEpoch())) {
+      return provisionalEpoch;
+    }
+    IntervalSet savedEpochs = host.getWatermark().savedEpochs();
+    long newestEpoch = findNewestThrough(savedEpochs, closedEpoch);
+    // A new leader may know no closedEpoch yet. The preceding floor needed no hold, so it is
+    // closed.
+    long epoch = Math.max(newestEpoch, savedEpochs.findFirstPresent(retention.floorEpoch()));
+    return epoch >= floorEpoch
+            || retention.heldEpochs().contains(newestEpoch)
+            || retention.heldEpochs().contains(epoch)
+        ? 0
+        : epoch;
+  }
+
+  /**
+   * Returns the last closed cut of {@code flag} or, if that has expired, the nearest substitute
+   * from before the reseed, or 0.
+   */
+  private static long selectCut(Flag flag, Retention retention, IntervalSet savedEpochs) {
+    long epoch = findNewestThrough(savedEpochs, getLastClosedEpoch(flag));
+    if (retention.selectRestorable(savedEpochs).contains(epoch)) {
+      return epoch;
+    }
+    long provisionalEpoch = retention.getPolicy().provisionalEpoch();
+    long substituteEpoch = provisionalEpoch > 0 ? provisionalEpoch : retention.floorEpoch();
+    return substituteEpoch <= flag.lastBrokenEpoch() ? substituteEpoch : 0;
+  }
+
+  /**
+   * Returns whether an earlier break, not yet reseeded then, flags the last closed cut of {@code
+   * flag}. Each hold costs a copy of all data, and many hosts can be rolled back together.
+   */
+  private static boolean sharesIncident(Flag flag, List<Flag> flags) {
+    long epoch = getLastClosedEpoch(flag);
+    return flags.stream()
+        .filter(other -> !other.historyBreak().isFromCopy())
+        .anyMatch(other -> getLastClosedEpoch(other) < epoch && epoch <= other.lastBrokenEpoch());
+  }
+
+  private static long getLastClosedEpoch(Flag flag) {
+    return flag.historyBreak().lastClosedEpoch();
+  }
+
+  private static long findNewestThrough(IntervalSet epochs, long lastEpoch) {
+    return epochs.intersect(IntervalSet.ofRange(1, lastEpoch)).getLast();
+  }
+}

@@ -1,0 +1,45 @@
+package io.crosscut.standby.catalog;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
+import io.crosscut.protocol.message.Retention;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An entry of the catalog log. The leader proposes one at a time, so a command applies to the state
+ * against which it was validated.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+sealed interface CatalogCommand {
+  /** Returns the {@link CatalogClock} time of the proposal. */
+  long timeMs();
+
+  /** Applies an operator's valid request. */
+  record Execute(long timeMs, LogOperation operation) implements CatalogCommand {}
+
+  /** Reinstates a committed state that the stores still have, after two members have lost it. */
+  record RecoverRetention(long timeMs, Retention retention) implements CatalogCommand {}
+
+  /**
+   * Notes that the breaks with {@code lastClosedEpoch} are handled, so that a release is final.
+   *
+   * @param heldEpoch the cut to hold, or 0
+   */
+  record HoldClosedCut(long timeMs, long lastClosedEpoch, long heldEpoch)
+      implements CatalogCommand {}
+
+  /**
+   * Records the newest announced cut, removes lapsed leases and sets the floor.
+   *
+   * @param provisionalEpoch see {@link Retention.Policy}; absent in the logs of version 1.0.0
+   */
+  record Tick(
+      long timeMs,
+      long retentionMs,
+      long announcedEpoch,
+      List<Long> lapsedLeaseIds,
+      long floorEpoch,
+      @Nullable Long provisionalEpoch)
+      implements CatalogCommand {}
+}

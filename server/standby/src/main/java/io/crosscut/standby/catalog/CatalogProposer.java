@@ -1,0 +1,208 @@
+package io.crosscut.standby.catalog;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.consensus.MemberStatus;
+import io.crosscut.platform.Clock;
+import io.crosscut.protocol.message.DecisionProtocol;
+import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
+import io.crosscut.protocol.message.DecisionProtocol.Outcome;
+import io.crosscut.protocol.message.DecisionProtocol.ReadCatalog;
+import io.crosscut.protocol.message.DecisionProtocol.SetRetention;
+import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
+import io.crosscut.standby.catalog.CatalogCommand.Execute;
+import io.crosscut.standby.catalog.CatalogCommand.HoldClosedCut;
+import io.crosscut.standby.catalog.CatalogCommand.RecoverRetention;
+import io.crosscut.standby.catalog.CatalogCommand.Tick;
+import io.crosscut.standby.catalog.CatalogState.RenewedLease;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proposes commands while this member leads: operators' requests, and the ticks that expire cuts
+ * and leases. At most one command is uncommitted.
+ */
+final class CatalogProposer {
+  private record Request(LogOperation operation, Consumer<Outcome> callback) {}
+
+  private record Proposal(Optional<Outcome> rejection, Consumer<Outcome> callback) {}
+
+  private static final int MAX_QUEUED_REQUESTS = 1024;
+  private static final int TICKS_PER_RETENTION = 16;
+  private static final long MIN_TICK_INTERVAL_MS = 100;
+  private static final long MAX_TICK_INTERVAL_MS = 5_000;
+
+  /** No lease can be renewed without a leader, so a new leader waits before it removes one. */
+  private static final long LEASE_GRACE_PERIOD_NANOS = SECONDS.toNanos(10);
+
+  private static final Unavailable NOT_LEADER = new Unavailable("is not the catalog's leader");
+
+  private final Clock clock;
+  private final CatalogHost host;
+  private final ObjIntConsumer<CatalogCommand> log;
+  private final CatalogClock catalogClock;
+  private final long startedAtNanos;
+  private final Queue<Request> requests = new ArrayDeque<>();
+  private long configuredRetentionMs;
+  private MemberStatus status = MemberStatus.INITIAL;
+  private long statusChangedAtNanos;
+  private CatalogState state = CatalogState.INITIAL;
+  private long lastTickAtNanos;
+  private @Nullable Proposal proposal;
+
+  /** Creates a proposer that passes each command and its term to {@code log}. */
+  CatalogProposer(
+      Clock clock, Duration retention, CatalogHost host, ObjIntConsumer<CatalogCommand> log) {
+    this.clock = clock;
+    this.host = host;
+    this.log = log;
+    catalogClock = new CatalogClock(clock);
+    startedAtNanos = clock.getMonotonicNanos();
+    lastTickAtNanos = startedAtNanos;
+    setRetention(retention);
+  }
+
+  void setRetention(Duration retention) {
+    configuredRetentionMs = retention.toMillis();
+  }
+
+  void submitOperation(LogOperation operation, Consumer<Outcome> callback) {
+    if (!status.isLeader()) {
+      callback.accept(NOT_LEADER);
+    } else if (requests.size() >= MAX_QUEUED_REQUESTS) {
+      callback.accept(new Unavailable("has " + requests.size() + " queued catalog requests"));
+    } else {
+      requests.add(new Request(operation, callback));
+      proposeNextCommand();
+    }
+  }
+
+  void acceptChange(MemberStatus newStatus, CatalogState newState) {
+    boolean hasNewCommand = newState.version() != state.version();
+    state = newState;
+    if (!newStatus.equals(status)) {
+      status = newStatus;
+      statusChangedAtNanos = clock.getMonotonicNanos();
+      abortRequests();
+    }
+    if (hasNewCommand && proposal != null) {
+      // The time in its own command came from catalogClock, which therefore runs on unchanged.
+      proposal.callback().accept(proposal.rejection().orElseGet(state::createView));
+      proposal = null;
+    } else if (hasNewCommand) {
+      catalogClock.acceptCommittedTime(state.timeMs());
+    }
+    proposeNextCommand();
+  }
+
+  /** Proposes a tick if one is due, and otherwise the oldest request. */
+  void proposeNextCommand() {
+    if (!status.isLeader() || proposal != null) {
+      return;
+    }
+    Tick tick = createTick();
+    Optional<HoldClosedCut> breakHold = AutomaticHolds.findBreakHold(state, host, tick.timeMs());
+    if (host.getRetention().isNewerThan(state.retention())) {
+      // A deposed leader also gets here, but cannot commit.
+      proposeOwnCommand(new RecoverRetention(tick.timeMs(), host.getRetention()));
+    } else if (tick.retentionMs() > state.retention().getPolicy().periodMs()) {
+      proposeOwnCommand(new Execute(tick.timeMs(), new SetRetention(tick.retentionMs())));
+    } else if (breakHold.isPresent()) {
+      proposeOwnCommand(breakHold.get());
+    } else if (isTickDue(tick)) {
+      // Timed from the commit, so that ticks cannot starve requests when commits are slow.
+      proposal = new Proposal(Optional.empty(), _ -> lastTickAtNanos = clock.getMonotonicNanos());
+      log.accept(tick, status.term());
+    } else if (!requests.isEmpty()) {
+      Request request = requests.remove();
+      Optional<Outcome> rejection =
+          OperationValidator.findRejection(
+              request.operation(), state.createView(), host, configuredRetentionMs);
+      proposal = new Proposal(rejection, request.callback());
+      // A rejection also waits for a commit, which proves that it was based on the newest state.
+      log.accept(
+          new Execute(tick.timeMs(), rejection.isEmpty() ? request.operation() : new ReadCatalog()),
+          status.term());
+    }
+  }
+
+  private void proposeOwnCommand(CatalogCommand command) {
+    proposal = new Proposal(Optional.empty(), _ -> {});
+    log.accept(command, status.term());
+  }
+
+  /**
+   * The configuration can only raise the retention. An operator's {@link SetRetention} lowers it.
+   */
+  private long getEffectiveRetentionMs() {
+    long periodMs = state.retention().getPolicy().periodMs();
+    return Math.max(
+        configuredRetentionMs,
+        periodMs > 0 ? periodMs : requireNonNullElse(state.tickRetentionMs(), 0L));
+  }
+
+  private Tick createTick() {
+    long retentionMs = getEffectiveRetentionMs();
+    long announcedEpoch = host.getAnnouncedEpoch();
+    long timeMs = catalogClock.getTimeMs();
+    boolean leasesMayLapse =
+        clock.getMonotonicNanos() - statusChangedAtNanos > LEASE_GRACE_PERIOD_NANOS;
+    long candidateEpoch =
+        Math.min(
+            state.announcements().findFloorCandidate(timeMs, retentionMs),
+            Math.min(announcedEpoch, host.getFloorLimit()));
+    List<Long> lapsedLeaseIds = new ArrayList<>();
+    for (RenewedLease lease : state.leasesById().values()) {
+      if (leasesMayLapse
+          && timeMs - lease.renewedAtMs() > DecisionProtocol.LEASE_DURATION.toMillis()) {
+        lapsedLeaseIds.add(lease.grant().id());
+      } else {
+        candidateEpoch = Math.min(candidateEpoch, lease.grant().floorLimit());
+      }
+    }
+    long floorEpoch = state.retention().floorEpoch();
+    if (candidateEpoch > floorEpoch
+        && host.getWatermark().savedEpochs().contains(candidateEpoch)
+        && host.isWorthCompacting(candidateEpoch)) {
+      floorEpoch = candidateEpoch;
+    }
+    return new Tick(
+        timeMs,
+        retentionMs,
+        announcedEpoch,
+        lapsedLeaseIds,
+        floorEpoch,
+        AutomaticHolds.findProvisionalEpoch(state.retention(), floorEpoch, host));
+  }
+
+  private boolean isTickDue(Tick tick) {
+    // The interval grows with the uptime, so that members in a restart loop still commit time.
+    long uptimeMs = NANOSECONDS.toMillis(lastTickAtNanos - startedAtNanos);
+    long intervalMs =
+        Math.clamp(
+            Math.min(tick.retentionMs() / TICKS_PER_RETENTION, uptimeMs),
+            MIN_TICK_INTERVAL_MS,
+            MAX_TICK_INTERVAL_MS);
+    return tick.floorEpoch() > state.retention().floorEpoch()
+        || !tick.lapsedLeaseIds().isEmpty()
+        || NANOSECONDS.toMillis(clock.getMonotonicNanos() - lastTickAtNanos) >= intervalMs;
+  }
+
+  private void abortRequests() {
+    if (proposal != null) {
+      proposal.callback().accept(NOT_LEADER);
+      proposal = null;
+    }
+    requests.forEach(request -> request.callback().accept(NOT_LEADER));
+    requests.clear();
+  }
+}

@@ -1,0 +1,136 @@
+package io.crosscut.standby.catalog;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.platform.Connection;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.message.DecisionProtocol;
+import io.crosscut.protocol.message.DecisionProtocol.CancelSeal;
+import io.crosscut.protocol.message.DecisionProtocol.CheckCut;
+import io.crosscut.protocol.message.DecisionProtocol.CheckPromotion;
+import io.crosscut.protocol.message.DecisionProtocol.CheckRecovered;
+import io.crosscut.protocol.message.DecisionProtocol.CheckSeal;
+import io.crosscut.protocol.message.DecisionProtocol.Confirmed;
+import io.crosscut.protocol.message.DecisionProtocol.DecisionReply;
+import io.crosscut.protocol.message.DecisionProtocol.DecisionRequest;
+import io.crosscut.protocol.message.DecisionProtocol.Fence;
+import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
+import io.crosscut.protocol.message.DecisionProtocol.Operation;
+import io.crosscut.protocol.message.DecisionProtocol.Outcome;
+import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.message.DecisionProtocol.RequestSeal;
+import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.session.Acceptor;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Performs operators' decisions on the event loop. Every standby can be fenced; only catalog nodes
+ * have the log.
+ */
+public final class CatalogService {
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final Unavailable RECOVERING =
+      new Unavailable(
+          "is recovering, and needs both peers if its disk is empty, old or damaged (if one is lost"
+              + " for good, use 'crosscut restore')");
+
+  private final CatalogHost host;
+  private final FenceController fenceController;
+  private final Optional<CatalogMember> member;
+
+  /** Recovers the log under the node's data directory, which the caller has locked. */
+  public CatalogService(
+      Platform platform, ClusterConfig config, StandbyConfig self, Hello hello, CatalogHost host)
+      throws IOException {
+    this.host = host;
+    fenceController = new FenceController(platform, host);
+    member =
+        self.getGroup() == ClusterConfig.CATALOG_GROUP
+            ? Optional.of(new CatalogMember(platform, config, self, hello, host))
+            : Optional.empty();
+    platform
+        .loop()
+        .scheduleRepeatedly(
+            POLL_INTERVAL_NANOS,
+            () -> {
+              member.ifPresent(log -> log.getProposer().proposeNextCommand());
+              fenceController.removeUnusedSeal();
+            });
+  }
+
+  /** Returns whether this node's log has yet to catch up with its peers after its start. */
+  public boolean isRecovering() {
+    return member.filter(CatalogMember::isRecovering).isPresent();
+  }
+
+  /** Returns the newest promotion that this node has applied from the log. */
+  public Optional<Promotion> findLatestPromotion() {
+    return member.flatMap(log -> log.getPromotions().reversed().stream().findFirst());
+  }
+
+  /**
+   * Returns the ended timelines whose sources must stay sealed, by this node's own log and fence.
+   */
+  public List<Integer> listSealedTimelines() {
+    return Stream.concat(
+            member.stream()
+                .flatMap(log -> log.getPromotions().stream())
+                .filter(Promotion::sealed)
+                .map(promotion -> promotion.timeline() - 1),
+            fenceController.findSealedTimeline().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Applies an edited configuration. */
+  public void updateConfig(ClusterConfig config) {
+    member.ifPresent(log -> log.getProposer().setRetention(config.getRetention()));
+  }
+
+  /**
+   * Returns the handler for the Raft messages of {@code peerName}, if both nodes keep the catalog.
+   */
+  public Optional<Acceptor.Session> openPeerSession(String peerName, Connection connection) {
+    return member.flatMap(log -> log.openPeerSession(peerName, connection));
+  }
+
+  /** Performs an operator's request, and replies on {@code connection}. */
+  public void handleOperatorMessage(DecisionProtocol message, Connection connection) {
+    if (!(message instanceof DecisionRequest(long id, Operation operation))) {
+      connection.close();
+      return;
+    }
+    Consumer<Outcome> callback = outcome -> connection.send(new DecisionReply(id, outcome));
+    switch (operation) {
+      case LogOperation logOperation ->
+          member.ifPresentOrElse(
+              log -> log.getProposer().submitOperation(logOperation, callback),
+              () -> callback.accept(new Unavailable("is not in the catalog's group")));
+      case Fence fence -> fenceController.fenceTimeline(fence, callback);
+      case RequestSeal request -> callback.accept(fenceController.requestSeal(request));
+      case CheckSeal(int timeline) -> callback.accept(fenceController.checkSeal(timeline));
+      case CancelSeal(long requesterId) -> {
+        fenceController.cancelSeal(requesterId);
+        callback.accept(new Confirmed());
+      }
+      case CheckRecovered _ -> callback.accept(host.isRecovering() ? RECOVERING : new Confirmed());
+      case CheckCut(long epoch) ->
+          callback.accept(
+              host.holdsCut(epoch)
+                  ? new Confirmed()
+                  : new Unavailable("does not hold cut " + epoch));
+      case CheckPromotion(int timeline) ->
+          callback.accept(
+              host.getWatermark().timeline() >= timeline
+                  ? new Confirmed()
+                  : new Unavailable("has not persisted the promotion to timeline " + timeline));
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.crosscut.standby.catalog;
+
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.message.DecisionProtocol;
+import io.crosscut.protocol.message.DecisionProtocol.Confirmed;
+import io.crosscut.protocol.message.DecisionProtocol.Fence;
+import io.crosscut.protocol.message.DecisionProtocol.Fenced;
+import io.crosscut.protocol.message.DecisionProtocol.Outcome;
+import io.crosscut.protocol.message.DecisionProtocol.RequestSeal;
+import io.crosscut.protocol.message.DecisionProtocol.SealAcknowledged;
+import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
+import io.crosscut.protocol.message.Watermark;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's seal request and fence. The request lapses unless an operator renews it, so production
+ * resumes when a planned switchover dies. The node confirms a fence that names its seal only if
+ * that seal lasted until it was fenced, by whomever. A restart forgets this proof.
+ */
+final class FenceController {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FenceController.class);
+
+  private static final Unavailable SEAL_UNCONFIRMED =
+      new Unavailable("an agent has not confirmed that its source is intact and sealed");
+
+  /** One uninterrupted request. */
+  private static final class Seal {
+    final long id;
+    final int timeline;
+    boolean acknowledged;
+    boolean endedByFence;
+    List<Long> verifiedIds = List.of();
+
+    Seal(long id, int timeline) {
+      this.id = id;
+      this.timeline = timeline;
+    }
+  }
+
+  private final Platform platform;
+  private final CatalogHost host;
+  private final Map<Long, Long> renewedAtNanosByRequester = new HashMap<>();
+  private @Nullable Seal seal;
+  private int pendingFenceCount;
+
+  FenceController(Platform platform, CatalogHost host) {
+    this.platform = platform;
+    this.host = host;
+  }
+
+  Outcome requestSeal(RequestSeal request) {
+    if (request.timeline() != host.getTimeline()) {
+      return request.timeline() < host.getTimeline()
+          ? reportFence(request.timeline(), host.getWatermark())
+          : reportTimeline();
+    }
+    if (seal == null || seal.timeline != request.timeline()) {
+      LOGGER.info(
+          "sealing the sources of timeline {} for a planned switchover", request.timeline());
+      seal = new Seal(platform.random().nextLong(1, Long.MAX_VALUE), request.timeline());
+      host.setSealRequested(true);
+    }
+    renewedAtNanosByRequester.put(request.requesterId(), platform.clock().getMonotonicNanos());
+    if (!host.isSealAcknowledged()) {
+      return SEAL_UNCONFIRMED;
+    }
+    seal.acknowledged = true;
+    return new SealAcknowledged(seal.id);
+  }
+
+  /** A host that has stopped confirming the seal may have returned with a disk that lacks it. */
+  Outcome checkSeal(int timeline) {
+    return timeline < host.getTimeline() || host.isSealAcknowledged()
+        ? new Confirmed()
+        : SEAL_UNCONFIRMED;
+  }
+
+  /** Returns the timeline whose seal request has lasted until this node was fenced. */
+  Optional<Integer> findSealedTimeline() {
+    return Optional.ofNullable(seal).filter(last -> last.endedByFence).map(last -> last.timeline);
+  }
+
+  void cancelSeal(long requesterId) {
+    renewedAtNanosByRequester.remove(requesterId);
+    removeUnusedSeal();
+  }
+
+  /** Ends the seal request if no operator renews it or its timeline is fenced. */
+  void removeUnusedSeal() {
+    if (seal == null || seal.endedByFence || pendingFenceCount > 0) {
+      return;
+    }
+    long nowNanos = platform.clock().getMonotonicNanos();
+    renewedAtNanosByRequester
+        .values()
+        .removeIf(
+            renewedAtNanos -> nowNanos - renewedAtNanos > DecisionProtocol.SEAL_DURATION.toNanos());
+    if (host.getTimeline() > seal.timeline) {
+      seal.endedByFence = true;
+      renewedAtNanosByRequester.clear();
+      host.setSealRequested(false);
+    } else if (renewedAtNanosByRequester.isEmpty()) {
+      LOGGER.warn(
+          "the planned switchover ended before this node was fenced; withdrawing the seal request");
+      seal = null;
+      host.setSealRequested(false);
+    }
+  }
+
+  void fenceTimeline(Fence fence, Consumer<Outcome> callback) {
+    int endedTimeline = fence.timeline() - 1;
+    if (endedTimeline > host.getTimeline()) {
+      callback.accept(reportTimeline());
+      return;
+    }
+    List<Long> sealIds = fence.sealIds();
+    if (sealIds != null) {
+      Optional<Seal> named =
+          findIntactSeal(endedTimeline).filter(intact -> sealIds.contains(intact.id));
+      if (named.isEmpty()) {
+        callback.accept(new Unavailable("its seal request was interrupted"));
+        return;
+      }
+      if (checkSeal(endedTimeline) instanceof Unavailable unconfirmed) {
+        callback.accept(unconfirmed);
+        return;
+      }
+      named.get().verifiedIds = sealIds;
+    }
+    pendingFenceCount++;
+    host.fenceTimeline(
+        fence.timeline(),
+        watermark -> {
+          pendingFenceCount--;
+          removeUnusedSeal();
+          callback.accept(reportFence(endedTimeline, watermark));
+        });
+  }
+
+  private Optional<Seal> findIntactSeal(int timeline) {
+    return Optional.ofNullable(seal).filter(last -> last.timeline == timeline && last.acknowledged);
+  }
+
+  private Fenced reportFence(int endedTimeline, Watermark watermark) {
+    return findIntactSeal(endedTimeline)
+        .map(intact -> new Fenced(watermark, intact.id, intact.verifiedIds))
+        .orElseGet(() -> new Fenced(watermark, null, List.of()));
+  }
+
+  private Unavailable reportTimeline() {
+    return new Unavailable("is still on timeline " + host.getTimeline());
+  }
+}

@@ -1,0 +1,142 @@
+package io.crosscut.standby.catalog;
+
+import io.crosscut.consensus.GroupMember;
+import io.crosscut.platform.codec.Cbor;
+import io.crosscut.protocol.config.Durations;
+import io.crosscut.protocol.message.DecisionProtocol.AcknowledgeBreaks;
+import io.crosscut.protocol.message.DecisionProtocol.CatalogView;
+import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
+import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
+import io.crosscut.protocol.message.DecisionProtocol.Outcome;
+import io.crosscut.protocol.message.DecisionProtocol.PlaceHold;
+import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.message.DecisionProtocol.PutLease;
+import io.crosscut.protocol.message.DecisionProtocol.ReadCatalog;
+import io.crosscut.protocol.message.DecisionProtocol.Refused;
+import io.crosscut.protocol.message.DecisionProtocol.ReleaseHold;
+import io.crosscut.protocol.message.DecisionProtocol.ReleaseLease;
+import io.crosscut.protocol.message.DecisionProtocol.SetRetention;
+import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
+import io.crosscut.protocol.message.Retention;
+import java.util.Optional;
+
+/** Decides whether a {@link LogOperation} may be applied to the committed state. */
+final class OperationValidator {
+  /** Each hold below the floor costs every standby a base of all live data. */
+  static final int MAX_HOLD_COUNT = 256;
+
+  private static final int MAX_LEASE_COUNT = 256;
+  private static final int MAX_PURPOSE_LENGTH = 256;
+
+  /** Reserves bytes for the other fields of a command. */
+  private static final int MAX_OPERATION_BYTES = GroupMember.MAX_COMMAND_BYTES - 128;
+
+  private OperationValidator() {}
+
+  /** Returns the reply to an operation that must not be applied. */
+  static Optional<Outcome> findRejection(
+      LogOperation operation, CatalogView view, CatalogHost host, long configuredRetentionMs) {
+    int byteCount = Cbor.encode(operation).length;
+    if (byteCount > MAX_OPERATION_BYTES) {
+      return createRefusal(
+          "the request has " + byteCount + " bytes; the limit is " + MAX_OPERATION_BYTES);
+    }
+    return switch (operation) {
+      case PlaceHold hold -> validateHold(hold.epoch(), view.retention(), host);
+      case PutLease lease -> validateLease(lease, view);
+      case CommitPromotion commit -> validatePromotion(commit.promotion(), view);
+      case SetRetention request -> validateRetention(request.periodMs(), configuredRetentionMs);
+      case AcknowledgeBreaks request -> requireAnnounced(request.epoch(), host);
+      case ReadCatalog _, ReleaseHold _, ReleaseLease _ -> Optional.empty();
+    };
+  }
+
+  private static Optional<Outcome> validateHold(long epoch, Retention retention, CatalogHost host) {
+    if (isExpired(epoch, retention)) {
+      return refuseExpiredCut(epoch, retention);
+    }
+    if (retention.heldEpochs().size() >= MAX_HOLD_COUNT
+        && !retention.heldEpochs().contains(epoch)) {
+      return createRefusal(
+          "the limit of "
+              + MAX_HOLD_COUNT
+              + " holds is reached; remove one with 'crosscut cuts release'");
+    }
+    return requireAnnounced(epoch, host);
+  }
+
+  /**
+   * The leader may be about to read the edited file. With a higher value, it would undo the change.
+   */
+  private static Optional<Outcome> validateRetention(long periodMs, long configuredRetentionMs) {
+    return periodMs == configuredRetentionMs
+        ? Optional.empty()
+        : Optional.of(
+            new Unavailable(
+                "has a configuration with a retention of "
+                    + Durations.formatDuration(configuredRetentionMs)
+                    + ", so copy the edited file to every standby"));
+  }
+
+  private static Optional<Outcome> requireAnnounced(long epoch, CatalogHost host) {
+    // The other two nodes can announce a cut before the leader learns of it.
+    return epoch <= host.getAnnouncedEpoch() && host.getWatermark().savedEpochs().contains(epoch)
+        ? Optional.empty()
+        : Optional.of(new Unavailable("does not know cut " + epoch + " as saved"));
+  }
+
+  /** The cut need not be known as saved: the floor cannot pass it, so no base is built for it. */
+  private static Optional<Outcome> validateLease(PutLease lease, CatalogView view) {
+    Retention retention = view.retention();
+    Long floorLimit = lease.floorLimit();
+    if (lease.purpose().length() > MAX_PURPOSE_LENGTH) {
+      return createRefusal(
+          "the lease's purpose has "
+              + lease.purpose().length()
+              + " characters; the limit is "
+              + MAX_PURPOSE_LENGTH);
+    }
+    if (isExpired(lease.cutEpoch(), retention)) {
+      return refuseExpiredCut(lease.cutEpoch(), retention);
+    }
+    if (floorLimit != null && floorLimit < retention.floorEpoch()) {
+      return refuseExpiredCut(floorLimit, retention);
+    }
+    if (floorLimit != null && floorLimit > Math.max(lease.cutEpoch(), retention.floorEpoch())) {
+      return createRefusal("floorLimit " + floorLimit + " exceeds cutEpoch " + lease.cutEpoch());
+    }
+    if (view.leases().size() >= MAX_LEASE_COUNT && view.findLease(lease.id()).isEmpty()) {
+      return createRefusal(
+          "the limit of "
+              + MAX_LEASE_COUNT
+              + " leases is reached; wait until a restore or follow ends");
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<Outcome> validatePromotion(Promotion promotion, CatalogView view) {
+    int timeline = promotion.timeline();
+    boolean hasStarted =
+        promotion.finalWatermark().timeline() >= timeline
+            || view.promotions().stream().anyMatch(other -> other.timeline() > timeline);
+    return hasStarted && view.findPromotion(timeline).isEmpty()
+        ? createRefusal(
+            "the standbys are already beyond timeline "
+                + (timeline - 1)
+                + "; use the configuration of the services that they back up")
+        : Optional.empty();
+  }
+
+  private static boolean isExpired(long epoch, Retention retention) {
+    return epoch < retention.floorEpoch() && !retention.listBaseEpochs().contains(epoch);
+  }
+
+  private static Optional<Outcome> refuseExpiredCut(long epoch, Retention retention) {
+    return createRefusal(
+        "cut " + epoch + " has expired; choose a cut from " + retention.floorEpoch() + " on");
+  }
+
+  private static Optional<Outcome> createRefusal(String reason) {
+    return Optional.of(new Refused(reason));
+  }
+}

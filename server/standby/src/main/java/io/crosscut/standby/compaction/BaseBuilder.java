@@ -1,0 +1,160 @@
+package io.crosscut.standby.compaction;
+
+import io.crosscut.connector.source.RecordSink;
+import io.crosscut.protocol.frame.BaseEncoder;
+import io.crosscut.protocol.frame.BlobExtent;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.frame.Transfer;
+import io.crosscut.protocol.frame.Transfer.BlobTransfer;
+import io.crosscut.protocol.frame.Transfer.FrameTransfer;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.StoreReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Folds a base and the deltas after it into the frames of a new base. It sorts the deltas, newest
+ * first so that most obsolete mutations are dropped before the sort, and merges the result with the
+ * base. One thread uses it. Measurements: journal/compaction-throughput.md.
+ */
+final class BaseBuilder implements Closeable {
+  private static final long STEP_BYTES = 1 << 20;
+
+  /** Larger, because the frames of each step cost a sync. */
+  private static final long OUTPUT_STEP_BYTES = 4 << 20;
+
+  private final SequenceId base;
+  private final IntervalSet storedParts;
+  private final StoreReader reader;
+  private final CompactionInput input;
+  private final MutationSorter sorter;
+  private final BaseEncoder encoder;
+  private final Deque<Transfer> transfers = new ArrayDeque<>();
+  private final ObsoleteFilter filter = new ObsoleteFilter();
+  private long inputIndex;
+  private long stepBytes;
+  private @Nullable LiveStateCursor state;
+  private boolean encoded;
+
+  BaseBuilder(SequenceId base, Holdings holdings, StoreReader reader, MutationSorter sorter) {
+    this.base = base;
+    this.reader = reader;
+    this.sorter = sorter;
+    storedParts = holdings.getSequence(base).getStoredEpochs();
+    input = new CompactionInput(base, holdings, reader);
+    inputIndex = input.getInputCount() - 1;
+    SourceHistory source =
+        holdings.getTopology().findSource(base.timeline(), base.source()).orElseThrow();
+    encoder = new BaseEncoder(base, source.getDefinitionAt(base.baseEpoch()).streams().size());
+  }
+
+  boolean isFinished() {
+    return encoded && transfers.isEmpty();
+  }
+
+  /** Returns the compressed bytes that the last step read and produced. */
+  long getStepBytes() {
+    return stepBytes;
+  }
+
+  /** Does a bounded part of the work, and returns the frames that it has produced. */
+  List<Frame> runStep() throws IOException {
+    long startBytes = input.getReadBytes();
+    stepBytes = 0;
+    List<Frame> frames = List.of();
+    if (inputIndex >= input.getPartCount()) {
+      sortDeltas();
+    } else if (state != null) {
+      frames = buildFrames(state);
+    } else if (sorter.mergeRuns(STEP_BYTES)) {
+      stepBytes = STEP_BYTES;
+    } else {
+      state =
+          new LiveStateCursor(
+              new MergingCursor(new BaseCursor(input, filter), sorter.openCursor()));
+    }
+    stepBytes += input.getReadBytes() - startBytes;
+    return frames;
+  }
+
+  private void sortDeltas() throws IOException {
+    RecordSink splitter =
+        new MutationSplitter(
+            filter, (sortKey, mutation) -> sorter.addEntry(inputIndex, sortKey, mutation));
+    long endBytes = input.getReadBytes() + STEP_BYTES;
+    while (input.getReadBytes() < endBytes) {
+      if (!input.readNextFrame(inputIndex, splitter)) {
+        filter.startDelta();
+        if (--inputIndex < input.getPartCount()) {
+          filter.stopFilteringKeys();
+          return;
+        }
+      }
+    }
+  }
+
+  private List<Frame> buildFrames(LiveStateCursor records) throws IOException {
+    List<Frame> frames = new ArrayList<>();
+    long endReadBytes = input.getReadBytes() + OUTPUT_STEP_BYTES;
+    long endEntryBytes = records.getEntryBytes() + OUTPUT_STEP_BYTES;
+    while (!isFinished()
+        && stepBytes < OUTPUT_STEP_BYTES
+        && input.getReadBytes() < endReadBytes
+        && records.getEntryBytes() < endEntryBytes) {
+      // Transfers come first, so that a blob is copied while its record is the current one.
+      Transfer transfer = transfers.pollFirst();
+      if (transfer == null) {
+        encodeEntry(records);
+      } else if (!storedParts.contains(transfer.epoch())) {
+        Optional<Frame> frame = takeFrame(transfer, records);
+        frame.ifPresent(frames::add);
+        stepBytes += frame.map(taken -> taken.payload().length).orElse(0);
+      }
+    }
+    return frames;
+  }
+
+  private void encodeEntry(LiveStateCursor records) throws IOException {
+    if (!records.consumeEntry(encoder)) {
+      encoder.finishBase(new DeltaManifest.BaseEnd(input.readLastDelta()));
+      encoded = true;
+    }
+    if (encoder.hasTransfers()) {
+      transfers.addAll(encoder.takeTransfers());
+    }
+  }
+
+  private Optional<Frame> takeFrame(Transfer transfer, LiveStateCursor records) throws IOException {
+    return switch (transfer) {
+      case FrameTransfer ready -> Optional.of(ready.frame());
+      case BlobTransfer chunks -> {
+        BlobExtent blob = chunks.getExtent();
+        int index = chunks.firstIndex();
+        if (index == blob.getChunkCount()) {
+          yield Optional.empty();
+        }
+        transfers.addFirst(chunks.moveToIndex(index + 1));
+        yield Optional.of(
+            input
+                .readFrame(records.getInputIndex(), blob.getFrameSet(), index)
+                .moveToSequence(base));
+      }
+    };
+  }
+
+  @Override
+  public void close() throws IOException {
+    reader.close();
+    sorter.close();
+  }
+}

@@ -1,0 +1,248 @@
+package io.crosscut.standby.compaction;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.platform.Platform;
+import io.crosscut.platform.Worker;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.standby.ReadService;
+import io.crosscut.standby.Scrubber;
+import io.crosscut.standby.StoreWriter;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.StoreLayout;
+import io.crosscut.standby.store.StoreReader;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds the bases that the floor and the holds need, and deletes what they replace. It keeps no
+ * state on disk: after a crash, the same base is built again, and its stored parts are skipped.
+ */
+public final class Compactor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(2);
+
+  /** The peak needs about five threads. The pacer leaves them mostly idle at a lower load. */
+  private static final int THREAD_COUNT = 6;
+
+  /** Each job needs space for its sorted runs and its new base. */
+  private static final int MAX_JOBS_WHEN_SHORT_OF_SPACE = 2;
+
+  /** A node can be full from three quarters of its limit on. */
+  private static final double MAX_PACED_DISK_FRACTION = 2.0 / 3;
+
+  private final Platform platform;
+  private final DeferredDeletionDisk disk;
+  private final SpaceReclaimer reclaimer;
+  private final StoreLayout layout;
+  private final StoreWriter writer;
+  private final ReadService readService;
+  private final Scrubber scrubber;
+  private final DiskBudget budget;
+  private final CompactionPacer pacer;
+  private final Deque<Worker> idleThreads = new ArrayDeque<>();
+  private final Set<SequenceId> busyGenerations = new HashSet<>();
+  private boolean deleting;
+
+  public Compactor(
+      Platform platform,
+      DeferredDeletionDisk disk,
+      StoreLayout layout,
+      StoreWriter writer,
+      ReadService readService,
+      Scrubber scrubber,
+      DiskBudget budget) {
+    this.platform = platform;
+    this.disk = disk;
+    this.layout = layout;
+    this.writer = writer;
+    this.readService = readService;
+    this.scrubber = scrubber;
+    this.budget = budget;
+    IntStream.range(0, THREAD_COUNT)
+        .forEach(index -> idleThreads.add(platform.loop().createWorker("compaction-" + index)));
+    pacer = new CompactionPacer(platform.clock(), writer.getHoldings().deltas().byteCount());
+    reclaimer = new SpaceReclaimer(platform.loop(), disk, budget, pacer);
+    platform
+        .loop()
+        .scheduleRepeatedly(
+            INTERVAL_NANOS,
+            () -> {
+              Holdings holdings = writer.getHoldings();
+              pacer.updateRate(
+                  holdings.deltas().byteCount(),
+                  writer.getDeltaBytesThrough(holdings.getRetention().floorEpoch()),
+                  budget.getUsedBytes()
+                      - holdings.deltas().byteCount()
+                      - reclaimer.getCountedBytes());
+              startWork();
+            });
+  }
+
+  /** See {@link DiskBudget#isShortOfSpace}. */
+  public boolean isShortOfSpace() {
+    return budget.isShortOfSpace();
+  }
+
+  public boolean isCompacting() {
+    return isChangingStores() || reclaimer.getCountedBytes() > 0;
+  }
+
+  private boolean isChangingStores() {
+    return deleting || !busyGenerations.isEmpty();
+  }
+
+  /** Returns whether the previous floor is done with, and {@code floorEpoch} frees enough. */
+  public boolean isWorthCompacting(long floorEpoch) {
+    if (writer.getRetention().floorEpoch() != writer.getHoldings().getRetention().floorEpoch()) {
+      // Until the committed floor is durable, the data below it would justify a second rewrite.
+      return false;
+    }
+    if (budget.isFull() && !writer.getHoldings().getMissingCuts().isEmpty()) {
+      // The peers save cuts without this node, so its own disk must not stop their expiry.
+      return budget.hasTwiceTheRetention(floorEpoch);
+    }
+    ExpiryRules rules = new ExpiryRules(writer.getHoldings());
+    return !isChangingStores()
+        && rules.listBuildableBases().isEmpty()
+        && rules.listExpiredDeltas().isEmpty()
+        && budget.isWorthCompacting(floorEpoch);
+  }
+
+  private void startWork() {
+    if (!deleting) {
+      // During a deletion, the holdings still count its files.
+      reclaimer.reclaimSpace();
+    }
+    budget.setCompacting(isCompacting());
+    if (deleting || writer.hasPendingTopology()) {
+      return;
+    }
+    Holdings holdings = writer.getHoldings();
+    ExpiryRules rules = new ExpiryRules(holdings);
+    List<SequenceId> obsoleteBases = rules.listObsoleteBases();
+    Map<SequenceId, Long> expiredDeltas = rules.listExpiredDeltas();
+    if ((!obsoleteBases.isEmpty() || !expiredDeltas.isEmpty() || rules.hasUnusedLog())
+        && !readService.isReadingExpiredData()) {
+      deleting = true;
+      writer.deleteData(
+          obsoleteBases,
+          expiredDeltas,
+          () -> {
+            readService.releaseFiles();
+            deleting = false;
+            startWork();
+          });
+      return;
+    }
+    for (SequenceId base : rules.listBuildableBases()) {
+      if (busyGenerations.size() < (isShortOfSpace() ? MAX_JOBS_WHEN_SHORT_OF_SPACE : THREAD_COUNT)
+          && !budget.isExhausted()
+          && busyGenerations.add(base.getDeltas())) {
+        new Job(base, holdings, idleThreads.removeFirst()).runStep();
+      }
+    }
+  }
+
+  /** Builds one base in steps, each of which waits until the previous one's frames are durable. */
+  private final class Job {
+    private record StepResult(List<Frame> frames, @Nullable IOException failure) {}
+
+    private final SequenceId base;
+    private final Worker thread;
+    private final BaseBuilder builder;
+
+    Job(SequenceId base, Holdings holdings, Worker thread) {
+      this.base = base;
+      this.thread = thread;
+      builder =
+          new BaseBuilder(
+              base,
+              holdings,
+              new StoreReader(platform.disk(), layout),
+              new MutationSorter(
+                  disk,
+                  layout.getScratchDirectory().resolve(base.toString()),
+                  MutationSorter.DEFAULT_RUN_BYTES,
+                  budget::addScratchBytes));
+    }
+
+    void runStep() {
+      long startedAtNanos = platform.clock().getMonotonicNanos();
+      thread.submit(
+          this::buildFrames,
+          result -> {
+            if (result.failure() instanceof UnreadableDeltaException unreadable) {
+              scrubber.checkSoon(unreadable.getSequence(), unreadable.getEpoch());
+              endJob(RETRY_DELAY_NANOS);
+            } else if (result.failure() != null || budget.isExhausted()) {
+              LOGGER.error(
+                  "cannot compact source {} up to epoch {}: {}",
+                  base.source(),
+                  base.baseEpoch(),
+                  result.failure() == null
+                      ? "the disk limit is reached"
+                      : result.failure().toString());
+              endJob(RETRY_DELAY_NANOS);
+            } else if (result.frames().isEmpty() && !builder.isFinished()) {
+              scheduleStep(startedAtNanos);
+            } else {
+              writer.storeFrames(
+                  base,
+                  result.frames(),
+                  builder.isFinished() ? () -> endJob(0) : () -> scheduleStep(startedAtNanos));
+            }
+          });
+    }
+
+    /** Freeing space comes before latency once the disk is nearly full. */
+    private void scheduleStep(long previousStartNanos) {
+      platform
+          .loop()
+          .schedule(
+              budget.estimateNeededBytes() > budget.getLimitBytes() * MAX_PACED_DISK_FRACTION
+                  ? 0
+                  : pacer.reserveDelayNanos(builder.getStepBytes(), previousStartNanos),
+              this::runStep);
+    }
+
+    /** A failure loses only temporary files, so it need not stop the node. */
+    private StepResult buildFrames() {
+      try {
+        return new StepResult(builder.runStep(), null);
+      } catch (IOException e) {
+        return new StepResult(List.of(), e);
+      }
+    }
+
+    private void endJob(long delayNanos) {
+      thread.submit(
+          () -> {
+            builder.close();
+            return true;
+          },
+          _ ->
+              platform
+                  .loop()
+                  .schedule(
+                      delayNanos,
+                      () -> {
+                        busyGenerations.remove(base.getDeltas());
+                        idleThreads.add(thread);
+                        startWork();
+                      }));
+    }
+  }
+}

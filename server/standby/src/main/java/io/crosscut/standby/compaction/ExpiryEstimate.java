@@ -1,0 +1,46 @@
+package io.crosscut.standby.compaction;
+
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.GroupProtocol.ExpiryVote;
+import io.crosscut.standby.StoreWriter;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.StoreSnapshot;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The bytes that a new floor would free on one node, and those of the bases that it would rewrite.
+ */
+public record ExpiryEstimate(long expiredBytes, long rewrittenBytes) {
+  /** Returns the node's vote on moving the floor to {@code floorEpoch}. */
+  public static ExpiryVote createVote(StoreWriter writer, Compactor compactor, long floorEpoch) {
+    boolean requested = compactor.isWorthCompacting(floorEpoch);
+    return new ExpiryVote(
+        requested,
+        requested && compactor.isShortOfSpace(),
+        estimateFloor(writer, floorEpoch).getGainBytes());
+  }
+
+  static ExpiryEstimate estimateFloor(StoreWriter writer, long floorEpoch) {
+    Holdings holdings = writer.getHoldings();
+    long expiredBytes = writer.getDeltaBytesThrough(floorEpoch);
+    long rewrittenBytes = 0;
+    for (Map.Entry<SequenceId, StoreSnapshot> base : holdings.bases().entrySet()) {
+      SequenceId generation = base.getKey().getDeltas();
+      long baseEpoch = base.getKey().baseEpoch();
+      if (holdings.view().getShare(generation).lastStoredEpoch() < floorEpoch) {
+        expiredBytes +=
+            holdings.getRetention().heldEpochs().contains(baseEpoch)
+                ? 0
+                : base.getValue().byteCount();
+      } else if (holdings.findStartEpoch(generation, floorEpoch).equals(Optional.of(baseEpoch))) {
+        rewrittenBytes += base.getValue().byteCount();
+      }
+    }
+    return new ExpiryEstimate(expiredBytes, rewrittenBytes);
+  }
+
+  long getGainBytes() {
+    return expiredBytes - rewrittenBytes;
+  }
+}

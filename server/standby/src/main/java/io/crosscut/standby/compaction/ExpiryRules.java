@@ -1,0 +1,212 @@
+package io.crosscut.standby.compaction;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.standby.store.GroupView;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.SequenceSnapshot;
+import io.crosscut.standby.store.StoreSnapshot;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Derives from the committed floor which data a standby must build, fetch or delete (rule 14). */
+public final class ExpiryRules {
+  private static final long MAX_UNUSED_LOG_BYTES = 256 << 10;
+
+  private final Holdings holdings;
+  private final long floorEpoch;
+  private final NavigableSet<Long> baseEpochs;
+
+  public ExpiryRules(Holdings holdings) {
+    this.holdings = holdings;
+    floorEpoch = holdings.getRetention().floorEpoch();
+    baseEpochs = holdings.getRetention().listBaseEpochs();
+  }
+
+  /** Returns the last delta or part of {@code sequence} that is worth fetching from a peer. */
+  public long findLastNeededEpoch(SequenceId sequence) {
+    SequenceId generation = sequence.getDeltas();
+    if (sequence.isBase()) {
+      return isObsolete(sequence)
+              || holdings.findStartEpoch(generation, sequence.baseEpoch()).isPresent()
+          ? 0
+          : Long.MAX_VALUE;
+    }
+    if (findExpiredEpoch(generation) == Long.MAX_VALUE) {
+      return 0;
+    }
+    return Math.min(
+        getShare(generation).lastStoredEpoch(),
+        hasEnded(generation) ? getSavedEpochs(generation).getLast() : Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the missing bases that local data can produce, those with the oldest input first. Among
+   * equals the largest comes first, so that the longest job does not start last.
+   */
+  List<SequenceId> listBuildableBases() {
+    return holdings.listGenerations().stream()
+        .flatMap(
+            generation ->
+                listMissingBaseEpochs(generation).stream()
+                    .filter(epoch -> holdings.findStartEpoch(generation, epoch).isPresent())
+                    .limit(1)
+                    .map(generation::getBaseAt))
+        .sorted(
+            Comparator.comparing(
+                this::findInputBase,
+                Comparator.comparingLong(SequenceId::baseEpoch)
+                    .thenComparingLong(input -> -getBaseBytes(input))))
+        .toList();
+  }
+
+  private SequenceId findInputBase(SequenceId base) {
+    return base.getBaseAt(
+        holdings.findStartEpoch(base.getDeltas(), base.baseEpoch()).orElseThrow());
+  }
+
+  private long getBaseBytes(SequenceId base) {
+    StoreSnapshot store = holdings.bases().get(base);
+    return store == null ? 0 : store.byteCount();
+  }
+
+  /** Returns the size of the bases that compaction is building or has replaced. */
+  long computeTransientBytes() {
+    return Stream.concat(listBuildableBases().stream(), listObsoleteBases().stream())
+        .mapToLong(this::getBaseBytes)
+        .sum();
+  }
+
+  List<SequenceId> listObsoleteBases() {
+    return holdings.bases().keySet().stream().filter(this::isObsolete).toList();
+  }
+
+  /** Returns the argument for {@link FrameStore#expireDeltas}; empty if there is nothing to do. */
+  Map<SequenceId, Long> listExpiredDeltas() {
+    Map<SequenceId, Long> lastEpochs = new LinkedHashMap<>();
+    for (SequenceId generation : holdings.listGenerations()) {
+      long epoch = findExpiredEpoch(generation);
+      if (epoch == Long.MAX_VALUE
+          ? holdings.deltas().sequences().containsKey(generation)
+          : epoch > holdings.getSequence(generation).expiredThrough()) {
+        lastEpochs.put(generation, epoch);
+      }
+    }
+    return lastEpochs;
+  }
+
+  /**
+   * Returns whether the log is large although it has no unexpired frame, so that no expiry will
+   * trim it. It then contains watermarks, or a segment that an earlier expiry did not delete.
+   */
+  boolean hasUnusedLog() {
+    return holdings.deltas().byteCount() > MAX_UNUSED_LOG_BYTES
+        && holdings.deltas().sequences().values().stream()
+            .allMatch(
+                content ->
+                    content.getStoredEpochs().isEmpty()
+                        && content.inventory().partialSets().isEmpty());
+  }
+
+  private boolean isObsolete(SequenceId base) {
+    SequenceId generation = base.getDeltas();
+    boolean abandonedSeed =
+        isSupersededUnsaved(generation) && !holdings.getSequence(base).isCompleteBase();
+    boolean kept = needsBase(generation, base.baseEpoch());
+    return abandonedSeed || (!kept && base.baseEpoch() < findExpiredEpoch(generation));
+  }
+
+  /**
+   * Returns the epoch up to which bases have replaced the history of {@code generation}, or {@code
+   * Long.MAX_VALUE} if the group's share of it ends below the floor and its held cuts have their
+   * bases.
+   */
+  private long findExpiredEpoch(SequenceId generation) {
+    IntervalSet epochs = getShare(generation).epochs();
+    List<Long> missing = listMissingBaseEpochs(generation);
+    if (epochs.isEmpty()) {
+      // A promotion drops the generations that only an unfenced node knew.
+      return generation.timeline() < holdings.getTopology().timeline() ? Long.MAX_VALUE : 0;
+    }
+    if (getShare(generation).lastStoredEpoch() < Math.max(1, floorEpoch) && missing.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    if (isFinal(generation)
+        && getSavedEpochs(generation).getLast() <= floorEpoch
+        && missing.isEmpty()) {
+      // The floor cannot pass these deltas before a later cut is saved, for which they may leave no
+      // space.
+      SequenceSnapshot content = holdings.getSequence(generation);
+      return content.inventory().partialSets().stream()
+          .mapToLong(partial -> partial.set().getEpoch())
+          .reduce(
+              Math.max(
+                  Math.max(generation.generation(), floorEpoch), content.newestMarker().epoch()),
+              Math::max);
+    }
+    // A held cut whose input has already expired can only come from a peer.
+    long expiredThrough = holdings.getSequence(generation).expiredThrough();
+    long limit =
+        missing.stream().filter(epoch -> epoch > expiredThrough).findFirst().orElse(floorEpoch);
+    return requireNonNullElse(holdings.listBaseEpochs(generation).floor(limit), 0L);
+  }
+
+  private List<Long> listMissingBaseEpochs(SequenceId generation) {
+    Set<Long> present = holdings.listBaseEpochs(generation);
+    return baseEpochs.stream()
+        .filter(epoch -> needsBase(generation, epoch) && !present.contains(epoch))
+        .toList();
+  }
+
+  /** Returns whether no further cut of {@code generation} is expected to be saved. */
+  private boolean hasEnded(SequenceId generation) {
+    return isFinal(generation) || endsBefore(generation, holdings.getWatermark().epoch());
+  }
+
+  /** Returns whether no node can save a cut of {@code generation} that the watermark lacks. */
+  private boolean isFinal(SequenceId generation) {
+    Watermark watermark = holdings.getWatermark();
+    return generation.timeline() < watermark.timeline()
+        || endsBefore(generation, watermark.finalBelowEpoch());
+  }
+
+  private boolean endsBefore(SequenceId generation, long epoch) {
+    IntervalSet epochs = getShare(generation).epochs();
+    return !epochs.isEmpty() && epochs.getLast() < epoch;
+  }
+
+  /**
+   * Returns whether a later generation has replaced {@code generation} before any of its cuts was
+   * saved.
+   */
+  boolean isSupersededUnsaved(SequenceId generation) {
+    return endsBefore(generation, Topology.MAX_EPOCH) && getSavedEpochs(generation).isEmpty();
+  }
+
+  private IntervalSet getSavedEpochs(SequenceId generation) {
+    return getShare(generation).epochs().intersect(holdings.getWatermark().savedEpochs());
+  }
+
+  /**
+   * The base at the floor also starts the share of a group that a move has made responsible later.
+   */
+  private boolean needsBase(SequenceId generation, long epoch) {
+    GroupView.Share share = getShare(generation);
+    return epoch == floorEpoch
+        ? share.epochs().contains(epoch) && epoch <= share.lastStoredEpoch()
+        : baseEpochs.contains(epoch) && share.assignedEpochs().contains(epoch);
+  }
+
+  private GroupView.Share getShare(SequenceId generation) {
+    return holdings.view().getShare(generation);
+  }
+}

@@ -1,0 +1,197 @@
+package io.crosscut.standby.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.Message;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.message.ReplicationProtocol.FloorProposal;
+import io.crosscut.protocol.message.ReplicationProtocol.HeldRange;
+import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
+import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
+import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
+import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.protocol.session.Dialer;
+import io.crosscut.protocol.session.Endpoint;
+import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.NodeState;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The connections to another standby. Each purpose has its own, so that none queues behind another.
+ */
+public final class Peer implements RepairSource {
+  private static final long MAX_QUEUED_STATE_BYTES = 64 << 10;
+  private static final int REPAIR_CONNECTION_COUNT = 3;
+  private static final long SATURATION_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(300);
+  private static final long FAILURE_EXPIRY_NANOS = SECONDS.toNanos(1);
+
+  private final Clock clock;
+  private final String name;
+  private final Dialer stateDialer;
+  private final FrameForwarder forwarder;
+  private final List<RepairConnection> repairConnections;
+  private int repairRotation;
+  private final TopologySender topologySender = new TopologySender();
+  private boolean catchingUp;
+  private long heardAtNanos;
+
+  private long failedAtNanos;
+  private long failedAtEpoch;
+
+  public Peer(
+      Platform platform,
+      StandbyConfig config,
+      Hello hello,
+      BiConsumer<Peer, RepairReply> repairListener) {
+    clock = platform.clock();
+    heardAtNanos = clock.getMonotonicNanos();
+    failedAtNanos = heardAtNanos;
+    name = config.name();
+    Endpoint endpoint = Endpoint.ofStandby(name, config.address());
+
+    forwarder = new FrameForwarder(platform, endpoint, hello);
+    stateDialer = new Dialer(platform, endpoint, hello, new StateListener());
+    Consumer<Message> replyListener =
+        message -> {
+          if (message instanceof RepairReply reply) {
+            repairListener.accept(this, reply);
+          }
+        };
+    repairConnections =
+        Stream.generate(() -> new RepairConnection(platform, endpoint, hello, replyListener))
+            .limit(REPAIR_CONNECTION_COUNT)
+            .toList();
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  public void sendState(
+      Holdings holdings,
+      List<HeldRange> claims,
+      long closedEpoch,
+      boolean selfCatchingUp,
+      FloorProposal floor,
+      Collection<Peer> peers) {
+    if (stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES) {
+      NodeState state = holdings.getState();
+      topologySender.sendIfNewer(holdings.getTopology(), stateDialer::send);
+      stateDialer.send(
+          new PeerState(
+              state.timeline(),
+              holdings.getTopology().timeline() == state.timeline()
+                  ? holdings.getTopology().epoch()
+                  : 0,
+              state.watermark(),
+              claims,
+              state.peerWatermarks().getOrDefault(name, 0L),
+              holdings.listSequenceEnds(),
+              holdings.getRetention(),
+              closedEpoch,
+              forwarder.getDelayNanos(),
+              peers.stream()
+                  .filter(other -> !other.equals(this))
+                  .mapToLong(other -> other.forwarder.getDelayNanos())
+                  .reduce(0, Math::max),
+              selfCatchingUp,
+              floor));
+    }
+  }
+
+  public void sendMissingCuts(MissingCuts report) {
+    if (stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES) {
+      stateDialer.send(report);
+    }
+  }
+
+  public void acceptState(PeerState state) {
+    long nowNanos = clock.getMonotonicNanos();
+    catchingUp = state.catchingUp();
+    // A node reports that it is catching up only while cuts are saved without it.
+    if (isSilent() || (hasFailed() && (catchingUp || state.watermark().epoch() == failedAtEpoch))) {
+      failedAtNanos = nowNanos;
+      failedAtEpoch = state.watermark().epoch();
+    }
+    heardAtNanos = nowNanos;
+  }
+
+  /**
+   * Returns whether one of {@code peers} has failed, and forwarding to the other delays the next
+   * cut. See journal/direct-frames.md.
+   */
+  public static boolean isOverloadedByFailure(Collection<Peer> peers) {
+    return peers.stream()
+        .anyMatch(
+            peer ->
+                peers.stream().anyMatch(other -> !other.equals(peer) && other.hasFailed())
+                    && peer.isDelayedByForwarding());
+  }
+
+  /** Forwarding competes with repair, so a shorter queue already delays a node that has failed. */
+  private boolean isDelayedByForwarding() {
+    return !isSilent()
+        && (forwarder.isOverloaded()
+            || (hasFailed() && forwarder.getDelayNanos() > Repairer.TARGET_FORWARDING_DELAY_NANOS));
+  }
+
+  /** Returns whether the node is silent, or has not caught up since it was. */
+  private boolean hasFailed() {
+    return isSilent() || clock.getMonotonicNanos() - failedAtNanos < FAILURE_EXPIRY_NANOS;
+  }
+
+  private boolean isSilent() {
+    return clock.getMonotonicNanos() - heardAtNanos > SILENCE_NANOS;
+  }
+
+  /**
+   * Forwards {@code frame} to {@code peers}. While frames queue for a peer that cuts wait for, one
+   * that is catching up is left to fetch it later.
+   */
+  public static void forwardFrame(Frame frame, Collection<Peer> peers) {
+    boolean saturated =
+        peers.stream()
+            .anyMatch(
+                peer -> !peer.catchingUp && peer.forwarder.getQueueingNanos() > SATURATION_NANOS);
+    for (Peer peer : peers) {
+      if (!peer.catchingUp || !saturated) {
+        peer.forwarder.forwardFrame(frame);
+      }
+    }
+  }
+
+  @Override
+  public boolean isRepairPending(RepairRequest request) {
+    return repairConnections.stream().anyMatch(connection -> connection.isPending(request));
+  }
+
+  @Override
+  public boolean tryRequestRepair(RepairRequest request) {
+    return !isRepairPending(request)
+        && repairConnections
+            .get(Math.floorMod(repairRotation++, REPAIR_CONNECTION_COUNT))
+            .trySendRequest(request);
+  }
+
+  private final class StateListener implements Dialer.Listener {
+    @Override
+    public void onConnected() {
+      topologySender.forgetSentTopology();
+    }
+
+    @Override
+    public void onMessage(Message message) {}
+  }
+}

@@ -1,0 +1,296 @@
+package io.crosscut.standby.replication;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.EventLoop;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.frame.Frames;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
+import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
+import io.crosscut.protocol.message.ReplicationProtocol.SequenceEnd;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.protocol.message.ShippingProtocol.Inventory;
+import io.crosscut.standby.StoreWriter;
+import io.crosscut.standby.compaction.DiskBudget;
+import io.crosscut.standby.compaction.ExpiryRules;
+import io.crosscut.standby.store.Holdings;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches from peers the frames that forwarding did not deliver. Each stripe of a sequence has one
+ * request outstanding, and the next follows when the reply is durable, so the local disk sets the
+ * pace. While cuts are saved without this node, repair also yields to forwarding.
+ */
+public final class Repairer {
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+  private static final long MIN_OVERDUE_NANOS = MILLISECONDS.toNanos(50);
+  private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(1);
+  private static final long PEER_SILENCE_NANOS = MILLISECONDS.toNanos(200);
+
+  /** If no cut was saved for this long, the next one may be waiting for this node's repair. */
+  private static final long STALLED_SAVING_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Forwarding that takes longer shows a saturated network. */
+  static final long TARGET_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(25);
+
+  private static final int MAX_BUSY_STRIPE_COUNT = 16;
+
+  /** Bounds the replies that wait for the disk, whatever the number of sources. */
+  private static final long MAX_STORING_BYTES = 52 << 20;
+
+  private record PeerProgress(
+      RepairSource peer,
+      List<SequenceEnd> sequences,
+      long forwardingDelayNanos,
+      long otherDelayNanos,
+      long receivedAtNanos) {
+    /** A peer may have frames of a delta whose manifest only this node has. */
+    boolean mayHaveFrames(SequenceId sequence, long completeThrough) {
+      return peer instanceof Peer
+          || sequences.stream()
+              .anyMatch(
+                  end -> end.sequence().equals(sequence) && end.newestEpoch() > completeThrough);
+    }
+  }
+
+  private static final class SequenceRepair {
+    final OverdueTracker tracker;
+    final List<Stripe> stripes =
+        IntStream.range(0, RepairRequest.STRIPE_COUNT).mapToObj(Stripe::new).toList();
+    long overdueThroughEpoch;
+
+    SequenceRepair(OverdueTracker tracker) {
+      this.tracker = tracker;
+    }
+  }
+
+  private static final class Stripe {
+    final int index;
+    int peerRotation;
+    @Nullable RepairSource requestedFrom;
+    @Nullable RepairRequest request;
+    long requestedAtNanos;
+    boolean storing;
+
+    Stripe(int index) {
+      this.index = index;
+      peerRotation = index;
+    }
+  }
+
+  private final Clock clock;
+  private final EventLoop loop;
+  private final StoreWriter writer;
+  private final DiskBudget budget;
+  private final Map<String, PeerProgress> peers = new TreeMap<>();
+  private final Map<SequenceId, SequenceRepair> repairs = new LinkedHashMap<>();
+  private long repairedBytes;
+  private long storingBytes;
+
+  /** The forwarding delay between the two peers, which save the cuts while this node is behind. */
+  private long peerPairDelayNanos;
+
+  private long savedEpoch;
+  private long savedAtNanos;
+
+  public Repairer(Platform platform, StoreWriter writer, DiskBudget budget) {
+    this.clock = platform.clock();
+    loop = platform.loop();
+    this.writer = writer;
+    this.budget = budget;
+    platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::checkSequences);
+  }
+
+  /** Returns a count that grows while the repair of the oldest missing data makes progress. */
+  public long getRepairedBytes() {
+    return repairedBytes;
+  }
+
+  /** Returns whether cuts are being saved without this node, which lacks overdue deltas of them. */
+  public boolean isCatchingUp() {
+    return clock.getMonotonicNanos() - savedAtNanos < STALLED_SAVING_NANOS
+        && isBehindBothPeers(this::isAssigned);
+  }
+
+  private boolean isAssigned(SequenceId sequence) {
+    return writer.getHoldings().view().getShare(sequence).assignedEpochs().contains(savedEpoch);
+  }
+
+  private boolean isBehindBothPeers(Predicate<SequenceId> isRelevant) {
+    return peers.values().stream().filter(progress -> progress.peer() instanceof Peer).count() > 1
+        && repairs.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    isRelevant.test(entry.getKey())
+                        && writer.getHoldings().getCompleteThrough(entry.getKey())
+                            < Math.min(entry.getValue().overdueThroughEpoch, savedEpoch));
+  }
+
+  public void updateSource(
+      RepairSource peer, List<SequenceEnd> sequences, long delayNanos, long otherDelayNanos) {
+    peers.put(
+        peer.getName(),
+        new PeerProgress(peer, sequences, delayNanos, otherDelayNanos, clock.getMonotonicNanos()));
+  }
+
+  public void acceptReply(RepairSource peer, RepairReply reply) {
+    SequenceRepair repair = repairs.get(reply.sequence());
+    if (repair == null || repair.stripes.get(reply.stripe()).storing) {
+      return;
+    }
+    Stripe stripe = repair.stripes.get(reply.stripe());
+    stripe.requestedFrom = null;
+    List<Frame> frames = new ArrayList<>();
+    // Whole replies of all stripes could take the reserve for compaction of a nearly full disk.
+    long remainingBytes = budget.getWindowBytes() / RepairRequest.STRIPE_COUNT;
+    for (Frame frame : reply.frames()) {
+      if (remainingBytes >= 0
+          && frame.sequence().equals(reply.sequence())
+          && Frames.hasValidChecksum(frame)) {
+        frames.add(frame);
+        remainingBytes -= frame.payload().length;
+      }
+    }
+    if (!frames.isEmpty() && storingBytes < MAX_STORING_BYTES) {
+      long byteCount = frames.stream().mapToLong(frame -> frame.payload().length).sum();
+      stripe.storing = true;
+      storingBytes += byteCount;
+      if (frames.getFirst().set().getEpoch()
+          <= writer.getHoldings().getCompleteThrough(reply.sequence()) + 1) {
+        repairedBytes += byteCount;
+      }
+
+      writer.storeFrames(
+          reply.sequence(),
+          frames,
+          () ->
+              loop.schedule(
+                  computePauseNanos(),
+                  () -> {
+                    stripe.storing = false;
+                    storingBytes -= byteCount;
+                    requestFrames(reply.sequence(), repair, stripe, peer);
+                  }));
+    }
+  }
+
+  /** Bounds the share of repair in an overloaded group (rule 8), also while saving stalls. */
+  private long computePauseNanos() {
+    return isBehindBothPeers(sequence -> !sequence.isBase())
+        ? Math.clamp(
+            RepairRequest.STRIPE_COUNT * (peerPairDelayNanos - TARGET_FORWARDING_DELAY_NANOS),
+            0,
+            STALLED_SAVING_NANOS)
+        : 0;
+  }
+
+  private void checkSequences() {
+    long nowNanos = clock.getMonotonicNanos();
+    peers.values().removeIf(peer -> nowNanos - peer.receivedAtNanos() >= PEER_SILENCE_NANOS);
+
+    Holdings holdings = writer.getHoldings();
+
+    Map<SequenceId, Long> newestEpochs = new LinkedHashMap<>();
+    Stream.concat(
+            peers.values().stream().flatMap(peer -> peer.sequences().stream()),
+            holdings.listSequenceEnds().stream())
+        .forEach(end -> newestEpochs.merge(end.sequence(), end.newestEpoch(), Math::max));
+    if (holdings.getWatermark().epoch() != savedEpoch) {
+      savedEpoch = holdings.getWatermark().epoch();
+      savedAtNanos = nowNanos;
+    }
+    peerPairDelayNanos =
+        peers.values().stream().mapToLong(PeerProgress::otherDelayNanos).reduce(0, Math::max);
+    long forwardingDelayNanos =
+        peers.values().stream().mapToLong(peer -> peer.forwardingDelayNanos()).reduce(0, Math::max);
+    long overdueNanos = MIN_OVERDUE_NANOS + forwardingDelayNanos * 5 / 4;
+    repairs.keySet().retainAll(newestEpochs.keySet());
+    newestEpochs.forEach(
+        (sequence, newestEpoch) -> {
+          SequenceRepair repair =
+              repairs.computeIfAbsent(
+                  sequence, _ -> new SequenceRepair(new OverdueTracker(writer, sequence)));
+          repair.overdueThroughEpoch =
+              repair.tracker.updateOverdueEpoch(newestEpoch, nowNanos, overdueNanos);
+          long completeThrough = holdings.getCompleteThrough(sequence);
+          if (completeThrough < repair.overdueThroughEpoch) {
+            repair.overdueThroughEpoch =
+                Math.min(
+                    repair.overdueThroughEpoch,
+                    new ExpiryRules(holdings).findLastNeededEpoch(sequence));
+            startIdleStripes(sequence, repair, completeThrough);
+          }
+        });
+  }
+
+  private void startIdleStripes(SequenceId sequence, SequenceRepair repair, long completeThrough) {
+    List<RepairSource> sources =
+        peers.values().stream()
+            .filter(peer -> peer.mayHaveFrames(sequence, completeThrough))
+            .map(PeerProgress::peer)
+            .toList();
+    // The stripe of the oldest missing delta comes first.
+    for (int offset = 1; offset <= RepairRequest.STRIPE_COUNT; offset++) {
+      Stripe stripe =
+          repair.stripes.get(Math.floorMod(completeThrough + offset, RepairRequest.STRIPE_COUNT));
+      boolean awaitingReply = isAwaitingReply(stripe) && sources.contains(stripe.requestedFrom);
+      if (!awaitingReply && !stripe.storing && !sources.isEmpty()) {
+        requestFrames(
+            sequence,
+            repair,
+            stripe,
+            sources.get(Math.floorMod(stripe.peerRotation++, sources.size())));
+      }
+    }
+  }
+
+  private void requestFrames(
+      SequenceId sequence, SequenceRepair repair, Stripe stripe, RepairSource peer) {
+    Inventory inventory = writer.getHoldings().getSequence(sequence).inventory();
+    // A node that is full and behind the floor can free space only after it has a newer base.
+    boolean hasSpace = sequence.isBase() ? !budget.isExhausted() : !budget.isFull();
+    RepairRequest request =
+        new RepairRequest(sequence, inventory, repair.overdueThroughEpoch, stripe.index);
+    if (hasSpace
+        && hasRequestCapacity(repair)
+        && inventory.getCompleteThrough() < repair.overdueThroughEpoch
+        && peer.tryRequestRepair(request)) {
+      stripe.requestedFrom = peer;
+      stripe.request = request;
+      stripe.requestedAtNanos = clock.getMonotonicNanos();
+    }
+  }
+
+  /** A sequence without a request always gets one, so that none waits for the others to finish. */
+  private boolean hasRequestCapacity(SequenceRepair repair) {
+    return storingBytes < MAX_STORING_BYTES
+        && (countBusyStripes(repair) == 0
+            || repairs.values().stream().mapToLong(this::countBusyStripes).sum()
+                < MAX_BUSY_STRIPE_COUNT);
+  }
+
+  private long countBusyStripes(SequenceRepair repair) {
+    return repair.stripes.stream()
+        .filter(stripe -> stripe.storing || isAwaitingReply(stripe))
+        .count();
+  }
+
+  /** A request is lost with its connection, as the first one to a peer that has rebooted is. */
+  private boolean isAwaitingReply(Stripe stripe) {
+    return stripe.requestedFrom != null
+        && stripe.requestedFrom.isRepairPending(requireNonNull(stripe.request))
+        && clock.getMonotonicNanos() - stripe.requestedAtNanos < REPLY_TIMEOUT_NANOS;
+  }
+}

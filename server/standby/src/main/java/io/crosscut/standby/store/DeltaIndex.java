@@ -1,0 +1,131 @@
+package io.crosscut.standby.store;
+
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.DiskFile;
+import io.crosscut.platform.storage.FileFormat;
+import io.crosscut.protocol.frame.SequenceId;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log positions of a store's delta entries, 8 bytes for each. It is synced only for a
+ * checkpoint: replaying the log rewrites the later slots. A reader verifies the entry that a slot
+ * leads to, so the files need no checksum.
+ */
+final class DeltaIndex implements Closeable {
+  private static final FileFormat FORMAT = new FileFormat("XIDX", 1);
+  private static final long SLOTS_PER_FILE = 1 << 16;
+
+  private record ReadFile(SequenceId sequence, long number, DiskFile file) {}
+
+  private final Disk disk;
+  private final Path directory;
+  private final Map<Path, DiskFile> openFiles = new LinkedHashMap<>();
+  private final NavigableSet<Path> unsyncedPaths = new ConcurrentSkipListSet<>();
+  private @Nullable ReadFile readFile;
+
+  DeltaIndex(Disk disk, Path storeDirectory) {
+    this.disk = disk;
+    directory = storeDirectory.resolve("index");
+  }
+
+  void writePosition(SequenceId sequence, long epoch, long position) throws IOException {
+    Path path = getPath(sequence, epoch);
+    DiskFile file = openFiles.get(path);
+    if (file == null) {
+      disk.createDirectories(directory);
+      file = disk.openForWriting(path);
+      openFiles.put(path, file);
+      file.write(FORMAT.encodeHeader(), 0);
+    }
+    file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, position), getSlotOffset(epoch));
+    unsyncedPaths.add(path);
+  }
+
+  /** Keeps the file open until {@link #close}, or until another is read. */
+  long readPosition(SequenceId sequence, long epoch) throws IOException {
+    if (readFile == null
+        || readFile.number() != epoch / SLOTS_PER_FILE
+        || !readFile.sequence().equals(sequence)) {
+      closeReadFile();
+      readFile =
+          new ReadFile(
+              sequence, epoch / SLOTS_PER_FILE, disk.openForReading(getPath(sequence, epoch)));
+    }
+    ByteBuffer slot = ByteBuffer.allocate(Long.BYTES);
+    readFile.file().read(slot, getSlotOffset(epoch));
+    return slot.getLong(0);
+  }
+
+  private void closeReadFile() throws IOException {
+    if (readFile != null) {
+      readFile.file().close();
+      readFile = null;
+    }
+  }
+
+  /**
+   * Makes the slots durable that were written before this call. One other thread at a time may call
+   * it.
+   */
+  void sync() throws IOException {
+    List<Path> paths = List.copyOf(unsyncedPaths);
+    for (Path path : paths) {
+      unsyncedPaths.remove(path);
+      try (DiskFile file = disk.openForWriting(path)) {
+        file.sync();
+      }
+    }
+    if (!paths.isEmpty()) {
+      disk.syncDirectory(directory);
+    }
+  }
+
+  /** Deletes the files of other sequences, and those with expired slots only. */
+  void retainFiles(Map<SequenceId, SequenceSnapshot> sequences) throws IOException {
+    close();
+    Set<Path> retained = new HashSet<>();
+    sequences.forEach(
+        (sequence, content) -> {
+          for (long epoch = content.expiredThrough() + 1;
+              epoch < content.newestMarker().epoch() + SLOTS_PER_FILE;
+              epoch += SLOTS_PER_FILE) {
+            retained.add(getPath(sequence, epoch));
+          }
+        });
+    unsyncedPaths.retainAll(retained);
+    for (String name : disk.listNames(directory)) {
+      if (!retained.contains(directory.resolve(name))) {
+        disk.delete(directory.resolve(name));
+      }
+    }
+  }
+
+  private Path getPath(SequenceId sequence, long epoch) {
+    return directory.resolve(sequence + "." + epoch / SLOTS_PER_FILE);
+  }
+
+  private static long getSlotOffset(long epoch) {
+    return FileFormat.HEADER_BYTES + epoch % SLOTS_PER_FILE * Long.BYTES;
+  }
+
+  /** A later read or write opens its file again. */
+  @Override
+  public void close() throws IOException {
+    for (DiskFile file : openFiles.values()) {
+      file.close();
+    }
+    openFiles.clear();
+    closeReadFile();
+  }
+}

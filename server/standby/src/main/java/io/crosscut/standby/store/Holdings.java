@@ -1,0 +1,220 @@
+package io.crosscut.standby.store;
+
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.ReplicationProtocol.SequenceEnd;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.Generation;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Everything that a standby has durably at one instant, and the cuts that it holds (rule 9). */
+public record Holdings(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> bases, GroupView view) {
+  public Holdings(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> bases, int group) {
+    this(deltas, bases, new GroupView(deltas.topology(), group));
+  }
+
+  public Holdings updateDeltas(StoreSnapshot newDeltas) {
+    return new Holdings(newDeltas, bases, view.updateTopology(newDeltas.topology()));
+  }
+
+  public Holdings updateBases(Map<SequenceId, StoreSnapshot> newBases) {
+    return new Holdings(deltas, newBases, view);
+  }
+
+  public NodeState getState() {
+    return deltas.state();
+  }
+
+  public Watermark getWatermark() {
+    return deltas.state().watermark();
+  }
+
+  public Topology getTopology() {
+    return deltas.topology();
+  }
+
+  public Retention getRetention() {
+    return deltas.retention();
+  }
+
+  public SequenceSnapshot getSequence(SequenceId sequence) {
+    return bases.getOrDefault(sequence, deltas).getSequence(sequence);
+  }
+
+  /** Returns the epoch up to which every delta of {@code sequence} is stored or has expired. */
+  public long getCompleteThrough(SequenceId sequence) {
+    return getSequence(sequence).inventory().getCompleteThrough();
+  }
+
+  /** Returns every sequence of which anything is stored. */
+  public List<SequenceId> listSequences() {
+    return Stream.concat(bases.keySet().stream(), deltas.sequences().keySet().stream()).toList();
+  }
+
+  /** Returns the delta sequence of every generation of which anything is stored. */
+  public List<SequenceId> listGenerations() {
+    return listSequences().stream().map(SequenceId::getDeltas).distinct().toList();
+  }
+
+  /** Returns the epochs of the complete bases of {@code generation}. */
+  public NavigableSet<Long> listBaseEpochs(SequenceId generation) {
+    NavigableSet<Long> epochs = new TreeSet<>();
+    for (SequenceId base : bases.keySet()) {
+      if (base.getDeltas().equals(generation) && getSequence(base).isCompleteBase()) {
+        epochs.add(base.baseEpoch());
+      }
+    }
+    return epochs;
+  }
+
+  /** Returns the epochs from whose state deltas can be applied, the empty state included. */
+  public NavigableSet<Long> listStartEpochs(SequenceId generation) {
+    NavigableSet<Long> epochs = listBaseEpochs(generation);
+    if (view.getShare(generation).startsEmpty()) {
+      epochs.add(generation.generation() - 1);
+    }
+    return epochs;
+  }
+
+  /** Returns the newest start from which the stored deltas lead to {@code epoch}. */
+  public Optional<Long> findStartEpoch(SequenceId generation, long epoch) {
+    return Optional.ofNullable(listStartEpochs(generation).floor(epoch))
+        .filter(start -> getSequence(generation).findUnbrokenEnd(start) >= epoch);
+  }
+
+  /** Returns the epochs at which this node can reproduce {@code source}. */
+  public IntervalSet getHeldEpochs(SourceHistory source) {
+    IntervalSet held = IntervalSet.EMPTY;
+    for (Generation generation : source.generations()) {
+      held = held.unite(getHeldEpochs(source.getSequence(generation)));
+    }
+    return held;
+  }
+
+  private IntervalSet getHeldEpochs(SequenceId generation) {
+    IntervalSet held = IntervalSet.EMPTY;
+    for (long start : listStartEpochs(generation)) {
+      held = held.unite(IntervalSet.ofRange(start, getSequence(generation).findUnbrokenEnd(start)));
+    }
+    return held.intersect(view.getShare(generation).epochs());
+  }
+
+  /** Returns the cuts of which the node's group has a share, and this node holds all of that. */
+  public IntervalSet getHeldCuts() {
+    return getAssignedCuts().subtract(getLackingCuts());
+  }
+
+  /**
+   * Returns the cuts, future ones included, of whose share by the known topology this node lacks
+   * data.
+   */
+  public IntervalSet getIncompleteCuts() {
+    IntervalSet incomplete = IntervalSet.EMPTY;
+    for (SourceHistory source : view.listSources()) {
+      incomplete = incomplete.unite(getIncompleteCuts(source));
+    }
+    return incomplete;
+  }
+
+  private IntervalSet getIncompleteCuts(SourceHistory source) {
+    IntervalSet incomplete = IntervalSet.EMPTY;
+    for (Generation generation : source.generations()) {
+      SequenceId sequence = source.getSequence(generation);
+      incomplete =
+          incomplete.unite(
+              view.getShare(sequence).assignedEpochs().subtract(getHeldEpochs(sequence)));
+    }
+    return incomplete;
+  }
+
+  /** Returns the incomplete cuts, and those whose topology this node may lack. */
+  public IntervalSet getLackingCuts() {
+    Topology topology = getTopology();
+    IntervalSet lacking = getIncompleteCuts();
+    for (SourceHistory source : view.listSources()) {
+      if (source.timeline() == topology.timeline()
+          && getNewestMarker(source).topologyEpoch() > topology.epoch()) {
+        // A change that this node has not received may add a source to the later cuts. It may never
+        // arrive, and cannot concern saved cuts, whose topology precedes their watermark.
+        long lastKnownEpoch =
+            getState().peerWatermarks().values().stream()
+                .reduce(Math.max(topology.epoch(), getWatermark().epoch()), Math::max);
+        lacking = lacking.unite(IntervalSet.ofRange(lastKnownEpoch + 1, Topology.MAX_EPOCH));
+      }
+    }
+    return lacking;
+  }
+
+  /** Returns the newest marker of any generation of {@code source}. */
+  public NewestMarker getNewestMarker(SourceHistory source) {
+    NewestMarker newest = NewestMarker.NONE;
+    for (Map.Entry<SequenceId, SequenceSnapshot> entry : deltas.sequences().entrySet()) {
+      if (source.hasIdentity(entry.getKey().timeline(), entry.getKey().source())) {
+        newest = newest.getMaximum(entry.getValue().newestMarker());
+      }
+    }
+    // A node that was rebuilt after the last delta had expired has only a base.
+    for (SequenceId base : bases.keySet()) {
+      if (source.hasIdentity(base.timeline(), base.source())) {
+        newest = newest.getMaximum(getSequence(base).foldedMarker());
+      }
+    }
+    return newest;
+  }
+
+  /** Returns the greatest epoch that the stored data shows to have been opened. */
+  public long findHighestEpoch() {
+    long markerEpoch =
+        deltas.sequences().values().stream()
+            .mapToLong(sequence -> sequence.newestMarker().epoch())
+            .reduce(getWatermark().epoch(), Math::max);
+    return Math.max(markerEpoch == 0 ? 0 : markerEpoch + 1, getTopology().epoch());
+  }
+
+  /** Returns the restorable cuts that this node should hold and does not. */
+  public IntervalSet getMissingCuts() {
+    return getRetention()
+        .selectRestorable(getWatermark().savedEpochs())
+        .intersect(getLackingCuts());
+  }
+
+  /** Returns the restorable cuts that this node should hold and does not, of each source. */
+  public LostCuts getMissingCutsBySource() {
+    Map<String, IntervalSet> incomplete = new HashMap<>();
+    view.listSources()
+        .forEach(
+            source ->
+                incomplete.merge(source.getName(), getIncompleteCuts(source), IntervalSet::unite));
+    return new LostCuts(incomplete)
+        .retainEpochs(getRetention().selectRestorable(getWatermark().savedEpochs()));
+  }
+
+  public List<SequenceEnd> listSequenceEnds() {
+    return listSequences().stream()
+        .map(sequence -> new SequenceEnd(sequence, getSequence(sequence).newestMarker().epoch()))
+        .toList();
+  }
+
+  public long getBaseBytes() {
+    long byteCount = 0;
+    for (StoreSnapshot base : bases.values()) {
+      byteCount += base.byteCount();
+    }
+    return byteCount;
+  }
+
+  private IntervalSet getAssignedCuts() {
+    return view.getEpochsByGroup().getOrDefault(view.getGroup(), IntervalSet.EMPTY);
+  }
+}

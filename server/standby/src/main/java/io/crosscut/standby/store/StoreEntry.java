@@ -1,0 +1,54 @@
+package io.crosscut.standby.store;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.crosscut.platform.codec.BinaryCodec;
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.protocol.frame.FrameSetId;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.CatalogProtocol.Delta;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.protocol.topology.Topology;
+import java.util.List;
+
+/** The entries of a standby's logs. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface StoreEntry {
+  static StoreEntry decode(byte[] body) throws CorruptDataException {
+    return BinaryCodec.decode(body, StoreEntry.class);
+  }
+
+  /** A frame as it was received. */
+  record FrameEntry(Frame frame) implements StoreEntry {}
+
+  /** Follows the last frame of a delta, and locates all of them. */
+  record DeltaEntry(SequenceId sequence, Delta delta, List<SetPositions> sets)
+      implements StoreEntry {}
+
+  /** Replaces the previous state. */
+  record StateEntry(NodeState state) implements StoreEntry {}
+
+  /** Replaces the previous topology. */
+  record TopologyEntry(Topology topology) implements StoreEntry {}
+
+  /** Replaces the previous retention. */
+  record DecisionsEntry(Retention retention) implements StoreEntry {}
+
+  /** The {@link DecisionsEntry} of version 1.0.0, which is only read. */
+  record RetentionEntry(
+      long version, long floorEpoch, List<Long> heldEpochs, List<Long> leasedEpochs)
+      implements StoreEntry {
+    Retention toRetention() {
+      return new Retention(version, floorEpoch, heldEpochs, leasedEpochs);
+    }
+  }
+
+  /** The log position and the payload size of each frame of {@code set}, by frame index. */
+  record SetPositions(FrameSetId set, long[] positions, long[] payloadSizes) {
+    public SetPositions {
+      if (positions.length != payloadSizes.length) {
+        throw new IllegalArgumentException("positions and payloadSizes differ in length");
+      }
+    }
+  }
+}

@@ -1,0 +1,274 @@
+package io.crosscut.standby.store;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.storage.LogReader;
+import io.crosscut.protocol.frame.CommitIndex;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.FrameSetId;
+import io.crosscut.protocol.frame.Frames;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.CatalogProtocol.Delta;
+import io.crosscut.protocol.message.CatalogProtocol.ReadFrames;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.standby.store.StoreEntry.DeltaEntry;
+import io.crosscut.standby.store.StoreEntry.FrameEntry;
+import io.crosscut.standby.store.StoreEntry.SetPositions;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads a standby's stores on one thread, concurrently with their writers. Callers ask only for
+ * deltas that a snapshot lists as stored. A read fails if the data is damaged or has since expired.
+ */
+public final class StoreReader implements Closeable {
+  /** Receives frames in order. */
+  @FunctionalInterface
+  public interface FrameVisitor {
+    /** Returns whether to continue. */
+    boolean visitFrame(Frame frame) throws IOException;
+  }
+
+  private record StoreFiles(LogReader log, DeltaIndex index) {}
+
+  private static final long MAX_SCAN_BYTES = 1L << 30;
+
+  /** An upper bound of what a log entry adds to the payload of its frame. */
+  private static final int FRAME_OVERHEAD_BYTES = 256;
+
+  private static final int BASE_READ_AHEAD_BYTES = 768 << 10;
+
+  private final Disk disk;
+  private final StoreLayout layout;
+  private final Map<Path, StoreFiles> stores = new LinkedHashMap<>();
+
+  /** A large delta is read in many requests. */
+  private final Map<SequenceId, DeltaEntry> lastEntries = new HashMap<>();
+
+  private boolean bypassesCache;
+
+  public StoreReader(Disk disk, StoreLayout layout) {
+    this.disk = disk;
+    this.layout = layout;
+  }
+
+  /** See {@link LogReader#bypassCache}. Call it before the first read. */
+  public void bypassCache() {
+    bypassesCache = true;
+  }
+
+  public Delta readDelta(SequenceId sequence, long epoch) throws IOException {
+    return readDeltaEntry(sequence, epoch).delta();
+  }
+
+  public CommitIndex readCommitIndex(SequenceId sequence, long epoch) throws IOException {
+    DeltaEntry entry = readDeltaEntry(sequence, epoch);
+    for (SetPositions set : entry.sets()) {
+      if (set.set().equals(entry.delta().manifest().getManifestSet())) {
+        return DeltaManifest.decodeIndex(readFrame(sequence, set, 0));
+      }
+    }
+    throw new CorruptDataException(sequence.describeDelta(epoch) + " has no manifest frame");
+  }
+
+  /** Passes the frames that {@code query} names to {@code visitor}. */
+  public void readFrames(ReadFrames query, FrameVisitor visitor) throws IOException {
+    for (SetPositions set : readDeltaEntry(query.sequence(), query.epoch()).sets()) {
+      if (set.set().equals(query.set()) && query.firstIndex() >= 0) {
+        long endIndex = Math.min(set.positions().length, (long) query.firstIndex() + query.count());
+        for (int index = query.firstIndex(); index < endIndex; index++) {
+          if (!visitor.visitFrame(readFrame(query.sequence(), set, index))) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  /** Passes the frames of delta {@code epoch} that the requester lacks to {@code visitor}. */
+  public void readRepairFrames(RepairPlan plan, long epoch, FrameVisitor visitor)
+      throws IOException {
+    SequenceId sequence = plan.request().sequence();
+    for (long position : plan.partialPositions().getOrDefault(epoch, List.of())) {
+      if (!visitor.visitFrame(readFrame(sequence, position))) {
+        return;
+      }
+    }
+    if (plan.storedEpochs().contains(epoch)) {
+      Map<FrameSetId, IntervalSet> requesterSets = plan.request().inventory().indexPartialSets();
+      for (SetPositions set : readDeltaEntry(sequence, epoch).sets()) {
+        IntervalSet present = requesterSets.getOrDefault(set.set(), IntervalSet.EMPTY);
+        for (long index = present.findFirstAbsent(0);
+            index < set.positions().length;
+            index = present.findFirstAbsent(index + 1)) {
+          if (!visitor.visitFrame(readFrame(sequence, set.positions()[(int) index]))) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  /** Reads all of a delta. A deleted file is noticed only after {@link #close}. */
+  public DeltaCheck checkDelta(SequenceId sequence, long epoch) throws IOException {
+    DeltaEntry entry;
+    try {
+      entry = readDeltaEntry(sequence, epoch);
+    } catch (IOException e) {
+      return new DeltaCheck(
+          sequence, epoch, describeDamage(e), null, null, findUnlistedFrames(sequence, epoch));
+    }
+    String damage = null;
+    Map<FrameSetId, List<FrameLocation>> intactFrames = new LinkedHashMap<>();
+    DeltaManifest manifest = entry.delta().manifest();
+    BlobHashCheck blobCheck = new BlobHashCheck(manifest);
+    for (SetPositions set : entry.sets()) {
+      for (long position : set.positions()) {
+        try {
+          Frame frame = readFrame(sequence, position);
+          blobCheck.addFrame(frame);
+          addLocation(intactFrames, frame, position);
+        } catch (IOException e) {
+          damage = requireNonNullElse(damage, describeDamage(e));
+        }
+      }
+    }
+    return new DeltaCheck(
+        sequence,
+        epoch,
+        damage,
+        damage == null ? blobCheck.getCorruptObject() : null,
+        intactFrames.containsKey(manifest.getManifestSet()) ? manifest : null,
+        intactFrames);
+  }
+
+  /** Scans the log after the preceding delta, because a peer may lack one of these frames. */
+  private Map<FrameSetId, List<FrameLocation>> findUnlistedFrames(SequenceId sequence, long epoch)
+      throws IOException {
+    Map<FrameSetId, List<FrameLocation>> frames = new LinkedHashMap<>();
+    try {
+      long position = 0;
+      if (epoch > sequence.getFirstNumber()) {
+        var _ = readDeltaEntry(sequence, epoch - 1);
+        position = readPosition(sequence, epoch - 1);
+      }
+      for (long endPosition = position + MAX_SCAN_BYTES; position < endPosition; ) {
+        LogReader.Entry stored = getFiles(sequence).log().readEntry(position);
+        StoreEntry entry = StoreEntry.decode(stored.body());
+        if (entry instanceof DeltaEntry later
+            && later.sequence().equals(sequence)
+            && later.delta().manifest().getEpoch() > epoch) {
+          break;
+        }
+        if (entry instanceof FrameEntry(Frame frame)
+            && frame.sequence().equals(sequence)
+            && (frame.set().kind() == FrameSetId.Kind.BLOB
+                || frame.set().equals(FrameSetId.forRecords(epoch, frame.set().low())))) {
+          addLocation(frames, frame, position);
+        }
+        position = stored.endPosition();
+      }
+    } catch (IOException e) {
+      var _ = describeDamage(e);
+    }
+    return frames;
+  }
+
+  private static void addLocation(
+      Map<FrameSetId, List<FrameLocation>> frames, Frame frame, long position) {
+    frames
+        .computeIfAbsent(frame.set(), _ -> new ArrayList<>())
+        .add(new FrameLocation(frame.index(), position, frame.payload().length));
+  }
+
+  /** Rethrows a failure that says nothing about the data, such as a lack of file descriptors. */
+  private static String describeDamage(IOException failure) throws IOException {
+    if (failure instanceof FileSystemException && !(failure instanceof NoSuchFileException)) {
+      throw failure;
+    }
+    return failure.toString();
+  }
+
+  private DeltaEntry readDeltaEntry(SequenceId sequence, long epoch) throws IOException {
+    DeltaEntry last = lastEntries.get(sequence);
+    if (last != null && last.delta().manifest().getEpoch() == epoch) {
+      return last;
+    }
+    long position = readPosition(sequence, epoch);
+    if (readEntry(sequence, position) instanceof DeltaEntry entry
+        && entry.sequence().equals(sequence)
+        && entry.delta().manifest().getEpoch() == epoch) {
+      lastEntries.put(sequence, entry);
+      return entry;
+    }
+    throw new CorruptDataException(
+        "the index of " + sequence + " has a wrong position for epoch " + epoch);
+  }
+
+  private Frame readFrame(SequenceId sequence, SetPositions set, int index) throws IOException {
+    long position = set.positions()[index];
+    if (!bypassesCache || sequence.isBase()) {
+      return readFrame(sequence, position);
+    }
+    // One more copy saves a round trip to the device.
+    int expectedBytes =
+        Math.clamp(set.payloadSizes()[index], 0, 2 * Frames.TARGET_BYTES) + FRAME_OVERHEAD_BYTES;
+    return decodeFrame(sequence, getFiles(sequence).log().readEntry(position, expectedBytes));
+  }
+
+  private Frame readFrame(SequenceId sequence, long position) throws IOException {
+    return decodeFrame(sequence, getFiles(sequence).log().readEntry(position));
+  }
+
+  private static Frame decodeFrame(SequenceId sequence, LogReader.Entry entry) throws IOException {
+    if (StoreEntry.decode(entry.body()) instanceof FrameEntry(Frame frame)) {
+      return frame;
+    }
+    throw new CorruptDataException(
+        "the log of " + sequence + " has no frame at position " + entry.position());
+  }
+
+  private long readPosition(SequenceId sequence, long epoch) throws IOException {
+    return getFiles(sequence).index().readPosition(sequence, epoch);
+  }
+
+  private StoreEntry readEntry(SequenceId sequence, long position) throws IOException {
+    return StoreEntry.decode(getFiles(sequence).log().readEntry(position).body());
+  }
+
+  private StoreFiles getFiles(SequenceId sequence) {
+    return stores.computeIfAbsent(layout.getStoreDirectory(sequence), this::createFiles);
+  }
+
+  private StoreFiles createFiles(Path storeDirectory) {
+    LogReader log = new LogReader(disk, StoreLayout.getLogDirectory(storeDirectory));
+    if (bypassesCache) {
+      // The frames of a base are adjacent, and those of a delta are not.
+      log.bypassCache(
+          storeDirectory.equals(layout.getDeltaDirectory()) ? 0 : BASE_READ_AHEAD_BYTES);
+    }
+    return new StoreFiles(log, new DeltaIndex(disk, storeDirectory));
+  }
+
+  /** Releases files, which may have been deleted, and cached positions. Reading can continue. */
+  @Override
+  public void close() throws IOException {
+    for (StoreFiles files : stores.values()) {
+      files.log().close();
+      files.index().close();
+    }
+    stores.clear();
+    lastEntries.clear();
+  }
+}

@@ -1,0 +1,128 @@
+package io.crosscut.standby;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.SourceRun;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.frame.DeltaEncoder;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.frame.Transfer.FrameTransfer;
+import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.message.CatalogProtocol.Proof;
+import io.crosscut.protocol.message.CatalogProtocol.Verdict;
+import io.crosscut.simulation.SimulatedClusters;
+import io.crosscut.simulation.Simulation;
+import io.crosscut.standby.store.SequenceSnapshot;
+import io.crosscut.standby.store.StoreLayout;
+import io.crosscut.standby.store.StoreReader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Delta {@code e} has commits at {@code 100 * e - 50} and {@code 100 * e}, each with the negated
+ * position as its fingerprint. Run 1 wrote up to position 1,000, and run 2 the rest.
+ */
+final class ProofCheckerTest {
+  private static final SequenceId SEQUENCE = new SequenceId("db", 1, 1, 0);
+  private static final long CUT_EPOCH = 40;
+
+  private final Simulation simulation = new Simulation(1);
+  private final StandbyConfig self =
+      SimulatedClusters.createConfig(1, 1, 100).standbys().getFirst();
+  private final StoreLayout layout = new StoreLayout(self.dataDirectory());
+  private StoreWriter writer;
+  private long expiredThrough;
+
+  @BeforeEach
+  void storeDeltas() {
+    simulation
+        .getHost(self.name())
+        .startProcess(
+            self.name(), platform -> writer = new StoreWriter(platform, layout, self, 1, () -> {}));
+    simulation.runFor(Duration.ofSeconds(1));
+    DeltaEncoder encoder = new DeltaEncoder(SEQUENCE, 1, null);
+    encoder.acceptCommit(0, 0);
+    for (long epoch = 1; epoch <= CUT_EPOCH + 1; epoch++) {
+      long position = 100 * epoch;
+      encoder.acceptCommit(position - 50, 50 - position);
+      encoder.acceptCommit(position, -position);
+      encoder.setRuns(List.of(new SourceRun(1, 1_000), new SourceRun(2, position)));
+      encoder.finishDelta(
+          new MarkerEntry(
+              1, new Marker(epoch, new long[] {position}, new long[] {-position}), null, 0),
+          DeltaManifest.Context.NONE,
+          null);
+    }
+    writer.storeFrames(
+        SEQUENCE,
+        encoder.takeTransfers().stream().map(item -> ((FrameTransfer) item).frame()).toList(),
+        () -> {});
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void findsEveryCommitOfTheCutAndNoOtherStateOfTheSameRun() throws IOException {
+    for (long position = 50; position <= 100 * CUT_EPOCH; position += 50) {
+      long runId = position <= 1_000 ? 1 : 2;
+      assertThat(
+              checkProofs(
+                  new Proof(runId, position, -position),
+                  new Proof(runId, position, 7),
+                  new Proof(runId, position - 1, 1 - position)))
+          .as("position %d", position)
+          .containsExactly(Verdict.MATCHES, Verdict.ABSENT, Verdict.ABSENT);
+    }
+  }
+
+  @Test
+  void refusesAStoredCommitAfterTheCut() throws IOException {
+    assertThat(checkProofs(new Proof(2, 4_050, -4_050))).containsExactly(Verdict.ABSENT);
+  }
+
+  @Test
+  void knowsOnlyTheRunOfACompactedCommit() throws IOException {
+    expiredThrough = 20;
+
+    assertThat(
+            checkProofs(
+                new Proof(2, 2_000, -2_000),
+                new Proof(2, 1_950, -1_950),
+                new Proof(1, 1_000, -1_000),
+                new Proof(1, 1_050, -1_050),
+                new Proof(3, 1_050, -1_050)))
+        .containsExactly(
+            Verdict.MATCHES, Verdict.IN_RUN, Verdict.IN_RUN, Verdict.ABSENT, Verdict.ABSENT);
+  }
+
+  @Test
+  void knowsOnlyTheMarkerOfACompactedCut() throws IOException {
+    expiredThrough = CUT_EPOCH;
+
+    assertThat(checkProofs(new Proof(2, 4_000, -4_000), new Proof(2, 3_950, -3_950)))
+        .containsExactly(Verdict.MATCHES, Verdict.UNKNOWN);
+  }
+
+  private List<Verdict> checkProofs(Proof... proofs) throws IOException {
+    SequenceSnapshot stored = writer.getHoldings().getSequence(SEQUENCE);
+    SequenceSnapshot content =
+        new SequenceSnapshot(
+            stored.inventory(),
+            stored.newestMarker(),
+            stored.foldedMarker(),
+            expiredThrough,
+            stored.brokenEpochs(),
+            stored.brokenEpochs(),
+            0);
+    try (StoreReader reader =
+        new StoreReader(simulation.getHost(self.name()).getDisk().openDirectly(), layout)) {
+      return new ProofChecker(
+              reader, SEQUENCE, content, reader.readDelta(SEQUENCE, CUT_EPOCH).manifest())
+          .checkProofs(List.of(proofs));
+    }
+  }
+}

@@ -1,9 +1,0 @@
-package io.crosscut.standins;
-
-import java.io.IOException;
-
-/** An action that may block or fail. */
-@FunctionalInterface
-interface IoAction {
-  void run() throws IOException;
-}

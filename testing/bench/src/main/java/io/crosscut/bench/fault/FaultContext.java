@@ -1,0 +1,75 @@
+package io.crosscut.bench.fault;
+
+import io.crosscut.admin.process.LocalNode;
+import io.crosscut.bench.ScheduleClock;
+import io.crosscut.bench.emulation.EffectTable;
+import io.crosscut.bench.link.LinkClient;
+import io.crosscut.bench.local.LocalCluster;
+import io.crosscut.bench.run.BackupObserver;
+import io.crosscut.bench.run.SkippedItems;
+import io.crosscut.bench.workload.Workload;
+import io.crosscut.bench.workload.generator.LoadGenerator;
+import io.crosscut.platform.Role;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What faults act on. {@code observer} and {@code link} are null in a run without backup.
+ *
+ * @param streams all stream names, in the order that an index selects from
+ */
+public record FaultContext(
+    Workload workload,
+    ScheduleClock clock,
+    LocalCluster cluster,
+    NodeFaults nodeFaults,
+    EffectTable effects,
+    @Nullable BackupObserver observer,
+    @Nullable LinkClient link,
+    List<String> streams,
+    LoadGenerator generator,
+    SkippedItems skipped) {
+  /**
+   * Returns, for each replica group, the names of the standbys that run, are not paused and hear a
+   * peer.
+   */
+  public List<List<String>> listWorkingStandbys() {
+    List<String> running =
+        cluster.listNodes(Role.STANDBY).stream()
+            .filter(node -> nodeFaults.isUnaffected(node) && cluster.findProcess(node).isPresent())
+            .map(LocalNode::name)
+            .toList();
+    return StandbyConfig.indexByGroup(cluster.getConfig().standbys()).values().stream()
+        .map(
+            group ->
+                group.stream()
+                    .filter(this::hearsPeer)
+                    .map(StandbyConfig::name)
+                    .filter(running::contains)
+                    .toList())
+        .toList();
+  }
+
+  /** Returns whether two standbys of every replica group work. */
+  public boolean hasStandbyQuorum() {
+    return listWorkingStandbys().stream().allMatch(group -> group.size() >= 2);
+  }
+
+  public boolean isLoadRunning() {
+    return System.nanoTime() < generator.getEndNanos();
+  }
+
+  /** Returns the streams of those of {@code hosts} that have a stand-in. */
+  public List<String> listStreams(List<String> hosts) {
+    return cluster.getConfig().standins().stream()
+        .filter(standin -> hosts.contains(standin.name()))
+        .flatMap(standin -> standin.streams().stream())
+        .toList();
+  }
+
+  private boolean hearsPeer(StandbyConfig standby) {
+    return cluster.getConfig().listPeers(standby).stream()
+        .anyMatch(peer -> !effects.isBlocked(peer.name(), standby.name()));
+  }
+}

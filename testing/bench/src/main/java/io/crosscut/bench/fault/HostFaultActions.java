@@ -1,0 +1,142 @@
+package io.crosscut.bench.fault;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.admin.process.LocalNode;
+import io.crosscut.bench.emulation.HostEffect;
+import io.crosscut.bench.run.BackgroundTasks.Task;
+import io.crosscut.bench.workload.Schedule.Fault;
+import io.crosscut.bench.workload.generator.ClientProcess;
+import io.crosscut.standin.ServiceType;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The faults that are effects on a host's network, clock or disk speed while its processes run. */
+final class HostFaultActions {
+  private final FaultContext context;
+  private final FaultTargets targets;
+
+  HostFaultActions(FaultContext context, FaultTargets targets) {
+    this.context = context;
+    this.targets = targets;
+  }
+
+  /** Selected hosts still reach each other, unless {@code from} names no other host. */
+  Task partitionHosts(AppliedFault applied) throws FaultNotApplicableException, IOException {
+    Fault fault = applied.getFault();
+    List<String> namedPeers;
+    List<String> hosts;
+    try {
+      namedPeers = targets.resolvePeerHosts(fault);
+    } finally {
+      // A later fault may refer to this target as previous.
+      hosts = targets.selectHosts(applied);
+    }
+    List<String> otherPeers = namedPeers.stream().filter(peer -> !hosts.contains(peer)).toList();
+    List<String> peers = otherPeers.isEmpty() ? namedPeers : otherPeers;
+    boolean isOneWay = Objects.equals(fault.oneWay(), true);
+    List<HostEffect.Partition> effects = createPartition(hosts, peers, isOneWay);
+    if (!fault.from().isEmpty()
+        && Stream.of(hosts, otherPeers)
+            .allMatch(
+                side ->
+                    context.listStreams(side).stream()
+                        .anyMatch(
+                            stream -> ServiceType.fromStream(stream) == ServiceType.DATABASE))) {
+      context
+          .skipped()
+          .addItem(
+              "traffic between database servers in " + fault.formatLabel(),
+              "their recovery of abandoned transfers bypasses the emulated network");
+    }
+    context.effects().addEffects(effects);
+    List<Runnable> clientUndos =
+        effects.stream().flatMap(effect -> blockClientTraffic(effect).stream()).toList();
+    return applied.scheduleUndo(
+        context.clock(),
+        () -> {
+          context.effects().removeEffects(effects);
+          clientUndos.forEach(Runnable::run);
+        });
+  }
+
+  /** Applies the {@code delay_ms} and the {@code mbit_s} that the fault has. */
+  Task slowBackupTraffic(AppliedFault applied) throws FaultNotApplicableException, IOException {
+    List<String> hosts = targets.selectHosts(applied);
+    if (context.observer() == null) {
+      throw new FaultNotApplicableException("the cluster has no backup traffic");
+    }
+    Fault fault = applied.getFault();
+    List<HostEffect> effects = new ArrayList<>();
+    for (String host : hosts) {
+      if (fault.delayMs() != null) {
+        effects.add(new HostEffect.Delay(host, Math.round(fault.delayMs() * 1e6)));
+      }
+      if (fault.mbitS() != null) {
+        effects.add(new HostEffect.BandwidthLimit(host, fault.mbitS() * 1e6 / Byte.SIZE));
+      }
+    }
+    return applyEffects(applied, effects);
+  }
+
+  Task stepClocks(AppliedFault applied) throws FaultNotApplicableException, IOException {
+    long offsetMicros = Math.round(requireNonNull(applied.getFault().byMs()) * 1000);
+    Task undo =
+        applyEffects(
+            applied,
+            targets.selectHosts(applied).stream()
+                .map(host -> new HostEffect.ClockOffset(host, offsetMicros))
+                .toList());
+    return applied.getFault().forS() == null ? applied::markUndone : undo;
+  }
+
+  Task slowDisks(AppliedFault applied) throws FaultNotApplicableException, IOException {
+    Fault fault = applied.getFault();
+    return applyEffects(
+        applied,
+        targets.selectHosts(applied).stream()
+            .map(host -> new HostEffect.DiskLimit(host, fault.mibS(), fault.iops()))
+            .toList());
+  }
+
+  static List<HostEffect.Partition> createPartition(
+      List<String> hosts, List<String> peers, boolean isOneWay) {
+    return Stream.concat(
+            hosts.stream().map(host -> new HostEffect.Partition(host, peers)),
+            peers.stream()
+                .filter(_ -> !isOneWay)
+                .map(peer -> new HostEffect.Partition(peer, hosts)))
+        .toList();
+  }
+
+  /**
+   * Applies the part of {@code effect} that concerns clients, and returns the tasks that undo it.
+   */
+  private List<Runnable> blockClientTraffic(HostEffect.Partition effect) {
+    List<Runnable> undos = new ArrayList<>();
+    List<ClientProcess> clients = context.generator().getClientProcesses();
+    for (int index = 0; index < clients.size(); index++) {
+      ClientProcess client = clients.get(index);
+      String name = LocalNode.createClient(index).name();
+      boolean isSender = effect.host().equals(name);
+      if (isSender || effect.receivers().contains(name)) {
+        ClientProcess.Direction direction =
+            isSender ? ClientProcess.Direction.REQUESTS : ClientProcess.Direction.REPLIES;
+        List<String> streams =
+            context.listStreams(isSender ? effect.receivers() : List.of(effect.host()));
+        client.blockTraffic(direction, streams);
+        undos.add(() -> client.unblockTraffic(direction, streams));
+      }
+    }
+    return undos;
+  }
+
+  private Task applyEffects(AppliedFault applied, List<? extends HostEffect> effects)
+      throws IOException {
+    context.effects().addEffects(effects);
+    return applied.scheduleUndo(context.clock(), () -> context.effects().removeEffects(effects));
+  }
+}

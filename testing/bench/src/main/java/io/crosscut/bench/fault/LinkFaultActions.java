@@ -1,0 +1,80 @@
+package io.crosscut.bench.fault;
+
+import io.crosscut.bench.link.LinkRequest;
+import io.crosscut.bench.link.LinkSettings;
+import io.crosscut.bench.run.BackgroundTasks.Task;
+import io.crosscut.bench.workload.Schedule.Fault;
+import io.crosscut.protocol.config.LinkConfig;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The faults of the link. Where they overlap, the latest that sets a key decides it. Thread-safe.
+ */
+final class LinkFaultActions {
+  private final FaultContext context;
+  private final Map<AppliedFault, LinkRequest> activeChanges = new LinkedHashMap<>();
+
+  LinkFaultActions(FaultContext context) {
+    this.context = context;
+  }
+
+  Task changeLink(AppliedFault applied) throws FaultNotApplicableException, IOException {
+    Fault fault = applied.getFault();
+    requireLink();
+    context
+        .skipped()
+        .addPacketSettings(
+            fault.lossPercent(),
+            fault.mtu(),
+            fault.reorderPercent(),
+            key -> key + " of " + fault.formatLabel());
+    // A rate of 0 and total loss both mean that nothing crosses.
+    boolean takesDown =
+        Objects.equals(fault.mbitS(), 0.0) || Objects.equals(fault.lossPercent(), 100.0);
+    Boolean up = (fault.mbitS() == null && fault.lossPercent() == null) ? null : !takesDown;
+    addChange(
+        applied,
+        new LinkRequest(
+            fault.rttMs(), fault.jitterMs(), takesDown ? null : fault.mbitS(), null, up, null));
+    return applied.scheduleUndo(context.clock(), () -> removeChange(applied));
+  }
+
+  Task resetConnections(AppliedFault applied) throws FaultNotApplicableException, IOException {
+    requireLink();
+    sendRequest(LinkRequest.RESET_CONNECTIONS);
+    return applied::markUndone;
+  }
+
+  synchronized void addChange(AppliedFault applied, LinkRequest change) throws IOException {
+    activeChanges.put(applied, change);
+    sendRequest(change);
+  }
+
+  synchronized void removeChange(AppliedFault applied) throws IOException {
+    activeChanges.remove(applied);
+    LinkConfig config = context.cluster().getConfig().link();
+    if (config != null) {
+      LinkSettings settings = LinkSettings.fromConfig(config);
+      for (LinkRequest change : activeChanges.values()) {
+        settings = change.applyTo(settings);
+      }
+      sendRequest(LinkRequest.fromSettings(settings));
+    }
+  }
+
+  /** Does nothing in a cluster without a link. */
+  void sendRequest(LinkRequest request) throws IOException {
+    if (context.link() != null) {
+      context.link().sendRequest(request);
+    }
+  }
+
+  private void requireLink() throws FaultNotApplicableException {
+    if (context.link() == null) {
+      throw new FaultNotApplicableException("the cluster has no link");
+    }
+  }
+}

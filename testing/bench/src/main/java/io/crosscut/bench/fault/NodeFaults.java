@@ -1,0 +1,139 @@
+package io.crosscut.bench.fault;
+
+import io.crosscut.admin.process.LocalNode;
+import io.crosscut.admin.process.Signal;
+import io.crosscut.bench.emulation.LimitedDisk;
+import io.crosscut.bench.local.LocalCluster;
+import io.crosscut.bench.workload.check.Interval;
+import io.crosscut.bench.workload.generator.ClientProcess;
+import io.crosscut.platform.Role;
+import io.crosscut.protocol.config.ClusterConfig;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Stops and pauses processes. Faults can overlap, so a node restarts or resumes only when the last
+ * fault that holds it is undone. Thread-safe.
+ */
+public final class NodeFaults {
+  private final LocalCluster cluster;
+  private final List<LocalNode> stoppedNodes = new ArrayList<>();
+  private final List<LocalNode> pausedNodes = new ArrayList<>();
+
+  private final List<ClientProcess> clients;
+  private final Map<String, Integer> groupsBySource = new HashMap<>();
+  private final List<String> earlierCrashes = new ArrayList<>();
+  private final List<Interval> quorumOutages = new ArrayList<>();
+
+  public NodeFaults(LocalCluster cluster, List<ClientProcess> clients) {
+    this.clients = clients;
+    this.cluster = cluster;
+    cluster
+        .getConfig()
+        .agents()
+        .forEach(agent -> groupsBySource.put(agent.source(), agent.getGroup()));
+  }
+
+  /** Records a group without which no new write of {@code source} can be saved. */
+  synchronized void setRequiredGroup(String source, int group) {
+    groupsBySource.put(source, group);
+    trackQuorum();
+  }
+
+  public synchronized void killNodes(List<LocalNode> nodes)
+      throws IOException, InterruptedException {
+    // fill_disk kills the nodes that exit on its error.
+    describeCrashes(nodes).stream()
+        .filter(crash -> !crash.contains(LimitedDisk.NO_SPACE_MESSAGE))
+        .forEach(earlierCrashes::add);
+    stoppedNodes.addAll(nodes);
+    selectClients(nodes).forEach(ClientProcess::killProcess);
+    cluster.killNodes(nodes);
+    trackQuorum();
+  }
+
+  /** Undoes one {@link #killNodes}. */
+  public synchronized void restartNodes(List<LocalNode> nodes) throws IOException {
+    List<LocalNode> releasedNodes = releaseNodes(stoppedNodes, nodes);
+    trackQuorum();
+    selectClients(releasedNodes).forEach(ClientProcess::restartProcess);
+    cluster.startNodes(releasedNodes.stream().filter(node -> !node.isClient()).toList());
+    cluster.sendSignal(releasedNodes.stream().filter(pausedNodes::contains).toList(), Signal.STOP);
+  }
+
+  synchronized void pauseNodes(List<LocalNode> nodes) {
+    pausedNodes.addAll(nodes);
+    cluster.sendSignal(nodes, Signal.STOP);
+    selectClients(nodes).forEach(client -> client.setPaused(true));
+    trackQuorum();
+  }
+
+  /** Undoes one {@link #pauseNodes}. */
+  synchronized void resumeNodes(List<LocalNode> nodes) {
+    List<LocalNode> releasedNodes = releaseNodes(pausedNodes, nodes);
+    trackQuorum();
+    cluster.sendSignal(releasedNodes, Signal.CONT);
+    selectClients(releasedNodes).forEach(client -> client.setPaused(false));
+  }
+
+  /** Describes each exit that no fault caused, even if a later fault has restarted the node. */
+  public synchronized List<String> listCrashes() throws IOException {
+    return Stream.concat(earlierCrashes.stream(), describeCrashes(cluster.listNodes()).stream())
+        .toList();
+  }
+
+  /** Returns when faults held two standbys of a replica group that new cuts needed. */
+  public synchronized List<Interval> listQuorumOutages() {
+    return List.copyOf(quorumOutages);
+  }
+
+  /** Returns whether no fault holds {@code node}. */
+  public synchronized boolean isUnaffected(LocalNode node) {
+    return !stoppedNodes.contains(node) && !pausedNodes.contains(node);
+  }
+
+  /** Removes one occurrence of each of {@code nodes}, and returns those that have none left. */
+  private static List<LocalNode> releaseNodes(List<LocalNode> heldNodes, List<LocalNode> nodes) {
+    nodes.forEach(heldNodes::remove);
+    return nodes.stream().filter(node -> !heldNodes.contains(node)).toList();
+  }
+
+  private Stream<ClientProcess> selectClients(List<LocalNode> nodes) {
+    return nodes.stream().filter(LocalNode::isClient).map(node -> clients.get(node.instance()));
+  }
+
+  /** Call it after stopping processes and before releasing them. */
+  private void trackQuorum() {
+    List<Integer> workingNodeGroups =
+        cluster.listNodes(Role.STANDBY).stream()
+            .filter(this::isUnaffected)
+            .map(node -> cluster.getConfig().getStandby(node.name()).getGroup())
+            .toList();
+    boolean hasQuorum =
+        Stream.concat(Stream.of(ClusterConfig.CATALOG_GROUP), groupsBySource.values().stream())
+            .allMatch(group -> Collections.frequency(workingNodeGroups, group) >= 2);
+    boolean hadQuorum =
+        quorumOutages.isEmpty() || quorumOutages.getLast().toNanos() != Long.MAX_VALUE;
+    if (hasQuorum != hadQuorum) {
+      quorumOutages.add(
+          hasQuorum
+              ? new Interval(quorumOutages.removeLast().fromNanos(), System.nanoTime())
+              : new Interval(System.nanoTime(), Long.MAX_VALUE));
+    }
+  }
+
+  private List<String> describeCrashes(List<LocalNode> nodes) throws IOException {
+    List<String> crashes = new ArrayList<>();
+    for (LocalNode node : nodes) {
+      if (cluster.hasCrashed(node)) {
+        crashes.add(cluster.describeCrash(node));
+      }
+    }
+    return crashes;
+  }
+}

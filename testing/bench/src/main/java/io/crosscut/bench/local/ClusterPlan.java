@@ -1,0 +1,247 @@
+package io.crosscut.bench.local;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.crosscut.bench.workload.Workload;
+import io.crosscut.platform.Address;
+import io.crosscut.platform.system.PortReservation;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.LinkConfig;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.protocol.config.TestClusters;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shape of a new local cluster.
+ *
+ * @param topics the partition count by topic name
+ * @param limits supplies the retention times and byte limits; null for the defaults
+ * @param epochIntervalMs null for the default
+ */
+public record ClusterPlan(
+    int shardCount,
+    Map<String, Integer> topics,
+    int objectPartitionCount,
+    HostCounts hosts,
+    Workload.@Nullable TopologySpec limits,
+    Workload.LinkSpec link,
+    @Nullable Integer epochIntervalMs,
+    GroupPlan groups) {
+
+  private static final double DEFAULT_RTT_MS = 80;
+  private static final double DEFAULT_MBIT_S = 4000;
+
+  /** Creates a plan with one replica group. */
+  public ClusterPlan(
+      int shardCount,
+      Map<String, Integer> topics,
+      int objectPartitionCount,
+      HostCounts hosts,
+      Workload.@Nullable TopologySpec limits,
+      Workload.LinkSpec link,
+      @Nullable Integer epochIntervalMs) {
+    this(
+        shardCount,
+        topics,
+        objectPartitionCount,
+        hosts,
+        limits,
+        link,
+        epochIntervalMs,
+        new GroupPlan(1, Map.of()));
+  }
+
+  /** Returns the plan of a cluster without a workload: one host for each service. */
+  public static ClusterPlan createDefault() {
+    return new ClusterPlan(
+        40,
+        Map.of("settlement", 64),
+        8,
+        new HostCounts(1, 1, 1),
+        null,
+        new Workload.LinkSpec(null, null, null, null, null),
+        null);
+  }
+
+  public static ClusterPlan fromWorkload(Workload workload, @Nullable Duration epochInterval) {
+    Workload.TopologySpec topology = workload.getTopology();
+    return new ClusterPlan(
+        topology.getDbShards(),
+        topology.topics(),
+        topology.getObjectPartitions(),
+        HostCounts.fromWorkload(workload, Runtime.getRuntime().availableProcessors()),
+        topology,
+        workload.getLink(),
+        epochInterval == null ? null : Math.toIntExact(epochInterval.toMillis()),
+        GroupPlan.fromWorkload(workload));
+  }
+
+  /** Returns the names of all streams, service by service. */
+  public List<String> listStreams() {
+    return Stream.of(listShards(), listPartitions(), listObjectPartitions())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /**
+   * Returns a configuration with its data under {@code directory}; stand-ins only without backup.
+   */
+  ClusterConfig createConfig(Path directory, PortReservation ports, boolean withBackup)
+      throws IOException {
+    Path dataRoot = directory.resolve(LocalCluster.DATA_DIRECTORY);
+    List<StandinConfig> standins = new ArrayList<>();
+    standins.addAll(createStandins("database", listShards(), hosts.database(), dataRoot, ports));
+    standins.addAll(createStandins("queue", listPartitions(), hosts.queue(), dataRoot, ports));
+    standins.addAll(
+        createStandins("objects", listObjectPartitions(), hosts.objects(), dataRoot, ports));
+    List<CoordinatorConfig> coordinators = new ArrayList<>();
+    List<StandbyConfig> standbys = new ArrayList<>();
+    List<AgentConfig> agents = new ArrayList<>();
+    LinkConfig linkConfig = null;
+    if (withBackup) {
+      for (int index = 0; index < ClusterConfig.GROUP_SIZE; index++) {
+        String coordinator = "coordinator-" + index;
+        coordinators.add(
+            new CoordinatorConfig(
+                coordinator,
+                ports.allocateAddress(),
+                dataRoot.resolve(coordinator),
+                ports.allocateAddress()));
+      }
+      for (int group = 1; group <= groups.groupCount(); group++) {
+        standbys.addAll(
+            createGroup(
+                group,
+                roundBytes(getLimit(Workload.TopologySpec::standbyDiskBytes)),
+                dataRoot,
+                ports));
+      }
+      Map<String, Integer> groupsBySource = groups.assignSources(standins);
+      for (StandinConfig standin : standins) {
+        String agent = "agent-" + standin.name();
+        agents.add(
+            new AgentConfig(
+                agent,
+                standin.name(),
+                dataRoot.resolve(agent),
+                groupsBySource.get(standin.name()),
+                allocateAddressPair(ports)));
+      }
+      linkConfig =
+          new LinkConfig(
+              "link",
+              ports.allocateAddress(),
+              requireNonNullElse(link.rttMs(), DEFAULT_RTT_MS),
+              link.jitterMs(),
+              requireNonNullElse(link.mbitS(), DEFAULT_MBIT_S));
+    }
+    return new ClusterConfig(
+        TestClusters.createTestClusterId(),
+        null,
+        epochIntervalMs,
+        null,
+        getLimit(Workload.TopologySpec::retentionS),
+        null,
+        coordinators,
+        standbys,
+        standins,
+        agents,
+        linkConfig,
+        /* tls= */ null);
+  }
+
+  /**
+   * Returns the tables of the replica group {@code group}. The nodes of all groups are numbered
+   * consecutively.
+   */
+  static List<StandbyConfig> createGroup(
+      int group, @Nullable Long diskLimitBytes, Path dataRoot, PortReservation ports)
+      throws IOException {
+    List<StandbyConfig> standbys = new ArrayList<>();
+    for (int index = (group - 1) * ClusterConfig.GROUP_SIZE;
+        index < group * ClusterConfig.GROUP_SIZE;
+        index++) {
+      String name = "standby-" + index;
+      standbys.add(
+          new StandbyConfig(
+              name,
+              ports.allocateAddress(),
+              ports.allocateAddress(),
+              dataRoot.resolve(name),
+              diskLimitBytes,
+              group,
+              ports.allocateAddress(),
+              ports.allocateAddress()));
+    }
+    return standbys;
+  }
+
+  /** An agent's spare listens on the port after the returned one. */
+  private static Address allocateAddressPair(PortReservation ports) throws IOException {
+    Address first = ports.allocateAddress();
+    return ports.allocateAddress().port() == first.port() + 1 ? first : allocateAddressPair(ports);
+  }
+
+  /** Assigns {@code streams} to {@code hostCount} stand-ins, round robin. */
+  private List<StandinConfig> createStandins(
+      String service, List<String> streams, int hostCount, Path dataRoot, PortReservation ports)
+      throws IOException {
+    List<StandinConfig> standins = new ArrayList<>();
+    for (int hostIndex = 0; hostIndex < hostCount; hostIndex++) {
+      String name = service + "-" + hostIndex;
+      List<String> hostStreams =
+          IntStream.iterate(hostIndex, index -> index < streams.size(), index -> index + hostCount)
+              .mapToObj(streams::get)
+              .toList();
+      standins.add(
+          new StandinConfig(
+              name,
+              service,
+              ports.allocateAddress(),
+              dataRoot.resolve(name),
+              hostStreams,
+              service.equals("queue") ? getLimit(Workload.TopologySpec::queueRetentionS) : null,
+              roundBytes(getLimit(Workload.TopologySpec::backlogLimitBytes)),
+              ports.allocateAddress()));
+    }
+    return standins;
+  }
+
+  private List<String> listShards() {
+    return listNames("db/", shardCount);
+  }
+
+  private List<String> listPartitions() {
+    return topics.entrySet().stream()
+        .flatMap(topic -> listNames("queue/" + topic.getKey() + "/", topic.getValue()).stream())
+        .toList();
+  }
+
+  private List<String> listObjectPartitions() {
+    return listNames("objects/", objectPartitionCount);
+  }
+
+  private static List<String> listNames(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
+  }
+
+  private static @Nullable Long roundBytes(@Nullable Double byteCount) {
+    return byteCount == null ? null : Math.round(byteCount);
+  }
+
+  private @Nullable Double getLimit(Function<Workload.TopologySpec, @Nullable Double> accessor) {
+    return limits == null ? null : accessor.apply(limits);
+  }
+}

@@ -1,0 +1,46 @@
+package io.crosscut.bench.run;
+
+import io.crosscut.platform.system.SystemClock;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig;
+import io.crosscut.standin.log.ControlBlock;
+import io.crosscut.standin.log.ControlBlockDirectory;
+import io.crosscut.standin.log.MappedControlBlockDirectory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When the runner first saw, in any source's control block, that each epoch had ended. Thread-safe.
+ */
+final class EpochEnds {
+  private final List<ControlBlock> blocks = new ArrayList<>();
+  private final NavigableMap<Long, Long> nanosByOpenEpoch = new TreeMap<>();
+
+  /** Maps the blocks of the running stand-ins. Those of later boots are not observed. */
+  EpochEnds(ClusterConfig config) throws IOException {
+    ControlBlockDirectory directory = new MappedControlBlockDirectory(config.getControlDirectory());
+    for (NodeConfig standin : config.standins()) {
+      directory
+          .findBlock(ControlBlockDirectory.getBlockName(config, standin.name(), new SystemClock()))
+          .ifPresent(blocks::add);
+    }
+  }
+
+  synchronized void pollBlocks() {
+    long openEpoch = 0;
+    for (ControlBlock block : blocks) {
+      openEpoch = Math.max(openEpoch, block.load(ControlBlock.Field.OPEN_EPOCH));
+    }
+    nanosByOpenEpoch.putIfAbsent(openEpoch, System.nanoTime());
+  }
+
+  synchronized @Nullable Long findEndNanos(long epoch) {
+    Map.Entry<Long, Long> later = nanosByOpenEpoch.higherEntry(epoch);
+    return later == null ? null : later.getValue();
+  }
+}

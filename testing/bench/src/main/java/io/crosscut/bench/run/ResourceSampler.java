@@ -1,0 +1,140 @@
+package io.crosscut.bench.run;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.crosscut.admin.process.LocalNode;
+import io.crosscut.admin.process.ProcessInspector;
+import io.crosscut.bench.local.Directories;
+import io.crosscut.bench.local.LocalCluster;
+import io.crosscut.platform.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Samples the CPU time, memory and disk use of a cluster's processes, by role. */
+final class ResourceSampler {
+  static final List<Role> ROLES_WITH_DATA =
+      List.of(Role.AGENT, Role.COORDINATOR, Role.STANDBY, Role.STANDIN);
+
+  /** The pseudo-role of the process that generates the load and checks it. */
+  private static final String RUNNER = "runner";
+
+  private static final double SATURATED_CPU_SHARE = 0.75;
+
+  private final LocalCluster cluster;
+
+  private final Map<ProcessHandle, Long> previousCpuNanos = new HashMap<>();
+  private final Map<String, Long> totalCpuNanos = new TreeMap<>();
+  private final Map<String, Long> peakRssBytes = new TreeMap<>();
+  private final NavigableMap<Long, Map<String, Long>> cpuNanosByTime = new TreeMap<>();
+
+  private final Map<String, List<Long>> rssBytesBySecond = new TreeMap<>();
+  private final Map<String, List<Long>> diskBytesBySecond = new TreeMap<>();
+
+  ResourceSampler(LocalCluster cluster) {
+    this.cluster = cluster;
+    for (Role role : List.of(Role.AGENT, Role.COORDINATOR, Role.STANDBY, Role.STANDIN, Role.LINK)) {
+      totalCpuNanos.put(role.toString(), 0L);
+      peakRssBytes.put(role.toString(), 0L);
+    }
+  }
+
+  synchronized void takeSample() {
+    sampleProcess(RUNNER, ProcessHandle.current());
+    for (LocalNode node : cluster.listNodes()) {
+      cluster
+          .findProcess(node)
+          .ifPresent(process -> sampleProcess(node.role().toString(), process));
+    }
+
+    cpuNanosByTime.put(System.nanoTime(), Map.copyOf(totalCpuNanos));
+  }
+
+  /**
+   * Samples the largest memory and data directory of each role, as the values up to {@code second}.
+   */
+  void sampleSizes(int second) throws IOException {
+    for (Role role : ROLES_WITH_DATA) {
+      long rssBytes = 0;
+      long diskBytes = 0;
+      for (LocalNode node : cluster.listNodes(role)) {
+        rssBytes =
+            Math.max(
+                rssBytes, cluster.findProcess(node).map(ProcessInspector::readRssBytes).orElse(0L));
+        diskBytes =
+            Math.max(diskBytes, Directories.measureBytes(requireNonNull(node.dataDirectory())));
+      }
+      extendSeries(rssBytesBySecond, role, second, rssBytes);
+      extendSeries(diskBytesBySecond, role, second, diskBytes);
+    }
+  }
+
+  synchronized Map<String, List<Long>> listRssBytesBySecond() {
+    return rssBytesBySecond;
+  }
+
+  synchronized Map<String, List<Long>> listDiskBytesBySecond() {
+    return diskBytesBySecond;
+  }
+
+  /** Returns the mean cores between the first and the last sample within the interval. */
+  synchronized Map<String, Double> computeCpuCores(long fromNanos, long toNanos) {
+    NavigableMap<Long, Map<String, Long>> interval =
+        cpuNanosByTime.subMap(fromNanos, true, toNanos, true);
+    NavigableMap<Long, Map<String, Long>> samples =
+        interval.size() >= 2 ? interval : cpuNanosByTime;
+    double elapsedNanos = Math.max(1, samples.lastKey() - samples.firstKey());
+    Map<String, Double> cores = new TreeMap<>();
+    samples
+        .lastEntry()
+        .getValue()
+        .forEach(
+            (role, cpuNanos) ->
+                cores.put(
+                    role,
+                    (cpuNanos - samples.firstEntry().getValue().getOrDefault(role, 0L))
+                        / elapsedNanos));
+    return cores;
+  }
+
+  /** Returns whether the run's own processes left almost no CPU idle during the interval. */
+  boolean isSaturated(long fromNanos, long toNanos) {
+    double usedCores =
+        computeCpuCores(fromNanos, toNanos).values().stream()
+            .mapToDouble(Double::doubleValue)
+            .sum();
+    return usedCores > SATURATED_CPU_SHARE * Runtime.getRuntime().availableProcessors();
+  }
+
+  synchronized Map<String, Long> getPeakRssBytes() {
+    return new TreeMap<>(peakRssBytes);
+  }
+
+  private void sampleProcess(String role, ProcessHandle process) {
+    process
+        .info()
+        .totalCpuDuration()
+        .map(Duration::toNanos)
+        .ifPresent(
+            cpuNanos ->
+                totalCpuNanos.merge(
+                    role,
+                    cpuNanos - requireNonNullElse(previousCpuNanos.put(process, cpuNanos), 0L),
+                    Long::sum));
+    peakRssBytes.merge(role, ProcessInspector.readPeakRssBytes(process), Math::max);
+  }
+
+  private synchronized void extendSeries(
+      Map<String, List<Long>> seriesByRole, Role role, int second, long value) {
+    List<Long> series = seriesByRole.computeIfAbsent(role.toString(), _ -> new ArrayList<>());
+    while (series.size() <= second) {
+      series.add(value);
+    }
+  }
+}

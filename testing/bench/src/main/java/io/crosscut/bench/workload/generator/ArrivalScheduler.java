@@ -1,0 +1,86 @@
+package io.crosscut.bench.workload.generator;
+
+import io.crosscut.bench.workload.generator.ClientProcess.Incarnation;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Starts the instances of all scheduled chains at their times, whatever earlier instances are
+ * doing.
+ */
+final class ArrivalScheduler implements Runnable {
+  private final LoadContext context;
+  private final List<LoadWorker> workers;
+  private final PriorityQueue<ChainArrivals> chains =
+      new PriorityQueue<>(
+          Comparator.<ChainArrivals>comparingDouble(chain -> chain.nextTimeS)
+              .thenComparingInt(chain -> chain.plan.index()));
+
+  private static final class ChainArrivals {
+    final ChainPlan plan;
+    final ArrivalProcess process;
+    final SplittableRandom random;
+    double nextTimeS;
+    long sequence;
+
+    ChainArrivals(ChainPlan plan, double durationS, SplittableRandom random) {
+      this.plan = plan;
+      this.random = random;
+      process = new ArrivalProcess(plan.spec(), durationS, random.split());
+      nextTimeS = process.drawTimeS();
+    }
+  }
+
+  ArrivalScheduler(
+      LoadContext context,
+      List<LoadWorker> workers,
+      List<ChainPlan> plans,
+      SplittableRandom random) {
+    this.context = context;
+    this.workers = workers;
+    plans.forEach(
+        plan -> chains.add(new ChainArrivals(plan, context.workload.durationS(), random.split())));
+  }
+
+  @Override
+  public void run() {
+    try {
+      startInstances();
+    } catch (RuntimeException | Error e) {
+      context.termination.completeExceptionally(e);
+    }
+  }
+
+  private void startInstances() {
+    long instanceCount = 0;
+    while (!chains.isEmpty()
+        && Double.isFinite(chains.element().nextTimeS)
+        && !context.termination.isDone()) {
+      long scheduledNanos = context.getStartNanos() + Math.round(chains.element().nextTimeS * 1e9);
+      long delayNanos = scheduledNanos - System.nanoTime();
+      if (delayNanos > 0) {
+        LockSupport.parkNanos(delayNanos);
+        continue;
+      }
+      ChainArrivals chain = chains.remove();
+      LoadWorker worker = workers.get((int) (instanceCount++ % workers.size()));
+      Incarnation client = context.clients.selectClient(chain.plan.index() + chain.sequence);
+      StepResult origin =
+          StepResult.createEmpty(
+              new Progress(client, Recorder.NO_DEPENDENCIES, scheduledNanos, false));
+      ChainInstance instance =
+          new ChainInstance(
+              worker, chain.plan, chain.sequence++, chain.random.split(), origin, null);
+      if (context.getInstanceMemoryFraction() < 1) {
+        instance.start();
+      } else {
+        worker.updateRecords(statistics -> statistics.addInstance(chain.plan.index(), true));
+      }
+      chain.nextTimeS = chain.process.drawTimeS();
+      chains.add(chain);
+    }
+  }
+}

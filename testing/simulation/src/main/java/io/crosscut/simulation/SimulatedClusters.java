@@ -1,0 +1,109 @@
+package io.crosscut.simulation;
+
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.platform.Address;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Configurations in which each node's host has the node's name, except that an agent shares its
+ * source's host.
+ */
+public final class SimulatedClusters {
+  public static final List<String> COORDINATORS =
+      List.of("coordinator-0", "coordinator-1", "coordinator-2");
+  public static final List<String> STANDBYS = List.of("standby-0", "standby-1", "standby-2");
+
+  private static final int PORT = 7000;
+
+  private SimulatedClusters() {}
+
+  /**
+   * Returns a cluster of database stand-ins named {@code source-N}, with streams named {@code
+   * db/N}.
+   */
+  public static ClusterConfig createConfig(
+      int sourceCount, int streamsPerSource, int epochIntervalMs) {
+    return createConfig(
+        IntStream.range(0, sourceCount)
+            .mapToObj(
+                index ->
+                    new SourceTopology(
+                        "source-" + index,
+                        "database",
+                        IntStream.range(index * streamsPerSource, (index + 1) * streamsPerSource)
+                            .mapToObj(shard -> "db/" + shard)
+                            .toList()))
+            .toList(),
+        epochIntervalMs);
+  }
+
+  /**
+   * Returns a cluster with one stand-in for each source, and agents named {@code agent-N} in the
+   * same order.
+   */
+  public static ClusterConfig createConfig(List<SourceTopology> sources, int epochIntervalMs) {
+    return new ClusterConfig(
+        new UUID(1, 1),
+        null,
+        epochIntervalMs,
+        null,
+        null,
+        null,
+        COORDINATORS.stream()
+            .map(
+                name ->
+                    new CoordinatorConfig(name, new Address(name, PORT), getDataDirectory(name)))
+            .toList(),
+        STANDBYS.stream()
+            .map(
+                name ->
+                    new StandbyConfig(
+                        name, new Address(name, PORT), null, getDataDirectory(name), null))
+            .toList(),
+        sources.stream()
+            .map(
+                source ->
+                    new StandinConfig(
+                        source.name(),
+                        source.service(),
+                        new Address(source.name(), PORT),
+                        getDataDirectory(source.name()),
+                        source.streams(),
+                        null))
+            .toList(),
+        IntStream.range(0, sources.size())
+            .mapToObj(
+                index ->
+                    new AgentConfig(
+                        "agent-" + index,
+                        sources.get(index).name(),
+                        getDataDirectory("agent-" + index)))
+            .toList(),
+        null,
+        /* tls= */ null);
+  }
+
+  public static String getHostName(NodeConfig node) {
+    return node instanceof AgentConfig agent ? agent.source() : node.name();
+  }
+
+  /** Returns the hosts of the coordinators and the sources. */
+  public static List<String> listPrimaryHosts(ClusterConfig config) {
+    return Stream.concat(COORDINATORS.stream(), config.standins().stream().map(StandinConfig::name))
+        .toList();
+  }
+
+  private static Path getDataDirectory(String nodeName) {
+    return Path.of("/data", nodeName);
+  }
+}

@@ -1,0 +1,291 @@
+package io.crosscut.systemtests;
+
+import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.process.ClusterReadiness;
+import io.crosscut.admin.process.LocalNode;
+import io.crosscut.bench.local.LocalCluster;
+import io.crosscut.bench.local.Workspace;
+import io.crosscut.platform.Role;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.protocol.topology.Generation;
+import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.store.BlobFiles;
+import io.crosscut.standinclient.StandinClient;
+import io.crosscut.systemtests.CrosscutProcess.Result;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Damages a source's files, and then every copy of saved data, in one cluster of real processes.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Timeout(value = 10, unit = MINUTES)
+class DamageTest {
+  private static final int BLOB_BYTES = 3_000_000;
+  private static final long DAMAGED_OFFSET = 2_000_000;
+
+  private final Random random = new Random(1);
+  private Workspace workspace;
+  private LocalCluster cluster;
+  private StandinClient client;
+  private CatalogClient catalog;
+  private StandinConfig objectStore;
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws Exception {
+    workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
+    cluster = workspace.createCluster(SampleData.PLAN, true);
+    ClusterReadiness.startAndAwait(cluster);
+    client = new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()));
+    catalog = new CatalogClient(cluster.getConfig());
+    objectStore =
+        cluster.getConfig().standins().stream()
+            .filter(standin -> standin.service().equals("objects"))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  @AfterAll
+  void stopCluster() throws IOException {
+    List<LocalNode> crashedNodes = cluster.listCrashedNodes();
+    client.close();
+    catalog.close();
+    workspace.close();
+    assertThat(crashedNodes).isEmpty();
+  }
+
+  @Test
+  @Order(1)
+  void savesNoCutWithADamagedBlobUntilItsFileIsRepaired() throws Exception {
+    awaitEarlierWrites();
+    cluster.killNodes(listObjectAgents());
+    Path blob = uploadBlob("receipts/flipped");
+    flipBit(blob, DAMAGED_OFFSET);
+    cluster.startNodes(listObjectAgents());
+
+    awaitBlockingReason("object 'receipts/flipped' in objects/");
+    assertThat(
+            runCommand(
+                    "wait", "--timeout", "1s", "--token", client.getCausalContext().exportToken())
+                .exitCode())
+        .isEqualTo(1);
+    runRestore("latest").requireSuccess();
+
+    flipBit(blob, DAMAGED_OFFSET);
+    awaitEarlierWrites();
+    runRestore("latest").requireSuccess();
+    assertThat(getLastGeneration().startsEmpty()).isTrue();
+  }
+
+  @Test
+  @Order(2)
+  void reseedsWhenEveryDamagedObjectIsOverwrittenOrDeleted() throws Exception {
+    Path flipped = uploadBlob("receipts/overwritten");
+    Path missing = uploadBlob("receipts/deleted");
+    awaitEarlierWrites();
+    flipBit(flipped, DAMAGED_OFFSET);
+    Files.delete(missing);
+    runCommand("reseed", "--source", objectStore.name()).requireSuccess();
+
+    awaitBlockingReason("object 'receipts/overwritten'");
+    awaitBlockingReason("object 'receipts/deleted'");
+    client.getObjectStore().put("receipts/overwritten", new byte[1]).join();
+    client.getObjectStore().delete("receipts/deleted").join();
+
+    waitUntil(
+        "the source is seeded again",
+        () -> getLastGeneration().cause() == Generation.Cause.DAMAGED_DATA);
+    awaitEarlierWrites();
+    assertThat(runRestore("latest").parseJson().required("breaks")).isEmpty();
+  }
+
+  @Test
+  @Order(3)
+  void namesADamagedStateStoreWithoutStopping() throws Exception {
+    List<Path> tables;
+    try (Stream<Path> files = Files.walk(objectStore.dataDirectory().resolve("state"))) {
+      tables = files.filter(file -> file.toString().endsWith(".sst")).toList();
+    }
+    assertThat(tables).isNotEmpty();
+    for (Path table : tables) {
+      flipBit(table, 10);
+    }
+    runCommand("reseed", "--source", objectStore.name()).requireSuccess();
+    awaitBlockingReason("the state store is damaged");
+
+    for (Path table : tables) {
+      flipBit(table, 10);
+    }
+    runCommand("reseed", "--source", objectStore.name()).requireSuccess();
+    client.getDatabase().put("after the repair", new byte[1]).join();
+    awaitEarlierWrites();
+  }
+
+  @Test
+  @Order(4)
+  void offersOnlyIntactCutsAfterEveryCopyIsDamaged() throws Exception {
+    // Longer than a block, because direct I/O writes the last block of the log again.
+    byte[] value = generateBytes(20_000);
+    client.getDatabase().put("destroyed", value).join();
+    awaitEarlierWrites();
+    cluster.killNodes(cluster.listNodes(Role.AGENT));
+    for (LocalNode standby : cluster.listNodes(Role.STANDBY)) {
+      waitUntil(standby.name() + " has the row", () -> damageValue(standby, value));
+    }
+
+    // Nothing has read the damaged frames yet.
+    Result promotion =
+        runCommand("promote", "--no-start", "--output", workspace.createRestoreDirectory());
+    assertThat(promotion.exitCode()).isNotZero();
+    assertThat(catalog.getStatus().promotion()).isNull();
+    assertThat(runCommand("verify").exitCode()).isEqualTo(1);
+
+    JsonNode listing = runCommand("cuts", "list").parseJson();
+    long intactEpoch = listing.required("newest_epoch").asLong();
+    assertThat(intactEpoch).isLessThan(catalog.getStatus().savedEpoch());
+    assertThat(listing.required("lost").get(0).required("first").asLong())
+        .isEqualTo(intactEpoch + 1);
+    assertThat(catalog.getStatus().restorable().lastEpoch()).isEqualTo(intactEpoch);
+    assertThat(catalog.getStatus().ageMs()).isNull();
+    assertThat(promotion.errorOutput()).contains("--cut " + intactEpoch);
+    assertThat(runRestore("latest").errorOutput())
+        .contains("no intact copy", "--cut " + intactEpoch);
+    runRestore(intactEpoch).requireSuccess();
+
+    cluster.startNodes(cluster.listNodes(Role.AGENT));
+    waitUntil("a fresh cut is saved", () -> catalog.getStatus().state().isFresh());
+    runRestore("latest").requireSuccess();
+  }
+
+  /** Valid block checksums over wrong content make the agent ship what release 1.0.0 shipped. */
+  @Test
+  @Order(5)
+  void findsAnObjectThatWasShippedWithWrongContent() throws Exception {
+    cluster.killNodes(listObjectAgents());
+    Path blob = uploadBlob("receipts/wrong");
+    byte[] intactFile = Files.readAllBytes(blob);
+    try (BlobFiles.Writer writer =
+        new BlobFiles(new SystemDisk(), objectStore.dataDirectory())
+            .openWriter(UUID.fromString(blob.getFileName().toString()))) {
+      writer.writeChunk(0, ByteBuffer.wrap(generateBytes(BLOB_BYTES)));
+      writer.syncBlob();
+    }
+    cluster.startNodes(listObjectAgents());
+    awaitEarlierWrites();
+    Files.write(blob, intactFile);
+    Generation poisoned = getLastGeneration();
+
+    assertThat(runCommand("verify").output()).contains("object 'receipts/wrong'");
+
+    waitUntil("the source is seeded again", () -> !getLastGeneration().equals(poisoned));
+    CrosscutProcess.awaitSavedCut(catalog, getLastGeneration().firstEpoch());
+    runRestore("latest").requireSuccess();
+  }
+
+  private List<LocalNode> listObjectAgents() {
+    String name = cluster.getConfig().findAgentOf(objectStore.name()).orElseThrow().name();
+    return cluster.listNodes().stream().filter(node -> node.name().equals(name)).toList();
+  }
+
+  private Path uploadBlob(String key) throws IOException {
+    List<Path> earlier = listFiles(objectStore.dataDirectory().resolve("blobs"));
+    byte[] content = generateBytes(BLOB_BYTES);
+    client.getObjectStore().upload(key, () -> new ByteArrayInputStream(content)).join();
+    List<Path> added = new ArrayList<>(listFiles(objectStore.dataDirectory().resolve("blobs")));
+    added.removeAll(earlier);
+    return added.getFirst();
+  }
+
+  /** Returns whether the log of {@code standby} has {@code value}, which does not compress. */
+  private static boolean damageValue(LocalNode standby, byte[] value) throws IOException {
+    boolean found = false;
+    for (Path segment : listFiles(standby.dataDirectory().resolve("log"))) {
+      int offset =
+          Files.readString(segment, ISO_8859_1).indexOf(new String(value, 100, 100, ISO_8859_1));
+      if (offset >= 0) {
+        flipBit(segment, offset);
+        found = true;
+      }
+    }
+    return found;
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
+    }
+  }
+
+  private byte[] generateBytes(int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private static void flipBit(Path file, long offset) throws IOException {
+    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+      content.seek(offset);
+      int value = content.read();
+      content.seek(offset);
+      content.write(value ^ 1);
+    }
+  }
+
+  private void awaitBlockingReason(String text) throws Exception {
+    waitUntil(
+        "status says: " + text,
+        () ->
+            catalog.getStatus().blockingStreams().stream()
+                .anyMatch(stream -> stream.reason().contains(text)));
+  }
+
+  private void awaitEarlierWrites() throws Exception {
+    CrosscutProcess.awaitSavedCut(
+        catalog, Math.max(1, client.getCausalContext().getTimestamp().epoch()));
+  }
+
+  private Generation getLastGeneration() throws IOException {
+    return catalog
+        .getTopology()
+        .findSource(1, objectStore.name())
+        .orElseThrow()
+        .generations()
+        .getLast();
+  }
+
+  private Result runRestore(Object cut) throws IOException {
+    return runCommand("restore", "--output", workspace.createRestoreDirectory(), "--cut", cut);
+  }
+
+  private Result runCommand(Object... arguments) {
+    return CrosscutProcess.runInProcess(
+        Stream.concat(
+            Stream.of(arguments), Stream.of("--config", cluster.getConfigFile(), "--json")));
+  }
+}

@@ -1,0 +1,427 @@
+package io.crosscut.systemtests;
+
+import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.Verifier;
+import io.crosscut.admin.decision.DecisionClient;
+import io.crosscut.admin.decision.Lease;
+import io.crosscut.admin.process.ClusterReadiness;
+import io.crosscut.admin.process.LocalNode;
+import io.crosscut.admin.process.Signal;
+import io.crosscut.audit.drill.DrillReport;
+import io.crosscut.bench.local.ClusterPlan;
+import io.crosscut.bench.local.LocalCluster;
+import io.crosscut.bench.local.Workspace;
+import io.crosscut.bench.workload.Workload;
+import io.crosscut.platform.Role;
+import io.crosscut.platform.codec.Json;
+import io.crosscut.platform.system.SystemClock;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.topology.Generation;
+import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.log.ControlBlockDirectory;
+import io.crosscut.standinclient.StandinClient;
+import io.crosscut.systemtests.CrosscutProcess.Result;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Takes one cluster of real processes through seeding, expiry, damage, an outage and a break. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Timeout(value = 10, unit = MINUTES)
+class LifeCycleTest {
+  private static final long BACKLOG_LIMIT_BYTES = 16_000_000;
+  private static final long DISK_LIMIT_BYTES = 200_000_000;
+  private static final int CHURN_BYTES = 200_000;
+
+  private final SampleData data = new SampleData();
+  private final Random random = new Random(1);
+  private Path directory;
+  private Workspace workspace;
+  private LocalCluster cluster;
+  private StandinClient client;
+  private CatalogClient catalog;
+  private StandinConfig objectStore;
+  private long heldEpoch;
+  private String heldDigest;
+
+  @BeforeAll
+  void startServicesWithoutBackup(@TempDir Path temporaryDirectory) throws Exception {
+    directory = temporaryDirectory;
+    workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
+    ClusterPlan plan = SampleData.PLAN;
+    cluster =
+        workspace.createCluster(
+            new ClusterPlan(
+                plan.shardCount(),
+                plan.topics(),
+                plan.objectPartitionCount(),
+                plan.hosts(),
+                new Workload.TopologySpec(
+                    null,
+                    Map.of(),
+                    null,
+                    null,
+                    null,
+                    1.0,
+                    null,
+                    (double) DISK_LIMIT_BYTES,
+                    (double) BACKLOG_LIMIT_BYTES,
+                    null,
+                    null),
+                plan.link(),
+                null),
+            true);
+    cluster.setBackupHidden(true);
+    ClusterReadiness.startAndAwait(cluster, cluster.listNodes(Role.STANDIN));
+    client = new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()));
+    catalog = new CatalogClient(cluster.getConfig());
+    objectStore =
+        cluster.getConfig().standins().stream()
+            .filter(standin -> standin.service().equals("objects"))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  @AfterAll
+  void stopCluster() throws IOException {
+    List<LocalNode> crashedNodes = cluster.listCrashedNodes();
+    client.close();
+    catalog.close();
+    workspace.close();
+    assertThat(crashedNodes).allMatch(node -> node.role() == Role.AGENT);
+  }
+
+  @Test
+  @Order(1)
+  void seedsServicesThatAlreadyHoldData() throws Exception {
+    for (int round = 0; round < 3; round++) {
+      data.writeRound(client, round);
+    }
+    overwriteObject(BACKLOG_LIMIT_BYTES);
+    cluster.setBackupHidden(false);
+    cluster.startNodes(
+        cluster.listNodes().stream().filter(node -> node.role() != Role.STANDIN).toList());
+    data.writeRound(client, 3);
+    ClusterReadiness.awaitReady(cluster, cluster.listNodes());
+
+    heldEpoch = holdCutWithEarlierWrites();
+    heldDigest = restoreAndVerify(heldEpoch).required("digest").asString();
+    assertThat(getLastGeneration().startsEmpty()).isFalse();
+  }
+
+  @Test
+  @Order(2)
+  void boundsTheDiskAndKeepsAHeldCut() throws Exception {
+    for (long writtenBytes = 0;
+        writtenBytes < 1.2 * DISK_LIMIT_BYTES;
+        writtenBytes += BACKLOG_LIMIT_BYTES / 4) {
+      overwriteObject(BACKLOG_LIMIT_BYTES / 4);
+      awaitEarlierWrites();
+    }
+
+    for (LocalNode standby : cluster.listNodes(Role.STANDBY)) {
+      assertThat(listSegments(standby.dataDirectory()).mapToLong(File::length).sum())
+          .isLessThan(DISK_LIMIT_BYTES);
+    }
+    assertThat(runRestore(heldEpoch + 1).errorOutput()).contains("has expired");
+    assertThat(runRestore(heldEpoch).parseJson().required("digest").asString())
+        .isEqualTo(heldDigest);
+    assertThat(restoreAndVerify("latest").required("digest").asString()).isEqualTo(heldDigest);
+  }
+
+  @Test
+  @Order(3)
+  void repairsFlippedTruncatedAndMissingData() throws Exception {
+    // A verification postpones the background scrub, which could otherwise repair the damage first.
+    assertThat(Verifier.verifyStandbys(catalog).nodes()).allMatch(node -> node.damagedCount() == 0);
+    flipBit(getHeldSegment(0), 3_000_000);
+    Files.write(getHeldSegment(1), Arrays.copyOf(Files.readAllBytes(getHeldSegment(1)), 9_000_000));
+    Files.delete(getHeldSegment(2));
+
+    // In this JVM, because the start of another can outlast the postponement.
+    JsonNode result =
+        CrosscutProcess.runInProcess(
+                Stream.of("verify", "--json", "--config", cluster.getConfigFile()))
+            .parseJson();
+
+    assertThat(result.required("nodes"))
+        .hasSize(3)
+        .allMatch(node -> node.required("damaged_count").asLong() > 0);
+    assertThat(runCommand("verify").parseJson().findValuesAsString("damaged_count"))
+        .containsExactly("0", "0", "0");
+    assertThat(
+            runCommand(
+                    "restore",
+                    "--output",
+                    workspace.createRestoreDirectory(),
+                    "--cut",
+                    heldEpoch,
+                    "--from",
+                    "standby-2")
+                .parseJson()
+                .required("digest")
+                .asString())
+        .isEqualTo(heldDigest);
+  }
+
+  @Test
+  @Order(4)
+  void reseedsAfterAnOutageBeyondTheBacklogLimit() throws Exception {
+    cluster.killNodes(cluster.listNodes(Role.LINK));
+    data.writeRound(client, 4);
+    overwriteObject(3 * BACKLOG_LIMIT_BYTES);
+    // The lease keeps the floor, and so the gap, in the list.
+    try (DecisionClient decisions = new DecisionClient(cluster.getConfig());
+        Lease _ = decisions.acquireLease(heldEpoch, "test")) {
+      ClusterReadiness.startAndAwait(cluster, cluster.listNodes(Role.LINK));
+      awaitEarlierWrites();
+      JsonNode gaps = runCommand("cuts", "list").parseJson().required("gaps");
+      assertThat(gaps).isNotEmpty();
+      assertThat(runRestore(gaps.get(0).required("last").asLong()).errorOutput())
+          .contains("is in a gap");
+    }
+
+    assertThat(getLastGeneration().cause()).isEqualTo(Generation.Cause.BACKLOG_DROPPED);
+    assertThat(restoreAndVerify("latest").required("breaks")).isEmpty();
+    assertThat(runRestore(heldEpoch).parseJson().required("digest").asString())
+        .isEqualTo(heldDigest);
+  }
+
+  @Test
+  @Order(5)
+  void reseedsWithoutABreakWhenOnlyTheAgentLosesItsDirectory() throws Exception {
+    wipeAgent(List.of());
+    data.writeRow(client, "after the agent's loss");
+    overwriteObject(CHURN_BYTES);
+    awaitEarlierWrites();
+    assertThat(restoreAndVerify("latest").required("breaks")).isEmpty();
+  }
+
+  /** Without its record of the markers, nothing shows that the service has kept its own disk. */
+  @Test
+  @Order(6)
+  void savesNoCutAfterALostDiskUntilTheOperatorReseeds() throws Exception {
+    wipeAgent(listNodesNamed(objectStore.name()));
+    waitUntil("the break is committed", () -> !catalog.readRestorableCuts().breaks().isEmpty());
+    long savedEpoch = catalog.getStatus().savedEpoch();
+    Result switchover =
+        runCommand("promote", "--planned", "--output", directory.resolve("planned"));
+    assertThat(switchover.exitCode()).isEqualTo(1);
+    assertThat(switchover.errorOutput()).contains("crosscut reseed --source " + objectStore.name());
+    data.writeRound(client, 5);
+
+    JsonNode status = runCommand("status").parseJson();
+    assertThat(status.required("state").asString()).isEqualTo("diverged");
+    assertThat(status.required("saved_epoch").asLong()).isEqualTo(savedEpoch);
+    assertThat(status.required("blocking_streams").toString())
+        .contains("crosscut reseed --source " + objectStore.name());
+
+    runCommand("reseed", "--source", objectStore.name()).requireSuccess();
+    awaitEarlierWrites();
+    JsonNode breaks = restoreAndVerify("latest").required("breaks");
+    assertThat(breaks).hasSize(1);
+    assertDrillReportsBreak(breaks.get(0));
+  }
+
+  @Test
+  @Order(7)
+  void failsClearlyWithoutAGoodCopy() throws Exception {
+    List<LocalNode> standbys = cluster.listNodes(Role.STANDBY);
+    // Like a deletion, a move leaves the content to a reader that has the file open.
+    List<Path> firstSegments = List.of(getHeldSegment(0), getHeldSegment(1), getHeldSegment(2));
+    List<Path> movedSegments = new ArrayList<>();
+    cluster.sendSignal(standbys, Signal.STOP);
+    for (Path segment : firstSegments) {
+      movedSegments.add(Files.move(segment, directory.resolve("segment-" + movedSegments.size())));
+    }
+    cluster.sendSignal(standbys, Signal.CONT);
+    assertThat(runRestore(heldEpoch))
+        .satisfiesAnyOf(
+            this::assertNoIntactCopy,
+            restore ->
+                assertThat(restore.parseJson().required("digest").asString())
+                    .isEqualTo(heldDigest));
+
+    // Each repair has added a segment.
+    List<Path> segments =
+        Stream.of(movedSegments, listHeldSegments(0), listHeldSegments(1), listHeldSegments(2))
+            .flatMap(List::stream)
+            .toList();
+    cluster.sendSignal(standbys, Signal.STOP);
+    for (Path segment : segments) {
+
+      Files.write(segment, new byte[0]);
+      Files.delete(segment);
+    }
+    cluster.sendSignal(standbys, Signal.CONT);
+
+    assertNoIntactCopy(runRestore(heldEpoch));
+    assertThat(runCommand("verify").exitCode()).isEqualTo(1);
+    runRestore("latest").requireSuccess();
+  }
+
+  private void assertNoIntactCopy(Result restore) {
+    assertThat(restore.exitCode()).isEqualTo(1);
+    assertThat(restore.errorOutput()).contains("no intact copy", objectStore.name());
+  }
+
+  private void assertDrillReportsBreak(JsonNode expectedBreak) throws Exception {
+    JsonNode report = runCommand("drill", "--scratch", directory, "--max-age", "3m").parseJson();
+    assertThat(report.required("breaks")).containsExactly(expectedBreak);
+    assertThat(Json.MAPPER.treeToValue(report, DrillReport.class).formatMarkdown())
+        .contains(
+            "PASSED, on a flagged cut",
+            objectStore.name()
+                + ": lost acknowledged writes after cut "
+                + expectedBreak.required("last_closed_epoch").asLong());
+  }
+
+  private List<LocalNode> listNodesNamed(String name) {
+    return cluster.listNodes().stream().filter(node -> node.name().equals(name)).toList();
+  }
+
+  /**
+   * Empties the object store's agent directory, and reboots {@code services} without their record
+   * of the markers.
+   */
+  private void wipeAgent(List<LocalNode> services) throws Exception {
+    AgentConfig agent = cluster.getConfig().findAgentOf(objectStore.name()).orElseThrow();
+    cluster.killNodes(listNodesNamed(agent.name()));
+    cluster.killNodes(services);
+    new SystemDisk().deleteRecursively(agent.dataDirectory());
+    for (LocalNode service : services) {
+      Files.delete(service.dataDirectory().resolve("placed-epoch"));
+      Files.delete(
+          cluster
+              .getConfig()
+              .getControlDirectory()
+              .resolve(
+                  ControlBlockDirectory.getBlockName(
+                      cluster.getConfig(), service.name(), new SystemClock())));
+    }
+    ClusterReadiness.startAndAwait(cluster, services);
+    cluster.startNodes(listNodesNamed(agent.name()));
+  }
+
+  /** Adds {@code byteCount} to the object store's history, and nothing to its state. */
+  private void overwriteObject(long byteCount) {
+    byte[] content = new byte[CHURN_BYTES];
+    for (long writtenBytes = 0; writtenBytes < byteCount; writtenBytes += CHURN_BYTES) {
+      random.nextBytes(content);
+      client.getObjectStore().put("temporary", content).join();
+    }
+    client.getObjectStore().delete("temporary").join();
+  }
+
+  private void awaitEarlierWrites() throws Exception {
+    long epoch = client.getCausalContext().getTimestamp().epoch();
+    CrosscutProcess.awaitSavedCut(catalog, epoch);
+  }
+
+  private long holdCutWithEarlierWrites() throws Exception {
+    awaitEarlierWrites();
+    return runCommand("cuts", "hold", "latest").parseJson().required("epoch").asLong();
+  }
+
+  private Generation getLastGeneration() throws IOException {
+    return catalog
+        .getTopology()
+        .findSource(1, objectStore.name())
+        .orElseThrow()
+        .generations()
+        .getLast();
+  }
+
+  private Path getHeldSegment(int standbyIndex) throws IOException {
+    return listHeldSegments(standbyIndex).getFirst();
+  }
+
+  /** Lists the segments of the object store's base at the held cut, oldest first. */
+  private List<Path> listHeldSegments(int standbyIndex) throws IOException {
+    SequenceId base =
+        catalog
+            .getTopology()
+            .findSource(1, objectStore.name())
+            .orElseThrow()
+            .getSequenceAt(heldEpoch)
+            .getBaseAt(heldEpoch);
+    return listSegments(
+            cluster
+                .listNodes(Role.STANDBY)
+                .get(standbyIndex)
+                .dataDirectory()
+                .resolve("bases/" + base))
+        .sorted()
+        .map(File::toPath)
+        .toList();
+  }
+
+  /** Unlike {@link Files#walk}, this tolerates concurrent deletion. */
+  private static Stream<File> listSegments(Path path) {
+    return Stream.ofNullable(path.toFile().listFiles())
+        .flatMap(Arrays::stream)
+        .flatMap(
+            file ->
+                file.getName().endsWith(".log") ? Stream.of(file) : listSegments(file.toPath()));
+  }
+
+  private static void flipBit(Path file, long offset) throws IOException {
+    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+      content.seek(offset);
+      int value = content.read();
+      content.seek(offset);
+      content.write(value ^ 1);
+    }
+  }
+
+  private JsonNode restoreAndVerify(Object cut) throws Exception {
+    Path outputDirectory = workspace.createRestoreDirectory();
+    JsonNode result = runCommand("restore", "--output", outputDirectory, "--cut", cut).parseJson();
+    LocalCluster restored = workspace.openRestoredCluster(outputDirectory);
+    ClusterReadiness.startAndAwait(restored);
+    try (StandinClient restoredClient =
+        new StandinClient(ServiceDirectories.fromConfig(restored.getConfig()))) {
+      data.verifyServices(restoredClient);
+    }
+    workspace.discardCluster(restored);
+    return result;
+  }
+
+  private Result runRestore(Object cut) throws Exception {
+    return runCommand("restore", "--output", workspace.createRestoreDirectory(), "--cut", cut);
+  }
+
+  private Result runCommand(Object... arguments) throws Exception {
+    return CrosscutProcess.runCommand(
+        directory,
+        Stream.concat(
+                Stream.of(arguments), Stream.of("--config", cluster.getConfigFile(), "--json"))
+            .toArray());
+  }
+}

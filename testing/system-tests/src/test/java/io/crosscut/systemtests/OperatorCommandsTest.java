@@ -1,0 +1,280 @@
+package io.crosscut.systemtests;
+
+import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.process.ClusterReadiness;
+import io.crosscut.admin.process.LocalNode;
+import io.crosscut.admin.process.Signal;
+import io.crosscut.bench.local.LocalCluster;
+import io.crosscut.bench.local.Workspace;
+import io.crosscut.platform.system.SystemClock;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.log.ControlBlockDirectory;
+import io.crosscut.standinclient.StandinClient;
+import io.crosscut.systemtests.CrosscutProcess.Result;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** What the commands tell an operator, and what they refuse, on one cluster of real processes. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Timeout(value = 10, unit = MINUTES)
+class OperatorCommandsTest {
+  private Path directory;
+  private Workspace workspace;
+  private LocalCluster cluster;
+  private List<LocalNode> nodes;
+  private CatalogClient catalog;
+  private String source;
+
+  @BeforeAll
+  void startCluster(@TempDir Path temporaryDirectory) throws Exception {
+    directory = temporaryDirectory;
+    workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
+    cluster = workspace.createCluster(SampleData.PLAN, true);
+    nodes = cluster.listNodes().stream().filter(node -> node.instance() == 0).toList();
+    ClusterReadiness.startAndAwait(cluster, nodes);
+    catalog = new CatalogClient(cluster.getConfig());
+    source =
+        cluster.getConfig().standins().stream()
+            .filter(standin -> standin.service().equals("database"))
+            .findFirst()
+            .orElseThrow()
+            .name();
+  }
+
+  @AfterAll
+  void stopCluster() throws IOException {
+    catalog.close();
+    workspace.close();
+  }
+
+  @Test
+  @Order(1)
+  void restoreRefusesATimeAfterTheNewestCut() {
+    Result restore =
+        runCommand(
+            "restore",
+            "--time",
+            Instant.now().plusSeconds(3600),
+            "--output",
+            directory.resolve("future"));
+
+    assertThat(restore.exitCode()).isEqualTo(2);
+    assertThat(restore.errorOutput()).containsPattern("its newest cut, \\d+, ended at 2");
+  }
+
+  @Test
+  @Order(2)
+  void cutOfAPausedAgentEndsAfterItsWrite() throws Exception {
+    List<LocalNode> agents =
+        listNodesNamed(cluster.getConfig().findAgentOf(source).orElseThrow().name());
+    cluster.sendSignal(agents, Signal.STOP);
+    Thread.sleep(1000);
+    Instant issuedAt = Instant.now();
+    long epoch = writeRow();
+    cluster.sendSignal(agents, Signal.CONT);
+    CrosscutProcess.awaitSavedCut(catalog, epoch);
+
+    assertThat(
+            Instant.parse(
+                runCommand("cuts", "show", epoch).parseJson().required("ended_at").asString()))
+        .isAfter(issuedAt);
+  }
+
+  @Test
+  @Order(3)
+  void restoreFromOneStandbySaysThatNewerCutsMayExist() {
+    for (String standbys : List.of("standby-0", "standby-0,standby-1")) {
+      JsonNode result =
+          runCommand(
+                  "restore",
+                  "--cut",
+                  "latest",
+                  "--from",
+                  standbys,
+                  "--output",
+                  directory.resolve(standbys))
+              .parseJson();
+      assertThat(result.required("newer_cuts_may_exist").asBoolean())
+          .isEqualTo(standbys.equals("standby-0"));
+    }
+  }
+
+  @Test
+  @Order(4)
+  void breakIsHeldReportedAndAcknowledged() throws Exception {
+    CrosscutProcess follower =
+        new CrosscutProcess(
+            directory,
+            "follow",
+            "--json",
+            "--interval=1h",
+            "--config",
+            cluster.getConfigFile(),
+            "--output",
+            directory.resolve("warm"));
+    try {
+      waitUntil("the follower reports a cut", () -> follower.readOutput().contains("epoch"));
+      long lastClosedEpoch = breakSource();
+      waitUntil(
+          "the last closed cut is held",
+          () -> catalog.getStatus().restorable().heldEpochs().contains(lastClosedEpoch));
+      assertThat(runCommand("acknowledge").errorOutput())
+          .contains("crosscut reseed --source " + source);
+      reseedSource();
+      waitUntil(
+          "the follower reports the flag",
+          () -> follower.readOutput().contains("\"flagged\":true"));
+    } finally {
+      follower.getHandle().destroyForcibly();
+    }
+
+    long lastFlaggedEpoch =
+        runCommand("acknowledge").parseJson().required("last_flagged_epoch").asLong();
+
+    waitUntil(
+        "status shows no flag", () -> catalog.getStatus().restorable().firstFlaggedEpoch() == null);
+    CrosscutProcess.awaitSavedCut(catalog, lastFlaggedEpoch + 1);
+    assertThat(planRestore(lastFlaggedEpoch).required("flagged").asBoolean()).isTrue();
+    assertThat(planRestore(lastFlaggedEpoch + 1).required("breaks")).isEmpty();
+  }
+
+  @Test
+  @Order(5)
+  void onlyTheCommandLowersTheRetention() throws Exception {
+    Path file = cluster.getConfigFile();
+    Path edited =
+        Files.writeString(
+            directory.resolve("edited.toml"), "retention = \"1s\"\n" + Files.readString(file));
+    Files.move(edited, file, StandardCopyOption.ATOMIC_MOVE);
+    CrosscutProcess.awaitSavedCut(catalog, catalog.getStatus().savedEpoch() + 30);
+
+    JsonNode retention = runCommand("status").parseJson().required("retention");
+    assertThat(retention.required("effective_s").asLong()).isEqualTo(86_400);
+    assertThat(retention.required("pending_s").asLong()).isEqualTo(1);
+    assertThat(
+            runCommand("retention", "lower", "1s", "--dry-run")
+                .parseJson()
+                .required("expiring_cut_count")
+                .asLong())
+        .isPositive();
+    assertThat(runCommand("retention", "lower", "1h").exitCode()).isEqualTo(2);
+    assertThat(catalog.readRestorableCuts().retention().floorEpoch()).isZero();
+
+    runCommand("retention", "lower", "1s").requireSuccess();
+
+    long heldEpoch = catalog.readRestorableCuts().retention().heldEpochs().getFirst();
+    waitUntil(
+        "the floor passes the hold",
+        () -> writeRow() > 0 && catalog.readRestorableCuts().retention().floorEpoch() > heldEpoch);
+    assertThat(planRestore(heldEpoch).required("flagged").asBoolean()).isFalse();
+    assertThat(
+            runCommand("cuts", "release", heldEpoch)
+                .parseJson()
+                .required("grace_period_s")
+                .asLong())
+        .isEqualTo(1);
+  }
+
+  @Test
+  @Order(6)
+  void promoteAndStrandedReportAFlaggedCut() throws Exception {
+    long lastClosedEpoch = breakSource();
+    reseedSource();
+    List<Object> promote =
+        List.of("promote", "--no-start", "--output", directory.resolve("promoted"));
+
+    JsonNode result = runCommand(promote.toArray()).parseJson();
+
+    assertThat(result.required("flagged").asBoolean()).isTrue();
+    assertThat(result.required("breaks").findValuesAsString("last_closed_epoch"))
+        .containsExactly(Long.toString(lastClosedEpoch));
+    assertThat(runTextCommand(promote.toArray()).requireSuccess().output()).contains("is flagged");
+    assertThat(runTextCommand("stranded", "--output", directory.resolve("stranded")).output())
+        .contains("is flagged");
+  }
+
+  /**
+   * Restarts {@link #source} as after a reboot without any record of its markers, and returns the
+   * last closed cut.
+   */
+  private long breakSource() throws Exception {
+    int breakCount = catalog.readRestorableCuts().breaks().size();
+    AgentConfig agent = cluster.getConfig().findAgentOf(source).orElseThrow();
+    CrosscutProcess.awaitSavedCut(catalog, writeRow());
+    cluster.killNodes(listNodesNamed(agent.name()));
+    cluster.killNodes(listNodesNamed(source));
+    new SystemDisk().deleteRecursively(agent.dataDirectory());
+    Files.delete(cluster.getConfig().getStandin(source).dataDirectory().resolve("placed-epoch"));
+    Files.delete(
+        cluster
+            .getConfig()
+            .getControlDirectory()
+            .resolve(
+                ControlBlockDirectory.getBlockName(
+                    cluster.getConfig(), source, new SystemClock())));
+    ClusterReadiness.startAndAwait(cluster, listNodesNamed(source));
+    cluster.startNodes(listNodesNamed(agent.name()));
+    waitUntil(
+        "the break is committed", () -> catalog.readRestorableCuts().breaks().size() > breakCount);
+    return catalog.readRestorableCuts().breaks().getLast().lastClosedEpoch();
+  }
+
+  private void reseedSource() throws Exception {
+    runCommand("reseed", "--source", source).requireSuccess();
+    waitUntil(
+        "cuts are saved again",
+        () ->
+            catalog.readRestorableCuts().flags().flags().getLast().lastBrokenEpoch()
+                < catalog.getStatus().savedEpoch());
+  }
+
+  /** Returns the epoch of a new client's write to {@link #source}. */
+  private long writeRow() {
+    try (StandinClient client =
+        new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()))) {
+      client.getDatabase().put("row", new byte[10_000]).join();
+      return client.getCausalContext().getTimestamp().epoch();
+    }
+  }
+
+  private List<LocalNode> listNodesNamed(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).toList();
+  }
+
+  private JsonNode planRestore(long epoch) {
+    return runCommand(
+            "restore", "--dry-run", "--cut", epoch, "--output", directory.resolve("unused"))
+        .parseJson();
+  }
+
+  private Result runCommand(Object... arguments) {
+    return runTextCommand(Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray());
+  }
+
+  private Result runTextCommand(Object... arguments) {
+    return CrosscutProcess.runInProcess(
+        Stream.concat(Stream.of(arguments), Stream.of("--config", cluster.getConfigFile())));
+  }
+}

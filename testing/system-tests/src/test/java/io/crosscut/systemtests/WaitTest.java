@@ -1,0 +1,254 @@
+package io.crosscut.systemtests;
+
+import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.process.ClusterReadiness;
+import io.crosscut.admin.process.LocalNode;
+import io.crosscut.bench.local.LocalCluster;
+import io.crosscut.bench.local.Workspace;
+import io.crosscut.client.CausalToken;
+import io.crosscut.client.CausalToken.Coverage;
+import io.crosscut.client.wait.NotSavedException;
+import io.crosscut.client.wait.NotSavedException.Reason;
+import io.crosscut.client.wait.SavedCut;
+import io.crosscut.client.wait.SavedCutClient;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.protocol.epoch.TopologyClient;
+import io.crosscut.protocol.tls.TlsDirectory;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standinclient.StandinClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Waits for tokens on real processes, also after a loss of writes that nobody notices. */
+@Timeout(value = 10, unit = MINUTES)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class WaitTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  private Path directory;
+  private Workspace workspace;
+  private LocalCluster cluster;
+  private ClusterConfig config;
+  private StandinConfig database;
+  private SavedCutClient backup;
+
+  @BeforeAll
+  void startCluster(@TempDir Path temporaryDirectory) throws Exception {
+    directory = temporaryDirectory;
+    workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
+    cluster = workspace.createCluster(SampleData.PLAN, true);
+    config = cluster.getConfig();
+    database =
+        config.standins().stream()
+            .filter(standin -> standin.service().equals("database"))
+            .findFirst()
+            .orElseThrow();
+    ClusterReadiness.startAndAwait(cluster, listNodes().toList());
+    backup =
+        new SavedCutClient(
+            config.clusterId(),
+            config.standbys().stream()
+                .map(standby -> String.valueOf(standby.waitAddress()))
+                .toList(),
+            new TlsDirectory(config.getTlsDirectory()).getTrustFile());
+  }
+
+  @AfterAll
+  void stopCluster() throws Exception {
+    workspace.close();
+  }
+
+  @Test
+  void refusesTheTokensOfAnUnnoticedRollbackAndFlagsCutsOnceAClientReconnects() throws Exception {
+    try (StandinClient writer = createClient();
+        StandinClient reader = createClient();
+        StandinClient importer = createClient();
+        CatalogClient catalog = new CatalogClient(config)) {
+      String savedToken = writeRow(writer.createScope(), "saved", 1);
+      backup.awaitSaved(savedToken, TIMEOUT);
+      waitUntil(
+          "the service has stored a saved epoch",
+          () -> Files.exists(database.dataDirectory().resolve("saved-epoch")));
+
+      // Without its agent, no evidence of the lost write leaves the host.
+      List<LocalNode> agent =
+          listNodesNamed(config.findAgentOf(database.name()).orElseThrow().name());
+      List<LocalNode> service = listNodesNamed(database.name());
+      cluster.killNodes(agent);
+      cluster.killNodes(service);
+      Path oldDisk = directory.resolve("old-disk");
+      copyDirectory(database.dataDirectory(), oldDisk);
+      cluster.startNodes(service);
+      String lostToken = writeRow(writer, "lost", 1);
+      assertThat(reader.getDatabase().get("lost").join()).isPresent();
+      cluster.killNodes(service);
+      new SystemDisk().deleteRecursively(database.dataDirectory());
+      Files.move(oldDisk, database.dataDirectory());
+      deleteControlBlock();
+      cluster.startNodes(service);
+      importer.getCausalContext().importToken(lostToken);
+      String importerToken = writeRow(importer, "after-the-import", 10_000);
+      cluster.startNodes(agent);
+
+      // No client with a proof of the lost write has reconnected yet.
+      assertThat(saveNewRow(importer).flagged()).isFalse();
+      backup.awaitSaved(savedToken, TIMEOUT);
+      List.of(lostToken, importerToken, reader.getCausalContext().exportToken())
+          .forEach(this::assertRefusedAsLost);
+      StandinClient publisher = writer.createScope();
+      publisher.getQueue().publish(SampleData.TOPIC, "lost", new byte[1]).join();
+      long dependentEpoch =
+          backup.awaitSaved(publisher.getCausalContext().exportToken(), TIMEOUT).epoch();
+
+      assertRefusedAsLost(writeRow(writer, "at-a-higher-position", 10_000));
+
+      waitUntil("the loss is reported", () -> !listBreaks(catalog).isEmpty());
+      HistoryBreak loss = listBreaks(catalog).getFirst();
+      assertThat(loss.lastClosedEpoch())
+          .isPositive()
+          .isLessThan(CausalToken.parse(lostToken).timestamp().epoch());
+      assertThat(catalog.readCaveats(dependentEpoch, List.of()).breaks()).containsExactly(loss);
+      assertThat(saveNewRow(writer).flagged()).isTrue();
+      waitUntil(
+          "the last closed cut is held",
+          () -> catalog.getStatus().restorable().heldEpochs().contains(loss.lastClosedEpoch()));
+
+      // The writer and the reader present the same proof to restarted processes.
+      CrosscutProcess.runCommand(directory, "acknowledge", "--config", cluster.getConfigFile());
+      cluster.killNodes(agent);
+      cluster.killNodes(service);
+      cluster.startNodes(service);
+      assertThat(reader.getDatabase().get("lost").join()).isEmpty();
+      writeRow(writer, "after-the-acknowledgement", 1);
+      cluster.startNodes(agent);
+      CrosscutProcess.awaitSavedCut(catalog, saveNewRow(writer).epoch() + 20);
+      assertThat(saveNewRow(writer).flagged()).isFalse();
+      assertThat(listBreaks(catalog)).containsExactly(loss);
+    }
+  }
+
+  private SavedCut saveNewRow(StandinClient client) throws NotSavedException, InterruptedException {
+    return backup.awaitSaved(writeRow(client.createScope(), "new", 1), TIMEOUT);
+  }
+
+  private void assertRefusedAsLost(String token) {
+    assertThatThrownBy(() -> backup.awaitSaved(token, TIMEOUT))
+        .isInstanceOfSatisfying(
+            NotSavedException.class,
+            failure -> assertThat(failure.getReason()).isEqualTo(Reason.HISTORY_BREAK))
+        .hasMessageContaining("lacks the token's writes");
+  }
+
+  private List<HistoryBreak> listBreaks(CatalogClient catalog) throws IOException {
+    return catalog.getTopology().findSource(1, database.name()).orElseThrow().breaks();
+  }
+
+  @Test
+  void confirmsManyConcurrentScopesWithOneProofEach() {
+    try (StandinClient client = createClient()) {
+      List<CompletableFuture<SavedCut>> waits =
+          IntStream.range(0, 3_000)
+              .mapToObj(index -> startPayment(client.createScope(), index))
+              .toList();
+
+      waits.forEach(CompletableFuture::join);
+    }
+  }
+
+  @Test
+  void asksAGroupThatWasAddedAfterTheFirstWait() throws Exception {
+    String source = config.standins().getLast().name();
+    assertThat(config.getStandin(source).service()).isEqualTo("objects");
+    try (StandinClient client = createClient();
+        CatalogClient catalog = new CatalogClient(config)) {
+      StandinClient scope = client.createScope();
+      scope.getObjectStore().put("before-the-move", new byte[1]).join();
+      String earlierToken = scope.getCausalContext().exportToken();
+      backup.awaitSaved(earlierToken, TIMEOUT);
+
+      ClusterReadiness.startAndAwait(cluster, cluster.addGroup());
+      cluster.setGroup(source, 2);
+      TopologyClient.applyConfig(cluster.getConfig(), TIMEOUT);
+      long savedEpoch;
+      do {
+        scope.getObjectStore().put("during-the-move", new byte[1]).join();
+        savedEpoch = backup.awaitSaved(scope.getCausalContext().exportToken(), TIMEOUT).epoch();
+      } while (catalog
+              .getTopology()
+              .findSource(1, source)
+              .orElseThrow()
+              .placement()
+              .getGroupAt(savedEpoch)
+          != 2);
+
+      backup.awaitSaved(earlierToken, TIMEOUT);
+    }
+  }
+
+  private CompletableFuture<SavedCut> startPayment(StandinClient scope, int index) {
+    return scope
+        .getDatabase()
+        .put("payment-" + index, new byte[1])
+        .thenCompose(
+            _ -> {
+              String token = scope.getCausalContext().exportToken();
+              assertThat(CausalToken.parse(token).coverage()).isEqualTo(Coverage.EXACT);
+              assertThat(CausalToken.parse(token).proofs()).hasSize(1);
+              return backup.awaitSavedAsync(token, TIMEOUT);
+            });
+  }
+
+  private StandinClient createClient() {
+    return new StandinClient(ServiceDirectories.fromConfig(config), TIMEOUT);
+  }
+
+  private static String writeRow(StandinClient client, String key, int byteCount) {
+    client.getDatabase().put(key, new byte[byteCount]).join();
+    return client.getCausalContext().exportToken();
+  }
+
+  private Stream<LocalNode> listNodes() {
+    return cluster.listNodes().stream().filter(node -> node.instance() == 0);
+  }
+
+  private List<LocalNode> listNodesNamed(String name) {
+    return listNodes().filter(node -> node.name().equals(name)).toList();
+  }
+
+  /** A reboot does that. */
+  private void deleteControlBlock() throws IOException {
+    for (String name : new SystemDisk().listNames(config.getControlDirectory())) {
+      if (name.startsWith(database.name() + ".")) {
+        Files.delete(config.getControlDirectory().resolve(name));
+      }
+    }
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+}

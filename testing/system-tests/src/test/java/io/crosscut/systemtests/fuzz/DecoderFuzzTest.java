@@ -1,0 +1,320 @@
+package io.crosscut.systemtests.fuzz;
+
+import static io.crosscut.systemtests.fuzz.Fuzzer.fuzzDecoder;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import io.crosscut.client.CausalToken;
+import io.crosscut.client.InvalidTokenException;
+import io.crosscut.connector.source.BlobReference;
+import io.crosscut.connector.source.MutationReader;
+import io.crosscut.connector.source.MutationWriter;
+import io.crosscut.platform.Message;
+import io.crosscut.platform.codec.BinaryCodec;
+import io.crosscut.platform.codec.ByteWriter;
+import io.crosscut.platform.codec.Cbor;
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.storage.DataDirectory;
+import io.crosscut.protocol.frame.BlobExtent;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.FrameSetId;
+import io.crosscut.protocol.frame.Frames;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.RecordBatch;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.frame.StreamChains;
+import io.crosscut.protocol.message.ProtocolMessage;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.protocol.transport.WireCodec;
+import io.crosscut.standin.log.LogBlock;
+import io.crosscut.standin.store.StoredValue;
+import io.crosscut.systemtests.fuzz.Fuzzer.Sample;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Fuzzes the decoders of byte arrays. No checksum precedes them here, unless it is their own. */
+class DecoderFuzzTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.crosscut");
+
+  static List<Class<?>> listStoredTypes() {
+    return listDecodedTypes(DataDirectory.Identity.class, "Cbor.decode", "AtomicFiles.readValue");
+  }
+
+  static List<Class<?>> listBinaryTypes() throws ClassNotFoundException {
+    return listDecodedTypes(Class.forName("io.crosscut.consensus.Envelope"), "BinaryCodec.decode");
+  }
+
+  /** Lists the types that production code passes to {@code decoders}. */
+  private static List<Class<?>> listDecodedTypes(Class<?> expectedType, String... decoders) {
+    List<Class<?>> types =
+        CLASSES.stream()
+            .filter(
+                type ->
+                    !type.getPackageName().startsWith("io.crosscut.bench")
+                        || type.getPackageName().matches(".*\\.(link|workload).*"))
+            .flatMap(type -> type.getCodeUnits().stream())
+            .filter(
+                method ->
+                    method.getMethodCallsFromSelf().stream()
+                        .anyMatch(call -> isDecodingCall(call, decoders)))
+            .flatMap(method -> method.getReferencedClassObjects().stream())
+            .<Class<?>>map(reference -> reference.getRawType().reflect())
+            .filter(type -> !Throwable.class.isAssignableFrom(type))
+            .distinct()
+            .sorted(Comparator.comparing(Class::getName))
+            .toList();
+    assertThat(types).contains(expectedType);
+    return types;
+  }
+
+  private static boolean isDecodingCall(JavaMethodCall call, String... decoders) {
+    return List.of(decoders).contains(call.getTargetOwner().getSimpleName() + "." + call.getName());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listStoredTypes")
+  void fuzzStoredRecords(Class<?> type) {
+    fuzzDecoder(
+        type.getSimpleName(),
+        20,
+        CorruptDataException.class,
+        random -> {
+          byte[] encoded = Cbor.encode(new RecordGenerator(random).createValue(type));
+          assertThat(Cbor.encode(Cbor.decode(encoded, type))).isEqualTo(encoded);
+          return new Sample(encoded, input -> Cbor.decode(input, type));
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("listBinaryTypes")
+  void fuzzBinaryRecords(Class<?> type) {
+    fuzzDecoder(
+        type.getSimpleName(),
+        100,
+        CorruptDataException.class,
+        random -> createBinarySample(type, random));
+  }
+
+  private static <T> Sample createBinarySample(Class<T> type, RandomGenerator random)
+      throws CorruptDataException {
+    T value = new RecordGenerator(random).createValue(type);
+    byte[] encoded = BinaryCodec.encode(value, type);
+    assertThat(BinaryCodec.decode(encoded, type)).usingRecursiveComparison().isEqualTo(value);
+    return new Sample(encoded, input -> BinaryCodec.decode(input, type));
+  }
+
+  @Test
+  void fuzzMessages() {
+    fuzzDecoder(
+        "messages",
+        600,
+        CorruptDataException.class,
+        random -> {
+          Message message = new RecordGenerator(random).createValue(ProtocolMessage.class);
+          ByteBuf encoded =
+              WireCodec.joinBodies(
+                  List.of(
+                      BinaryCodec.encodeFields((ProtocolMessage) message, ProtocolMessage.class)),
+                  ByteBufAllocator.DEFAULT);
+          byte[] body = ByteBufUtil.getBytes(encoded.skipBytes(Integer.BYTES));
+          encoded.release();
+          assertThat(
+                  Cbor.encode(
+                      WireCodec.decodeBody(Unpooled.wrappedBuffer(body), ProtocolMessage.class)))
+              .isEqualTo(Cbor.encode(message));
+          return new Sample(
+              body,
+              input -> WireCodec.decodeBody(Unpooled.wrappedBuffer(input), ProtocolMessage.class));
+        });
+  }
+
+  @Test
+  void fuzzFrames() {
+    fuzzDecoder(
+        "frames",
+        200,
+        CorruptDataException.class,
+        random -> {
+          RecordGenerator generator = new RecordGenerator(random);
+          byte[] content = Arrays.copyOf(createMutations(random), random.nextInt(1, 500));
+          Frame frame =
+              Frames.encode(
+                  generator.createValue(SequenceId.class),
+                  generator.createValue(FrameSetId.class),
+                  0,
+                  content,
+                  content.length);
+          return new Sample(
+              Cbor.encode(frame),
+              input ->
+                  assertThat(Frames.decode(Cbor.decode(input, Frame.class))).isEqualTo(content));
+        });
+  }
+
+  @Test
+  void fuzzManifests() {
+    fuzzDecoder(
+        "manifests",
+        200,
+        CorruptDataException.class,
+        random ->
+            new Sample(
+                Cbor.encode(new RecordGenerator(random).createValue(DeltaManifest.class)),
+                input ->
+                    assertThat(Cbor.decode(input, DeltaManifest.class).listFrameCounts().values())
+                        .allMatch(count -> count > 0)));
+  }
+
+  @Test
+  void fuzzIntervalSets() {
+    fuzzDecoder(
+        "interval sets",
+        50,
+        CorruptDataException.class,
+        random ->
+            new Sample(
+                Cbor.encode(new RecordGenerator(random).createValue(IntervalSet.class)),
+                input -> {
+                  IntervalSet set = Cbor.decode(input, IntervalSet.class);
+                  assertThat(
+                          set.listRanges().stream()
+                              .map(range -> IntervalSet.ofRange(range.first(), range.last()))
+                              .reduce(IntervalSet.EMPTY, IntervalSet::unite))
+                      .isEqualTo(set);
+                }));
+  }
+
+  @Test
+  void fuzzRecordBatches() {
+    fuzzDecoder(
+        "record batches",
+        200,
+        CorruptDataException.class,
+        random -> {
+          ByteWriter batch = new ByteWriter();
+          for (int streamIndex = 0; streamIndex < 2; streamIndex++) {
+            byte[] mutations = createMutations(random);
+            RecordBatch.appendRecord(batch, streamIndex, mutations, 0, mutations.length);
+          }
+          return new Sample(
+              copyBytes(batch),
+              input -> RecordBatch.readRecords(input, new StreamChains(new long[0])::addRecord));
+        });
+  }
+
+  @Test
+  void fuzzMutations() {
+    fuzzDecoder(
+        "mutations",
+        1000,
+        CorruptDataException.class,
+        random ->
+            new Sample(
+                createMutations(random),
+                input ->
+                    BlobExtent.findReferences(
+                        input,
+                        0,
+                        input.length,
+                        blob -> {
+                          assertThat(blob.size()).isNotNegative();
+                          assertThat(new BlobExtent(blob.id(), blob.size()).getChunkCount())
+                              .isNotNegative();
+                        })));
+  }
+
+  @Test
+  void fuzzLogBlocks() {
+    fuzzDecoder(
+        "log blocks",
+        200,
+        CorruptDataException.class,
+        random -> {
+          ByteWriter block =
+              new ByteWriter().writeLong(1).writeVarLong(0).writeLong(2).writeVarLong(3);
+          block
+              .writeLong(random.nextLong())
+              .writeVarLong(5)
+              .writeVarLong(1)
+              .writeVarLong(0)
+              .writeSized(ByteBuffer.wrap(createMutations(random)));
+          return new Sample(
+              copyBytes(block),
+              input ->
+                  LogBlock.visitRecords(
+                      0,
+                      input,
+                      record ->
+                          MutationReader.visitMutations(
+                              record.bytes(),
+                              record.offset(),
+                              record.length(),
+                              new MutationWriter(new ByteWriter()))));
+        });
+  }
+
+  @Test
+  void fuzzStoredValues() {
+    fuzzDecoder(
+        "stored values",
+        20,
+        CorruptDataException.class,
+        random -> {
+          byte[] value = new byte[1 + 3 * Long.BYTES + BlobReference.SHA256_BYTES];
+          value[0] = random.nextBoolean() ? StoredValue.INLINE_TAG : StoredValue.BLOB_TAG;
+          return new Sample(
+              value,
+              input ->
+                  assertThat(StoredValue.decode(input).computeSha256())
+                      .hasSize(BlobReference.SHA256_BYTES));
+        });
+  }
+
+  @Test
+  void fuzzCausalTokens() {
+    fuzzDecoder(
+        "causal tokens",
+        200,
+        InvalidTokenException.class,
+        random -> {
+          CausalToken token = new RecordGenerator(random).createValue(CausalToken.class);
+          return new Sample(
+              token.encode().getBytes(ISO_8859_1),
+              input ->
+                  assertThat(CausalToken.parse(new String(input, ISO_8859_1))).isEqualTo(token));
+        });
+  }
+
+  private static byte[] createMutations(RandomGenerator random) {
+    ByteWriter output = new ByteWriter();
+    MutationWriter writer = new MutationWriter(output);
+    ByteBuffer field = ByteBuffer.allocate(random.nextInt(5));
+    writer.put(field, field);
+    writer.putBlob(field, new RecordGenerator(random).createValue(BlobReference.class));
+    writer.delete(field);
+    writer.append(random.nextInt(1000), field, field);
+    writer.trim(random.nextInt(1000));
+    return copyBytes(output);
+  }
+
+  private static byte[] copyBytes(ByteWriter writer) {
+    return Arrays.copyOf(writer.getArray(), writer.getSize());
+  }
+}

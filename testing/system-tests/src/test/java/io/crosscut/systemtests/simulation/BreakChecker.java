@@ -1,0 +1,112 @@
+package io.crosscut.systemtests.simulation;
+
+import static io.crosscut.systemtests.simulation.Checks.requireTrue;
+
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.CutFlags;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.SourceHistory;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Checks the hold that each break needs, and the flags that acknowledgements leave. */
+final class BreakChecker {
+  /** The cuts of all requests to acknowledge, and of those that the catalog has confirmed. */
+  final Set<Long> requestedAcknowledgements = new TreeSet<>();
+
+  final Set<Long> confirmedAcknowledgements = new TreeSet<>();
+
+  /** The cuts whose release an operator has requested. That also ends an automatic hold. */
+  final Set<Long> releasedEpochs = new TreeSet<>();
+
+  private final ExpectedBackup expected;
+
+  BreakChecker(ExpectedBackup expected) {
+    this.expected = expected;
+  }
+
+  /**
+   * Checks that the oldest unflagged state survives, also if it was in danger before the report.
+   */
+  void checkClosedCutIsRestorable(IntervalSet savedEpochs) {
+    for (HistoryBreak historyBreak : listBreaksWithHold(savedEpochs)) {
+      requireTrue(
+          expected.getRetention().selectRestorable(savedEpochs).findFirstPresent(0)
+              <= historyBreak.lastClosedEpoch(),
+          "rule 14: every cut that %s leaves unflagged has expired; %s",
+          historyBreak,
+          expected.getRetention());
+    }
+  }
+
+  /** Returns whether the holds and flags have reached their final state. */
+  boolean hasConverged(IntervalSet savedEpochs) {
+    Retention retention = expected.getRetention();
+    return retention.getPolicy().acknowledgedEpochs().containsAll(confirmedAcknowledgements)
+        && listBreaksWithHold(savedEpochs).stream()
+            .allMatch(
+                historyBreak ->
+                    retention.heldEpochs().stream()
+                        .anyMatch(
+                            epoch ->
+                                epoch <= historyBreak.lastClosedEpoch()
+                                    && epoch != retention.getPolicy().provisionalEpoch()));
+  }
+
+  void checkFlags(IntervalSet savedEpochs) {
+    CutFlags flags = CutFlags.create(expected.getTopology(), expected.getRetention());
+    for (SourceHistory source : expected.getTopology().sources()) {
+      for (HistoryBreak historyBreak : source.breaks()) {
+        for (long epoch = savedEpochs.findFirstPresent(0);
+            epoch <= savedEpochs.getLast();
+            epoch = savedEpochs.findFirstPresent(epoch + 1)) {
+          boolean flagged = flags.listBreaks(epoch).contains(historyBreak);
+          Set<Long> acknowledgements =
+              flagged ? confirmedAcknowledgements : requestedAcknowledgements;
+          boolean needsFlag =
+              epoch > historyBreak.lastClosedEpoch()
+                  && !isAcknowledged(source, historyBreak, acknowledgements, epoch);
+          requireTrue(
+              flagged == needsFlag,
+              "rule 12: the flag of cut %d is %b after %s and the acknowledgements %s",
+              epoch,
+              flagged,
+              historyBreak,
+              acknowledgements);
+        }
+      }
+    }
+  }
+
+  /** An acknowledgement counts for later cuts if its own cut has a later history of the source. */
+  private boolean isAcknowledged(
+      SourceHistory source, HistoryBreak historyBreak, Set<Long> acknowledgements, long cutEpoch) {
+    return acknowledgements.stream()
+        .filter(epoch -> epoch < cutEpoch)
+        .anyMatch(
+            epoch ->
+                historyBreak.isFromCopy()
+                    ? epoch > historyBreak.getReportEpoch()
+                    : expected.getTopology().listSourcesAt(epoch).getFirst().timeline()
+                            > source.timeline()
+                        || source.generations().stream()
+                            .anyMatch(
+                                generation ->
+                                    generation.firstEpoch() > historyBreak.generation()
+                                        && generation.firstEpoch() <= epoch));
+  }
+
+  private List<HistoryBreak> listBreaksWithHold(IntervalSet savedEpochs) {
+    return expected.getTopology().sources().stream()
+        .flatMap(source -> source.breaks().stream())
+        // An old image can name a cut that had expired before the image was started.
+        .filter(historyBreak -> !historyBreak.isFromCopy())
+        .filter(historyBreak -> historyBreak.lastClosedEpoch() >= savedEpochs.findFirstPresent(0))
+        .filter(
+            historyBreak ->
+                releasedEpochs.stream().noneMatch(epoch -> epoch <= historyBreak.lastClosedEpoch()))
+        .toList();
+  }
+}

@@ -1,0 +1,320 @@
+package io.crosscut.systemtests.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.client.HybridTimestamp;
+import io.crosscut.connector.source.BlobReference;
+import io.crosscut.connector.source.MutationWriter;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.DiskFile;
+import io.crosscut.platform.codec.Hashes;
+import io.crosscut.platform.storage.FileFormat;
+import io.crosscut.protocol.frame.Frames;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import io.crosscut.protocol.topology.Generation;
+import io.crosscut.standin.store.BlobFiles;
+import io.crosscut.systemtests.simulation.LogImage.FrameKey;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage to a source's blob, and to every copy of saved data (rules 14, 17 and 19). */
+final class DamageScenarioTest extends Scenario {
+  private static final UUID BLOB_ID = new UUID(1, 1);
+  private static final byte[] CONTENT =
+      BlobUpload.createContent(BLOB_ID, 6 * Frames.TARGET_BYTES + 1);
+  private static final int DAMAGED_OFFSET = 100;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shipsNoDamagedChunkBeforeOrAfterTheCommit(boolean hasChecksums) throws IOException {
+    startSystem(ClusterLayout.ONE_GROUP);
+    uploadBlob(hasChecksums);
+    flipBit();
+    simulation.runFor(Duration.ofSeconds(1));
+    commitBlob();
+    requireBlockedBackup();
+
+    flipBit();
+
+    awaitFreshCut();
+    assertThat(getHistory(getSource(0)).generations()).hasSize(1);
+  }
+
+  @Test
+  void shipsARepairedBlobToTheGroupThatItsSourceHasLeft() throws IOException {
+    startSystem(ClusterLayout.ONE_GROUP.addGroup());
+    uploadBlob(true);
+    flipBit();
+    commitBlob();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(operator.tryMoveSource(getSource(0), 2)).isTrue();
+    system.runUntil(
+        "the move has ended", () -> getHistory(getSource(0)).placement().getGroup() == 2, TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
+    // The new session reads deltas beyond the previous group's last one, which it may not send.
+    system.getNode("agent-0").getProcess().kill();
+    system.getNode("agent-0").startIfStopped();
+    simulation.runFor(FAULT_DURATION);
+
+    flipBit();
+
+    awaitFreshCut();
+  }
+
+  @Test
+  void reseedsOnceWhenAMissingObjectIsDeleted() throws IOException {
+    startSystem(ClusterLayout.ONE_GROUP);
+    uploadBlob(true);
+    openDisk().delete(getBlobPath());
+    commitBlob();
+    requireBlockedBackup();
+
+    getSource(0).justifyCause(Generation.Cause.DAMAGED_DATA);
+    submitWrite(writer -> writer.delete(UTF_8.encode("receipt")));
+
+    awaitFreshCut();
+    assertThat(getHistory(getSource(0)).generations())
+        .extracting(Generation::cause)
+        .containsExactly(Generation.Cause.ADDED, Generation.Cause.DAMAGED_DATA);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsTheLastIntactCutWhileEveryLaterOneIsLost(int group) {
+    startSystem(ClusterLayout.ONE_GROUP.addGroup().moveSource("source-0", group));
+    Runnable release = operator.getOperator().leaseCut(system.checker.getAnnouncedEpoch());
+    simulation.runFor(FAULT_DURATION);
+    long epoch = system.checker.getSavedEpoch() - 5;
+    system.getNode("agent-0").getProcess().kill();
+    // A restart writes a checkpoint.
+    for (String standby : ClusterLayout.listStandbys(group)) {
+      system.getNode(standby).getProcess().kill();
+      system.getNode(standby).startIfStopped();
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    destroyFrame(group, frame -> !frame.sequence().isBase() && frame.set().getEpoch() == epoch);
+    system.runUntil(
+        "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
+
+    release.run();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(system.lostCopies.getReportedCuts())
+        .isEqualTo(IntervalSet.ofRange(epoch, system.checker.getSavedEpoch()));
+    assertThat(system.getLatestReading().provenAgesNanos()).isEmpty();
+    assertThat(system.checker.expected.getRetention().floorEpoch()).isEqualTo(epoch - 1);
+    system.getNode("agent-0").startIfStopped();
+    awaitIntactBackup();
+  }
+
+  @Test
+  void reseedsWhenEveryCopyOfACompactedBaseIsDamaged() {
+    startSystem(ClusterLayout.ONE_GROUP);
+    simulation.runFor(FAULT_DURATION);
+    Runnable release = operator.getOperator().leaseCut(system.checker.getAnnouncedEpoch());
+    simulation.runFor(FAULT_DURATION);
+    destroyFrame(1, frame -> frame.sequence().isBase());
+
+    awaitReseedAfterLoss(release);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reseedsWhenABaseIsDamagedAndTheThirdStandbyLacksExpiredDeltas(boolean wiped) {
+    startSystem(ClusterLayout.ONE_GROUP);
+    system.getNode("standby-2").getProcess().kill();
+    simulation.runFor(FAULT_DURATION);
+    Runnable release = operator.getOperator().leaseCut(system.checker.getAnnouncedEpoch());
+    simulation.runFor(FAULT_DURATION);
+    assertThat(
+            system.lostCopies.tryDestroyFrame(
+                List.of("standby-0", "standby-1"),
+                frame -> frame.sequence().isBase() && frame.sequence().source().equals("source-0")))
+        .isTrue();
+    if (wiped) {
+      simulation.getHost("standby-2").wipeDisk();
+      system.checker.recordDiskLoss("standby-2");
+    }
+    system.getNode("standby-2").startIfStopped();
+    operator.getOperator().verifyStandbys();
+
+    awaitReseedAfterLoss(release);
+  }
+
+  /** Standby 4 has the only intact copy of the last cut, and is down until the log is trimmed. */
+  @Test
+  void repairsACutAfterExpiryHasDeletedItsDamagedFrame() throws IOException {
+    startSystem(
+        ClusterLayout.ONE_GROUP.addGroup().moveSource("source-0", 2).moveSource("source-1", 2), 0);
+    Runnable release = operator.getOperator().leaseCut(system.checker.getAnnouncedEpoch());
+    system.getNode("standby-5").getProcess().kill();
+    simulation.runFor(FAULT_DURATION);
+    system.getPrimary().coordinatorHosts.forEach(name -> simulation.getHost(name).losePower());
+    simulation.runFor(Duration.ofMillis(100));
+    long epoch = system.checker.getSavedEpoch();
+    // The bases of the held cut replace all intact deltas of the damaged source.
+    operator.getOperator().holdCut(epoch - 1);
+    // A restart writes a checkpoint.
+    SimulatedNode victim = system.getNode("standby-3");
+    victim.getProcess().kill();
+    victim.startIfStopped();
+    simulation.runFor(FAULT_DURATION);
+    system.getNode("standby-4").getProcess().kill();
+    DurableImage image = system.checker.getImage(victim.name);
+    LogImage log = image.listLogs().getFirst();
+    // Without clients a delta has one frame, so no intact frame keeps its segment.
+    log.damageFrame(
+        victim.host.getDisk(),
+        log.listCheckpointedFrames().stream()
+            .filter(frame -> frame.set().getEpoch() == epoch)
+            .findFirst()
+            .orElseThrow());
+    operator.getOperator().verifyStandbys();
+    simulation.runFor(Duration.ofMillis(100));
+
+    release.run();
+    system.runUntil(
+        "the damaged frame is deleted", () -> !image.getHeldCuts().contains(epoch), TIMEOUT);
+
+    assertThat(system.checker.getGroupOf(victim.name).isRepaired()).isFalse();
+    system.getNode("standby-4").startIfStopped();
+    system.getNode("standby-5").startIfStopped();
+    system.runUntilReplicated(epoch, TIMEOUT);
+  }
+
+  private void awaitReseedAfterLoss(Runnable releaseLease) {
+    system.runUntil(
+        "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
+    releaseLease.run();
+
+    system.runUntil(
+        "the source is reseeded", () -> getHistory(getSource(0)).generations().size() > 1, TIMEOUT);
+    awaitIntactBackup();
+    assertThat(getHistory(getSource(0)).generations())
+        .extracting(Generation::cause)
+        .containsExactly(Generation.Cause.ADDED, Generation.Cause.DAMAGED_DATA);
+  }
+
+  private void startSystem(ClusterLayout layout) {
+    startSystem(layout, 2);
+  }
+
+  private void startSystem(ClusterLayout layout, int clientCount) {
+    startSystem(
+        new SystemParameters(
+            100,
+            2,
+            2,
+            false,
+            false,
+            clientCount,
+            28,
+            100,
+            1,
+            100_000_000,
+            0.5,
+            50_000_000L,
+            null,
+            false,
+            false),
+        layout,
+        5);
+  }
+
+  private void requireBlockedBackup() {
+    system.runUntil(
+        "the agent names the object",
+        () ->
+            system.getLatestReading().reports().stream()
+                .flatMap(report -> report.sources().stream())
+                .anyMatch(
+                    source ->
+                        source.agent() != null
+                            && source.agent().state() == AgentState.SOURCE_DAMAGED
+                            && source.agent().detail().contains("object 'receipt'")),
+        TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
+    long savedEpoch = system.checker.getSavedEpoch();
+    simulation.runFor(TIMEOUT);
+    assertThat(system.checker.getRestorableCuts().getLast()).isEqualTo(savedEpoch);
+  }
+
+  private void destroyFrame(int group, Predicate<FrameKey> filter) {
+    assertThat(
+            system.lostCopies.tryDestroyFrame(
+                ClusterLayout.listStandbys(group),
+                filter.and(frame -> frame.sequence().source().equals("source-0"))))
+        .isTrue();
+    operator.getOperator().verifyStandbys();
+  }
+
+  private void awaitIntactBackup() {
+    system.runUntil(
+        "no unexpired cut is lost", () -> system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
+    awaitFreshCut();
+  }
+
+  /** Without checksums, the blob has the format of release 1.0.0. */
+  private void uploadBlob(boolean hasChecksums) throws IOException {
+    try (BlobFiles.Writer writer =
+        new BlobFiles(openDisk(), getDataDirectory()).beginUpload(BLOB_ID)) {
+      writer.writeChunk(0, ByteBuffer.wrap(CONTENT));
+      writer.syncBlob();
+    }
+    if (!hasChecksums) {
+      try (DiskFile file = openDisk().openForWriting(getBlobPath())) {
+        file.truncate(0);
+        file.write(new FileFormat("XBLB", 1).encodeHeader(), 0);
+        file.write(ByteBuffer.wrap(CONTENT), FileFormat.HEADER_BYTES);
+        file.sync();
+      }
+    }
+  }
+
+  private void flipBit() {
+    system
+        .getPrimary()
+        .getHost(getSource(0))
+        .getDisk()
+        .flipDurableBit(getBlobPath(), DAMAGED_OFFSET);
+  }
+
+  private void commitBlob() {
+    submitWrite(
+        writer ->
+            writer.putBlob(
+                UTF_8.encode("receipt"),
+                new BlobReference(BLOB_ID, CONTENT.length, Hashes.createSha256().digest(CONTENT))));
+  }
+
+  private void submitWrite(Consumer<MutationWriter> encoder) {
+    system
+        .getPrimary()
+        .getService("source-0")
+        .submitWrite(
+            BlobDamageFaults.createWrite(getSource(0), encoder), HybridTimestamp.ZERO, _ -> {});
+  }
+
+  private Disk openDisk() {
+    return system.getPrimary().getHost(getSource(0)).getDisk().openDirectly();
+  }
+
+  private Path getDataDirectory() {
+    return system.getPrimary().config.getStandin("source-0").dataDirectory();
+  }
+
+  private Path getBlobPath() {
+    return getDataDirectory().resolve("blobs").resolve(BLOB_ID.toString());
+  }
+}

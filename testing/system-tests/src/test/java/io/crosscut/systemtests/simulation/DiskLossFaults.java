@@ -1,0 +1,241 @@
+package io.crosscut.systemtests.simulation;
+
+import io.crosscut.coordinator.Coordinator;
+import io.crosscut.platform.Disk;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
+import io.crosscut.simulation.SimulatedClusters;
+import io.crosscut.simulation.SimulatedDisk;
+import io.crosscut.simulation.SimulatedHost;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Wipes or rolls back disks within the failure model: one standby of each group at a time, and one
+ * or all coordinators.
+ */
+final class DiskLossFaults {
+  private final SimulatedSystem system;
+  private final Map<String, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
+  private final Map<ExpectedSource, MemorySnapshot> memorySnapshots = new HashMap<>();
+  private final SourceCopyFaults copies;
+  private final Map<String, BooleanSupplier> catalogRepairChecks = new HashMap<>();
+  private BooleanSupplier coordinatorRepaired = () -> true;
+
+  /**
+   * Takes the snapshots that disks are rolled back to. Run some epochs without faults afterwards:
+   * an old disk that no reachable node has seen in a newer state cannot be told from an intact one.
+   */
+  DiskLossFaults(SimulatedSystem system) {
+    this.system = system;
+    // A disk from before the first admission would act like an empty one, and not like an old one.
+    system.runUntil(
+        "every source of the topology serves", this::servesAllSources, Scenario.TIMEOUT);
+    system
+        .listNodes()
+        .forEach(
+            node ->
+                snapshots.computeIfAbsent(
+                    node.host.getName(), _ -> node.host.getDisk().takeSnapshot()));
+
+    copies = new SourceCopyFaults(system);
+  }
+
+  /** Returns false without a change if a standby is still being repaired. */
+  boolean tryLoseStandbyDisk(SimulatedHost host) {
+    if (!tryAdmitStandbyLoss(host)) {
+      return false;
+    }
+    replaceDisk(host);
+    system.checker.recordDiskLoss(host.getName());
+    return true;
+  }
+
+  /** Returns whether {@code host} may lose data now, and if so expects that it does. */
+  boolean tryAdmitStandbyLoss(SimulatedHost host) {
+    // Retention must survive even a second loss of the catalog log. A promotion has no other copy.
+    catalogRepairChecks.values().removeIf(BooleanSupplier::getAsBoolean);
+    boolean isPromotionEndangered =
+        !catalogRepairChecks.keySet().stream().allMatch(host.getName()::equals)
+            && SimulatedClusters.STANDBYS.stream()
+                .anyMatch(name -> system.checker.getImage(name).getState().timeline() > 1);
+    if (!system.checker.getGroupOf(host.getName()).isRepaired() || isPromotionEndangered) {
+      return false;
+    }
+    if (SimulatedClusters.STANDBYS.contains(host.getName())) {
+      catalogRepairChecks.put(host.getName(), system.createCatalogRepairCheck(host.getName()));
+    }
+    return true;
+  }
+
+  /** Returns false without a change if a coordinator is still being repaired. */
+  boolean tryLoseCoordinatorDisk(SimulatedHost host) {
+    if (!tryAdmitCoordinatorLoss()) {
+      return false;
+    }
+    replaceDisk(host);
+    return true;
+  }
+
+  /** Returns false without a change if a coordinator is still being repaired. */
+  boolean tryWipeAllCoordinators() {
+    if (!tryAdmitCoordinatorLoss()) {
+      return false;
+    }
+    system
+        .getPrimary()
+        .coordinatorHosts
+        .forEach(name -> system.simulation.getHost(name).wipeDisk());
+    return true;
+  }
+
+  /** Returns whether coordinators may lose data now, and if so expects that they do. */
+  boolean tryAdmitCoordinatorLoss() {
+    if (!coordinatorRepaired.getAsBoolean() || copies.hasUnrefusedCopy()) {
+      return false;
+    }
+    long openEpoch = listReports().mapToLong(CoordinatorReport::openEpoch).max().orElse(0);
+    coordinatorRepaired =
+        () ->
+            listReports()
+                .allMatch(
+                    report ->
+                        report.openEpoch() > openEpoch + 2 && !report.state().equals("recovering"));
+    return true;
+  }
+
+  /** Returns false without a change unless {@link #isLossDetectable}. */
+  boolean tryLoseAgentDirectory(ExpectedSource source) {
+    if (!isLossDetectable(source)) {
+      return false;
+    }
+    SimulatedHost host = system.getPrimary().getHost(source);
+    AgentConfig agent = system.getPrimary().config.findAgentOf(source.name).orElseThrow();
+    system.getPrimary().nodes.stream()
+        .filter(node -> node.name.startsWith(agent.name()))
+        .forEach(node -> node.getProcess().kill());
+    try {
+      source.recordJournalLoss(system.getPrimary().readLastMarkerEpoch(source));
+      Disk disk = host.getDisk().openDirectly();
+      disk.deleteRecursively(agent.dataDirectory());
+      disk.syncDirectory(agent.dataDirectory().getParent());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return true;
+  }
+
+  /** Returns false without a change unless {@link #isLossDetectable}. */
+  boolean tryLoseSourceDisk(ExpectedSource source) {
+    if (!isLossDetectable(source)) {
+      return false;
+    }
+    SimulatedHost host = system.getPrimary().getHost(source);
+    try {
+      system.getPrimary().recordBreak(source);
+      source.rolledBack |= replaceDisk(host);
+      system.getPrimary().restoreBlobs(source);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return true;
+  }
+
+  /** The first call in a boot only takes the snapshot. Returns whether the host is rolled back. */
+  boolean tryRestoreSourceMemory(ExpectedSource source) {
+    MemorySnapshot snapshot = memorySnapshots.get(source);
+    if (snapshot == null || !snapshot.hasCurrentBlock()) {
+      if (!source.isBroken() && MemorySnapshot.isServing(system.getPrimary(), source)) {
+        memorySnapshots.put(source, new MemorySnapshot(system.getPrimary(), source));
+      }
+      return false;
+    }
+    if (!snapshot.precedesCut(system.checker.getAnnouncedEpoch()) || !isLossDetectable(source)) {
+      return false;
+    }
+    try {
+      system.getPrimary().recordBreak(source);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    snapshot.restoreHost();
+    source.rolledBack = true;
+    return true;
+  }
+
+  /** Returns whether a copy of a source still runs, because its writes are not yet flagged. */
+  boolean hasRunningCopy() {
+    return !copies.isIdle();
+  }
+
+  private boolean canStartCopy(ExpectedSource source) {
+    return isLossDetectable(source)
+        && !mayHaveLostEvidence(source)
+        && coordinatorRepaired.getAsBoolean();
+  }
+
+  /** Boots the old disk on a second host. Returns null if that does not apply. */
+  Fault bootSourceImage(ExpectedSource source) {
+    SimulatedDisk.Snapshot disk = snapshots.get(system.getPrimary().getHost(source).getName());
+    return disk != null && canStartCopy(source) ? copies.bootImage(source, disk) : null;
+  }
+
+  /** Returns null if that does not apply. */
+  Fault startSecondAgent(ExpectedSource source) {
+    return canStartCopy(source) ? copies.startSecondAgent(source) : null;
+  }
+
+  /** Flips a bit of a checkpointed frame, unless a standby is still being repaired. */
+  boolean tryDamageFrame(SimulatedHost host) {
+    if (!system.checker.getGroupOf(host.getName()).isRepaired()) {
+      return false;
+    }
+    RandomGenerator random = system.simulation.getRandom();
+    DurableImage image = system.checker.getImage(host.getName());
+    LogImage log = image.listLogs().get(random.nextInt(image.listLogs().size()));
+    try {
+      return log.damageCheckpointedFrame(host.getDisk(), random);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns whether the announced cut has the present lineage, and no copy could replace it. */
+  private boolean isLossDetectable(ExpectedSource source) {
+    long epoch = system.checker.getAnnouncedEpoch();
+    return !copies.hasCopyOf(source)
+        && !source.journalDamaged
+        && system.checker.expected.isInCut(source, epoch)
+        && system.checker.savedCuts.getContent(epoch).get(source).lineage().lastEpoch
+            == Long.MAX_VALUE;
+  }
+
+  private static boolean mayHaveLostEvidence(ExpectedSource source) {
+    return source.mayHaveBreak() || source.hasLostJournal();
+  }
+
+  private boolean servesAllSources() {
+    return system.getPrimary().sources.stream()
+        .filter(system::isInTopology)
+        .noneMatch(source -> system.getPrimary().getService(source.name).refusesWrites());
+  }
+
+  private Stream<CoordinatorReport> listReports() {
+    return system.getPrimary().coordinators.values().stream().map(Coordinator::createReport);
+  }
+
+  /** Returns whether the new disk is old, as opposed to empty. */
+  private boolean replaceDisk(SimulatedHost host) {
+    if (system.simulation.getRandom().nextBoolean() || !snapshots.containsKey(host.getName())) {
+      host.wipeDisk();
+      return false;
+    }
+    host.rollBackDisk(snapshots.get(host.getName()));
+    return true;
+  }
+}

@@ -1,0 +1,214 @@
+package io.crosscut.systemtests.simulation;
+
+import io.crosscut.platform.Disk;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.FrameSetId;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyVersion;
+import io.crosscut.simulation.SimulatedDisk;
+import io.crosscut.standby.store.NodeState;
+import io.crosscut.standby.store.StoreEntry;
+import io.crosscut.standby.store.StoreEntry.DecisionsEntry;
+import io.crosscut.standby.store.StoreEntry.FrameEntry;
+import io.crosscut.standby.store.StoreEntry.StateEntry;
+import io.crosscut.standby.store.StoreEntry.TopologyEntry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The cuts and the watermark that the synced part of one standby's disk contains. */
+final class DurableImage implements LogImage.Listener {
+  private final SimulatedDisk disk;
+  private final int group;
+  private final Disk durableView;
+  private final Path basesDirectory;
+  private final ExpectedBackup expected;
+  private final LogImage deltas;
+  private final Map<String, BaseImage> bases = new TreeMap<>();
+  private NodeState state = new NodeState(0, Watermark.NONE, true, Map.of());
+  private TopologyVersion topologyVersion = Topology.NONE.getVersion();
+  private long scannedSyncCount = -1;
+  private Topology heldCutsTopology;
+  private IntervalSet heldCuts;
+
+  DurableImage(SimulatedDisk disk, StandbyConfig standby, ExpectedBackup expected) {
+    Path dataDirectory = standby.dataDirectory();
+    group = standby.getGroup();
+    this.disk = disk;
+    this.expected = expected;
+    durableView = disk.openDurableView();
+    basesDirectory = dataDirectory.resolve("bases");
+    deltas = new LogImage(durableView, dataDirectory.resolve("log"), this);
+  }
+
+  NodeState getState() {
+    return state;
+  }
+
+  /** Returns whether the disk has a delta or a base below {@code epoch} that no hold needs. */
+  boolean hasDataBefore(long epoch) {
+    return deltas.hasManifestBefore(epoch)
+        || bases.values().stream()
+            .anyMatch(base -> base.id.baseEpoch() < epoch && !isNeededByHold(base.id));
+  }
+
+  private boolean isNeededByHold(SequenceId base) {
+    return expected.getRetention().heldEpochs().contains(base.baseEpoch())
+        && expected.listShares(group).stream()
+            .anyMatch(
+                share ->
+                    share.sequence().equals(base.getDeltas())
+                        && share.epochs().contains(base.baseEpoch()));
+  }
+
+  List<LogImage> listLogs() {
+    return Stream.concat(Stream.of(deltas), bases.values().stream().map(base -> base.log)).toList();
+  }
+
+  /**
+   * Returns the cuts for which the disk has, of every source of its group, a base and all deltas
+   * after it.
+   */
+  @SuppressWarnings("ReferenceEquality") // A topology is replaced whenever it changes.
+  IntervalSet getHeldCuts() {
+    Topology topology = expected.getTopology();
+    if (heldCuts == null || topology != heldCutsTopology) {
+      heldCutsTopology = topology;
+      heldCuts = IntervalSet.ofRange(1, topology.sources().isEmpty() ? 0 : Topology.MAX_EPOCH);
+      for (ExpectedBackup.Share share : expected.listShares(group)) {
+        heldCuts = heldCuts.subtract(share.epochs().subtract(findHeldEpochs(share.sequence())));
+      }
+    }
+    return heldCuts;
+  }
+
+  /**
+   * Returns the held cuts that the node knows as saved, and of which it repairs no delta. Frames
+   * and the watermark can arrive before their topology.
+   */
+  IntervalSet findRepairedCuts() {
+    if (state.watermark().topologyVersion().isNewerThan(topologyVersion)) {
+      return IntervalSet.EMPTY;
+    }
+    return getHeldCuts()
+        .intersect(state.watermark().savedEpochs())
+        .subtract(
+            deltas
+                .findUnindexedEpochs(expected.listShares(group))
+                .subtract(IntervalSet.ofRange(1, expected.getRetention().floorEpoch())));
+  }
+
+  /** Records a flipped bit at {@code offset} of {@code file}. */
+  void recordDamage(Path file, long offset) {
+    deltas.recordDamage(file, offset);
+  }
+
+  /**
+   * Reads and verifies what was synced since the last call. Returns the cuts that are no longer
+   * held only because the node has deleted a damaged frame.
+   */
+  IntervalSet scanDisk() throws IOException {
+    if (scannedSyncCount == disk.getSyncCount()) {
+      return IntervalSet.EMPTY;
+    }
+    scannedSyncCount = disk.getSyncCount();
+    List<String> baseNames = durableView.listNames(basesDirectory);
+    boolean lostDeltas = deltas.scanLog(disk.mayHaveInvalidBytes());
+    if (bases.keySet().retainAll(baseNames) || lostDeltas) {
+      heldCuts = null;
+    }
+    for (String name : baseNames) {
+      bases.computeIfAbsent(name, BaseImage::new).log.scanLog(disk.mayHaveInvalidBytes());
+    }
+    if (!deltas.hasTrimmedDamagedFrame()) {
+      return IntervalSet.EMPTY;
+    }
+    IntervalSet cutsWithDamagedFrame = getHeldCuts();
+    deltas.removeDamagedFrame();
+    heldCuts = null;
+    return cutsWithDamagedFrame.subtract(getHeldCuts());
+  }
+
+  @Override
+  public void acceptEntry(StoreEntry entry) throws IOException {
+    switch (entry) {
+      case StateEntry(NodeState stored) -> state = stored;
+      case TopologyEntry(Topology topology) -> {
+        topologyVersion = topology.getVersion();
+        expected.acceptTopology(topology);
+      }
+      case DecisionsEntry(Retention retention) -> expected.acceptRetention(retention);
+      case FrameEntry(Frame frame) when frame.set().kind() == FrameSetId.Kind.MANIFEST ->
+          Optional.ofNullable(DeltaManifest.decode(frame).markerEntry().nextEpoch())
+              .ifPresent(record -> expected.checkEpochRecord(frame.sequence().timeline(), record));
+      default -> {}
+    }
+  }
+
+  @Override
+  public void acceptDelta(SequenceId sequence, StoredDelta delta) throws IOException {
+    heldCuts = null;
+    expected.checkDelta(sequence, delta);
+  }
+
+  @Override
+  public String toString() {
+    return "{watermark %d, cuts %s, deltas %s, bases %s}"
+        .formatted(state.watermark().epoch(), getHeldCuts(), deltas, bases.keySet());
+  }
+
+  private IntervalSet findHeldEpochs(SequenceId sequence) {
+    Stream<Long> baseEpochs =
+        bases.values().stream()
+            .filter(base -> base.id.getDeltas().equals(sequence) && base.isComplete())
+            .map(base -> base.id.baseEpoch());
+    return Stream.concat(
+            baseEpochs,
+            Stream.of(sequence.generation() - 1).filter(_ -> expected.startsEmpty(sequence)))
+        .map(
+            start ->
+                IntervalSet.ofRange(
+                    start, deltas.getCompleteEpochs(sequence).findFirstAbsent(start + 1) - 1))
+        .reduce(IntervalSet.EMPTY, IntervalSet::unite);
+  }
+
+  private final class BaseImage implements LogImage.Listener {
+    final SequenceId id;
+    final LogImage log;
+    private final NavigableMap<Long, StoredDelta> parts = new TreeMap<>();
+
+    BaseImage(String name) {
+      id = SequenceId.parse(name);
+      log = new LogImage(durableView, basesDirectory.resolve(name).resolve("log"), this);
+    }
+
+    boolean isComplete() {
+      return !parts.isEmpty()
+          && parts.lastEntry().getValue().manifest().baseEnd() != null
+          && log.getCompleteEpochs(id).findFirstAbsent(1) > parts.lastKey();
+    }
+
+    @Override
+    public void acceptEntry(StoreEntry entry) {}
+
+    @Override
+    public void acceptDelta(SequenceId sequence, StoredDelta part) throws IOException {
+      heldCuts = null;
+      parts.put(part.manifest().getEpoch(), part);
+      if (isComplete()) {
+        expected.checkBase(id, List.copyOf(parts.values()));
+      }
+    }
+  }
+}

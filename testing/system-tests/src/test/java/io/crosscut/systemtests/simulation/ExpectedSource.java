@@ -1,0 +1,250 @@
+package io.crosscut.systemtests.simulation;
+
+import static io.crosscut.systemtests.simulation.Checks.requireTrue;
+
+import io.crosscut.protocol.topology.Generation;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.simulation.ModelState;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The expected content of one source on one timeline. */
+final class ExpectedSource {
+  private static final ByteBuffer SNAPSHOT_KEY = ByteBuffer.allocate(0);
+
+  final String name;
+  final int timeline;
+  final Lineage firstLineage;
+
+  /** An old disk lacks the seal, so its service accepts writes until its agent hears a standby. */
+  boolean rolledBack;
+
+  /** The checker cannot read the last marker of such a journal, so it allows no later loss. */
+  boolean journalDamaged;
+
+  private final List<Lineage.Prefix> snapshots = new ArrayList<>();
+  private final Set<Generation.Cause> justifiedCauses = EnumSet.of(Generation.Cause.ADDED);
+
+  /** The generations during which a group that stored this source was full. */
+  private final Set<Long> fullGenerations = new HashSet<>();
+
+  private final List<ExpectedSource> clones = new ArrayList<>();
+  private Lineage lineage;
+  private int breakCount;
+  private boolean breakReportAllowed;
+  private long lostJournalEpoch;
+  private int acceptedBreakCount;
+
+  private long newestGeneration = 1;
+
+  /**
+   * The last generation whose break an operator has accepted. That covers a further loss within it.
+   */
+  private long acceptedGeneration;
+
+  ExpectedSource(String name, int timeline, List<Write> restoredWrites) {
+    this.name = name;
+    this.timeline = timeline;
+    firstLineage = new Lineage(restoredWrites, restoredWrites.size(), 0);
+    lineage = firstLineage;
+  }
+
+  Lineage getLineage() {
+    return lineage;
+  }
+
+  /** Returns the history of a second host, whose disk dates from the first lineage. */
+  ExpectedSource createClone() {
+    int restoredCount = firstLineage.restoredCount;
+    ExpectedSource clone =
+        new ExpectedSource(name, timeline, firstLineage.writes.subList(0, restoredCount));
+    clone.firstLineage.writes.addAll(
+        firstLineage.writes.subList(restoredCount, firstLineage.writes.size()));
+    clone.recordBreak(0);
+    // The clone has lost nothing, even if its disk dates from before its streams were admitted.
+    clone.acceptedBreakCount = 1;
+
+    clones.add(clone);
+    return clone;
+  }
+
+  boolean isWrittenByClone(Write write) {
+    return clones.stream().anyMatch(clone -> clone.lineage.equals(write.lineage));
+  }
+
+  boolean isBroken() {
+    return breakCount > 0;
+  }
+
+  /** Ends the lineage, because the source loses its disk after journaling {@code lastEpoch}. */
+  void recordBreak(long lastEpoch) {
+    lineage.lastEpoch = Math.max(lastEpoch, lostJournalEpoch);
+    breakCount++;
+    acceptedBreakCount += acceptedGeneration >= newestGeneration ? 1 : 0;
+  }
+
+  boolean hasOnlyAcceptedBreaks() {
+    return acceptedBreakCount >= breakCount;
+  }
+
+  /** Returns whether a break can be right. */
+  boolean mayHaveBreak() {
+    return isBroken() || breakReportAllowed;
+  }
+
+  void allowBreakReport() {
+    breakReportAllowed = true;
+  }
+
+  boolean hasLostJournal() {
+    return lostJournalEpoch > 0;
+  }
+
+  void recordJournalLoss(long lastEpoch) {
+    lostJournalEpoch = Math.max(lostJournalEpoch, lastEpoch);
+    justifyCause(Generation.Cause.EXISTING_DATA);
+    justifyCause(Generation.Cause.BACKLOG_DROPPED);
+  }
+
+  void justifyCause(Generation.Cause cause) {
+    justifiedCauses.add(cause);
+  }
+
+  void recordFullGroup() {
+    fullGenerations.add(newestGeneration);
+  }
+
+  /** An operator accepts only the breaks in the {@code history} that it has seen. */
+  void recordReseedRequest(SourceHistory history) {
+    acceptedBreakCount =
+        Math.max(acceptedBreakCount, Math.min(breakCount, listOwnBreaks(history.breaks()).size()));
+    justifyCause(Generation.Cause.OPERATOR_REQUEST);
+    long generation = history.generations().getLast().firstEpoch();
+    if (history.isCurrentGenerationBroken() && generation >= newestGeneration) {
+      acceptedGeneration = generation;
+    }
+  }
+
+  /** Checks that no break or generation hides a failure of the backup itself. */
+  void checkHistory(SourceHistory history) {
+    boolean hasWritingClone =
+        clones.stream()
+            .anyMatch(clone -> clone.lineage.breakCount > 0 && clone.lineage.hasOwnWrites());
+    requireTrue(
+        mayHaveBreak()
+            || history.breaks().stream().allMatch(loss -> loss.isFromCopy() && hasWritingClone),
+        "rule 12: %s has lost nothing, but has the breaks %s",
+        name,
+        history.breaks());
+    newestGeneration = Math.max(newestGeneration, history.generations().getLast().firstEpoch());
+    Generation previous = history.generations().getFirst();
+    for (Generation generation : history.generations()) {
+      requireTrue(
+          switch (generation.cause()) {
+            case SEEDING_INTERRUPTED -> !previous.startsEmpty();
+            case STANDBYS_FULL -> fullGenerations.contains(previous.firstEpoch());
+            default -> justifiedCauses.contains(generation.cause());
+          },
+          "rule 13: nothing justifies %s of %s",
+          generation,
+          name);
+      previous = generation;
+    }
+  }
+
+  /**
+   * Checks that each break before {@code saved} is in the topology, and accepted by an operator.
+   */
+  void checkBreaksBefore(Lineage saved, long epoch, Topology topology) {
+    requireTrue(
+        saved.breakCount
+            <= Math.min(acceptedBreakCount, listOwnBreaks(listBreaks(topology)).size()),
+        "rule 12: cut %d follows %d breaks of %s, but an operator has accepted %d and the topology"
+            + " has %s",
+        epoch,
+        saved.breakCount,
+        name,
+        acceptedBreakCount,
+        listBreaks(topology));
+  }
+
+  List<HistoryBreak> listBreaks(Topology topology) {
+    return topology.findSource(timeline, name).map(SourceHistory::breaks).orElse(List.of());
+  }
+
+  List<HistoryBreak> listCopyBreaks(Topology topology) {
+    return listBreaks(topology).stream().filter(HistoryBreak::isFromCopy).toList();
+  }
+
+  private static List<HistoryBreak> listOwnBreaks(List<HistoryBreak> breaks) {
+    return breaks.stream().filter(loss -> !loss.isFromCopy()).toList();
+  }
+
+  void appendWrite(Write write) {
+    write.lineage = lineage;
+    write.logIndex = lineage.writes.size();
+    lineage.writes.add(write);
+  }
+
+  /** Removes the writes that a restarted service lacks. Without a break, nobody has seen them. */
+  void truncateWrites(int recoveredCount) {
+    lineage.runCount++;
+    if (lineage.lastEpoch != Long.MAX_VALUE) {
+      // Every old disk dates from the first lineage.
+      lineage.successor =
+          new Lineage(
+              firstLineage.writes.subList(0, recoveredCount),
+              firstLineage.restoredCount,
+              breakCount);
+      lineage = lineage.successor;
+    }
+    while (lineage.writes.size() > recoveredCount) {
+      Write lost = lineage.writes.removeLast();
+      requireTrue(
+          !lost.revealed, "rule 3: %s was revealed, but the service did not recover it", lost);
+      lost.logIndex = -1;
+    }
+  }
+
+  /**
+   * Returns the state after {@code writeCount} writes, with a key that identifies this snapshot.
+   */
+  List<ModelState.Element> takeSnapshot(int writeCount) throws IOException {
+    snapshots.add(new Lineage.Prefix(lineage, writeCount));
+    return computeState(snapshots.getLast(), snapshots.size() - 1);
+  }
+
+  /** Returns the index of the snapshot with exactly this content. */
+  int findSnapshotIndex(List<ModelState.Element> elements) throws IOException {
+    for (int index = snapshots.size() - 1; index >= 0; index--) {
+      if (computeState(snapshots.get(index), index).equals(elements)) {
+        return index;
+      }
+    }
+    throw new AssertionError("rule 9: a seeded base of " + name + " equals none of its snapshots");
+  }
+
+  Lineage.Prefix getSnapshot(int index) {
+    return snapshots.get(index);
+  }
+
+  /** {@code snapshotIndex} is -1 for a generation that starts empty. */
+  static List<ModelState.Element> computeState(Lineage.Prefix prefix, int snapshotIndex)
+      throws IOException {
+    ModelState state = new ModelState();
+    if (snapshotIndex >= 0) {
+      state.put(SNAPSHOT_KEY, ByteBuffer.allocate(Integer.BYTES).putInt(0, snapshotIndex));
+    }
+    for (Write write : prefix.getWrites()) {
+      state.acceptRecord(write.streamIndex, write.mutations, 0, write.mutations.length);
+    }
+    return state.listElements();
+  }
+}

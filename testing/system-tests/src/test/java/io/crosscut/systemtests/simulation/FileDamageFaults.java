@@ -1,0 +1,158 @@
+package io.crosscut.systemtests.simulation;
+
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.DiskFile;
+import io.crosscut.platform.storage.LogReader;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig;
+import io.crosscut.simulation.SimulatedHost;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Stops a backup node and flips bits in one of its files. A standby's or coordinator's damage
+ * counts as a lost disk in the failure model of {@link DiskLossFaults}.
+ */
+final class FileDamageFaults {
+  /** The caller restarts the nodes of {@code host}. */
+  record Damage(SimulatedHost host, String description) {}
+
+  private static final int MAX_TAIL_BYTES_EXPONENT = 17;
+
+  private final SimulatedSystem system;
+  private final DiskLossFaults diskLosses;
+  private final RandomGenerator random;
+
+  FileDamageFaults(SimulatedSystem system, DiskLossFaults diskLosses) {
+    this.system = system;
+    this.diskLosses = diskLosses;
+    random = system.simulation.getRandom();
+  }
+
+  /** Returns null if the failure model permits no damage now. */
+  Damage damageAnyFile(SimulatedHost standby, SimulatedHost coordinator, ExpectedSource source) {
+    ClusterConfig config = system.getPrimary().config;
+    return switch (random.nextInt(4)) {
+      case 0 ->
+          diskLosses.tryAdmitCoordinatorLoss()
+              ? damageFile(coordinator, findCoordinator(config, coordinator), _ -> true)
+              : null;
+      case 1 ->
+          damageFile(
+              system.getPrimary().getHost(source),
+              config.findAgentOf(source.name).orElseThrow(),
+              file -> !file.getParent().endsWith("markers"));
+      default -> damageStandby(standby, _ -> true);
+    };
+  }
+
+  /** Acts like {@link #damageAnyFile} on the last segment of the log of the deltas. */
+  Damage damageLogTail(SimulatedHost standby) {
+    Path directory = getStandby(standby).dataDirectory().resolve("log");
+    Disk disk = standby.getDisk().openDurableView();
+    return damageStandby(
+        standby,
+        file ->
+            file.equals(
+                listFiles(disk, directory).stream()
+                    .filter(LogReader::isSegment)
+                    .reduce(null, (_, later) -> later)));
+  }
+
+  private Damage damageStandby(SimulatedHost host, Predicate<Path> filter) {
+    if (!diskLosses.tryAdmitStandbyLoss(host)) {
+      return null;
+    }
+    system.checker.getGroupOf(host.getName()).recordFileDamage();
+    return damageFile(host, getStandby(host), filter);
+  }
+
+  private NodeConfig getStandby(SimulatedHost host) {
+    return system.getPrimary().config.getStandby(host.getName());
+  }
+
+  private static NodeConfig findCoordinator(ClusterConfig config, SimulatedHost host) {
+    return config.coordinators().stream()
+        .filter(node -> node.address().host().equals(host.getName()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Damage damageFile(SimulatedHost host, NodeConfig owner, Predicate<Path> filter) {
+    if (random.nextBoolean()) {
+      host.losePower();
+    } else {
+      system.listNodes().stream()
+          .filter(node -> node.host.equals(host) && node.name.startsWith(owner.name()))
+          .forEach(node -> node.getProcess().kill());
+    }
+    Disk disk = host.getDisk().openDurableView();
+    List<Path> files = listFiles(disk, owner.dataDirectory()).stream().filter(filter).toList();
+    if (files.isEmpty()) {
+      return new Damage(host, "no file");
+    }
+    Path file = files.get(random.nextInt(files.size()));
+    byte[] content = readContent(disk, file);
+    int offset = selectOffset(file, content);
+    // Two bytes exceed what a small file's checksum corrects. After a power loss, a log can tell
+    // only one bit from a torn write.
+    int byteCount = LogReader.isSegment(file) ? 1 : random.nextInt(1, 3);
+    for (int index = offset; index < Math.min(offset + byteCount, content.length); index++) {
+      host.getDisk().flipDurableBit(file, index);
+    }
+    if (owner instanceof NodeConfig.StandbyConfig) {
+      system.checker.getImage(owner.name()).recordDamage(file, offset);
+    }
+    return new Damage(host, "%d bytes at offset %d of %s".formatted(byteCount, offset, file));
+  }
+
+  /** Prefers the last entries of a log. */
+  private int selectOffset(Path file, byte[] content) {
+    if (!LogReader.isSegment(file)) {
+      return random.nextInt(Math.max(1, content.length));
+    }
+    int size = content.length;
+    while (size > 1 && content[size - 1] == 0) {
+      size--;
+    }
+    return size - 1 - random.nextInt(Math.min(size, 2 << random.nextInt(MAX_TAIL_BYTES_EXPONENT)));
+  }
+
+  private static List<Path> listFiles(Disk disk, Path directory) {
+    List<Path> files = new ArrayList<>();
+    for (String name : listNames(disk, directory)) {
+      Path path = directory.resolve(name);
+      if (readContent(disk, path).length > 0) {
+        files.add(path);
+      } else {
+        files.addAll(listFiles(disk, path));
+      }
+    }
+    return files;
+  }
+
+  private static List<String> listNames(Disk disk, Path directory) {
+    try {
+      return disk.listNames(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns no bytes for a directory. */
+  private static byte[] readContent(Disk disk, Path path) {
+    try (DiskFile file = disk.openForReading(path)) {
+      ByteBuffer content = ByteBuffer.allocate((int) file.getSize());
+      file.read(content, 0);
+      return content.array();
+    } catch (IOException _) {
+      return new byte[0];
+    }
+  }
+}

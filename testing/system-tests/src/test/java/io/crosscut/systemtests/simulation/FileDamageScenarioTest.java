@@ -1,0 +1,125 @@
+package io.crosscut.systemtests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.platform.storage.RecordLog;
+import io.crosscut.simulation.SimulatedDisk;
+import io.crosscut.simulation.SimulatedHost;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Damage to the files of a backup node neither stops it nor makes it forget a saved cut. */
+final class FileDamageScenarioTest extends Scenario {
+  private static final int SEGMENT_HEADER_BYTES = 16;
+
+  @BeforeEach
+  void startSystem() {
+    startSystem(
+        new SystemParameters(
+            100, 2, 2, false, false, 2, 20, 100, 5, 100_000_000, null, null, null, false, false),
+        ClusterLayout.ONE_GROUP,
+        5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "agent-0, subscription",
+    "agent-0, identity",
+    "coordinator-0, raft/checkpoint",
+    "coordinator-0, raft/log/synced",
+    "coordinator-0, identity",
+    "standby-0, catalog/checkpoint",
+    "standby-0, checkpoint",
+    "standby-0, group",
+    "standby-0, identity"
+  })
+  void nodeRebuildsADamagedSmallFile(String name, String fileName) {
+    SimulatedNode node = system.getNode(name);
+    Path file = getDataDirectory(name).resolve(fileName);
+    // The magic, the version, and the checksum with the first byte of the content.
+    for (List<Integer> offsets : List.of(List.of(0), List.of(7), List.of(11, 12))) {
+      node.getProcess().kill();
+      offsets.forEach(offset -> node.host.getDisk().flipDurableBit(file, offset));
+      node.startIfStopped();
+      simulation.runFor(FAULT_DURATION);
+      awaitFreshCut();
+    }
+    assertThat(getHistory(getSource(0)).generations()).hasSize(1);
+  }
+
+  /** Standby 2 never saw the damaged entries, so only standby 0 can know that it has lost them. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, false",
+    "1, true",
+    "100, false",
+    "101, true",
+    "102, false",
+    "103, true",
+    "104, true"
+  })
+  void standbyWithAFlippedBitConfirmsNothingUntilItHasHeardBothPeers(
+      int entryIndexFromEnd, boolean losesPower) throws IOException {
+    system.getNode("standby-2").getProcess().kill();
+    simulation.runFor(FAULT_DURATION);
+    system.getNode("standby-1").host.losePower();
+    SimulatedHost host = system.getNode("standby-0").host;
+    if (losesPower) {
+      host.losePower();
+    } else {
+      system.getNode("standby-0").getProcess().kill();
+    }
+    flipBodyBit(host.getDisk(), entryIndexFromEnd);
+
+    system.getNode("standby-0").startIfStopped();
+    system.getNode("standby-2").startIfStopped();
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(system.getLatestReading().confirmed()).isFalse();
+
+    system.getNode("standby-1").startIfStopped();
+    awaitFreshCut();
+    // No scrub is needed: the node knows which delta it has lost.
+    RestoreCheck.checkAllStandbys(system, system.checker.getAnnouncedEpoch() - 10);
+  }
+
+  @Test
+  void promotionWaitsForTheIntactCopyOfTheWatermark() throws IOException {
+    system.getNode("standby-2").getProcess().kill();
+    simulation.runFor(FAULT_DURATION);
+    long announcedEpoch = system.checker.getAnnouncedEpoch();
+    system.getNode("standby-1").host.losePower();
+    system.getNode("standby-0").host.losePower();
+    system.getPrimary().hosts.forEach(name -> simulation.getHost(name).losePower());
+    flipBodyBit(system.getNode("standby-0").host.getDisk(), 100);
+    system.getNode("standby-0").startIfStopped();
+    system.getNode("standby-2").startIfStopped();
+
+    operator.promoteTimeline();
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(operator.findPromotion()).isEmpty();
+
+    system.getNode("standby-1").startIfStopped();
+    assertThat(awaitPromotion().finalWatermark().epoch()).isGreaterThanOrEqualTo(announcedEpoch);
+  }
+
+  private void flipBodyBit(SimulatedDisk disk, int entryIndexFromEnd) throws IOException {
+    Path directory = getDataDirectory("standby-0").resolve("log");
+    List<Long> positions = new ArrayList<>();
+    RecordLog.scanEntries(
+        disk.openDurableView(), directory, entry -> positions.add(entry.position()));
+    disk.flipDurableBit(
+        directory.resolve("0000000000000000000.log"),
+        SEGMENT_HEADER_BYTES + positions.get(positions.size() - entryIndexFromEnd) + 10);
+  }
+
+  private Path getDataDirectory(String name) {
+    return Path.of("/data", name);
+  }
+}

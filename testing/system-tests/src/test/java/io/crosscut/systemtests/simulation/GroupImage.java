@@ -1,0 +1,156 @@
+package io.crosscut.systemtests.simulation;
+
+import static io.crosscut.systemtests.simulation.Checks.requireTrue;
+import static java.util.Objects.requireNonNullElse;
+
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.simulation.SimulatedDisk;
+import io.crosscut.simulation.Simulation;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The disks of one replica group. */
+final class GroupImage {
+  /**
+   * A standby's disk. A node can lose data just after a peer has counted it, so what it had before
+   * still counts as one copy until the node is repaired.
+   */
+  private static final class Replica {
+    StandbyConfig config;
+    DurableImage image;
+    IntervalSet lostCuts = IntervalSet.EMPTY;
+    Watermark lostWatermark = Watermark.NONE;
+
+    @Override
+    public String toString() {
+      return "cuts " + image.getHeldCuts();
+    }
+  }
+
+  private static final int QUORUM = 2;
+
+  private final Simulation simulation;
+  private final ExpectedBackup expected;
+  private final Map<String, Replica> replicas = new LinkedHashMap<>();
+  private boolean hasDamagedFile;
+
+  GroupImage(Simulation simulation, List<StandbyConfig> standbys, ExpectedBackup expected) {
+    this.simulation = simulation;
+    this.expected = expected;
+    for (StandbyConfig standby : standbys) {
+      Replica replica = new Replica();
+      replica.config = standby;
+      replica.image = new DurableImage(getDisk(replica), standby, expected);
+      replicas.put(standby.name(), replica);
+    }
+  }
+
+  DurableImage getImage(String standby) {
+    return replicas.get(standby).image;
+  }
+
+  void recordDiskLoss(String standby) {
+    Replica replica = replicas.get(standby);
+    replica.lostCuts = replica.lostCuts.unite(replica.image.getHeldCuts());
+    replica.lostWatermark = replica.lostWatermark.getMaximum(replica.image.getState().watermark());
+    replica.image = new DurableImage(getDisk(replica), replica.config, expected);
+  }
+
+  /** Damage is not visible in the images, so it counts as a copy, and as unrepaired from now on. */
+  void recordFileDamage() {
+    hasDamagedFile = true;
+  }
+
+  /** Reads what was synced since the last call, and returns the disks' highest watermark. */
+  Watermark scanDisks() throws IOException {
+    Watermark highest = Watermark.NONE;
+    for (Replica replica : replicas.values()) {
+      replica.lostCuts = replica.lostCuts.unite(replica.image.scanDisk());
+      highest = highest.getMaximum(replica.image.getState().watermark());
+    }
+    return highest;
+  }
+
+  /** Checks that two disks have the group's share of each of {@code restorable}. */
+  void checkDurability(IntervalSet restorable, long savedEpoch) {
+    IntervalSet needed = restorable.unite(IntervalSet.ofRange(savedEpoch + 1, Topology.MAX_EPOCH));
+    IntervalSet onOneDisk = IntervalSet.EMPTY;
+    IntervalSet onTwoDisks = IntervalSet.EMPTY;
+    for (Replica replica : replicas.values()) {
+      replica.lostCuts = replica.lostCuts.intersect(needed).subtract(replica.image.getHeldCuts());
+      IntervalSet held = replica.image.getHeldCuts().unite(replica.lostCuts);
+      onTwoDisks = onTwoDisks.unite(onOneDisk.intersect(held));
+      onOneDisk = onOneDisk.unite(held);
+    }
+    IntervalSet endangered = restorable.subtract(onTwoDisks);
+    requireTrue(
+        endangered.isEmpty(),
+        "P1: cuts %s count as saved, but are not durable on two disks: %s, %s",
+        endangered,
+        replicas,
+        expected.getRetention());
+  }
+
+  void checkWatermarkIsOnTwoDisks(Watermark watermark) {
+    long copyCount =
+        replicas.values().stream()
+            .filter(
+                replica ->
+                    replica
+                        .lostWatermark
+                        .getMaximum(replica.image.getState().watermark())
+                        .includes(watermark))
+            .count();
+    requireTrue(
+        copyCount >= QUORUM,
+        "rule 10: cut %d was announced with its watermark on %d disks",
+        watermark.epoch(),
+        copyCount);
+  }
+
+  /** Returns whether all three disks have the group's share of {@code cuts}. */
+  boolean isFullyReplicated(IntervalSet cuts) {
+    return replicas.values().stream()
+        .allMatch(replica -> cuts.subtract(replica.image.findRepairedCuts()).isEmpty());
+  }
+
+  /** Returns whether every node has regained what it has lost. */
+  boolean isRepaired() {
+    return !hasDamagedFile
+        && replicas.values().stream()
+            .allMatch(
+                replica ->
+                    replica.lostCuts.isEmpty()
+                        && replica.image.listLogs().stream().noneMatch(LogImage::isDamaged)
+                        && replica.image.getState().watermark().includes(replica.lostWatermark)
+                        && !replica.image.getState().needsBothPeers());
+  }
+
+  /**
+   * Returns whether two disks are three quarters full, although only their newest cut has not
+   * expired.
+   */
+  boolean isFullAfterExpiry() throws IOException {
+    int fullCount = 0;
+    for (Replica replica : replicas.values()) {
+      if (replica.image.getState().watermark().epoch() <= expected.getRetention().floorEpoch()) {
+        long usedBytes = getDisk(replica).getUsedBytes();
+        long freeBytes =
+            Math.min(
+                getDisk(replica).openDirectly().getFreeBytes(replica.config.dataDirectory()),
+                requireNonNullElse(replica.config.diskLimitBytes(), Long.MAX_VALUE) - usedBytes);
+        fullCount += freeBytes <= usedBytes / 3 ? 1 : 0;
+      }
+    }
+    return fullCount >= QUORUM;
+  }
+
+  private SimulatedDisk getDisk(Replica replica) {
+    return simulation.getHost(replica.config.name()).getDisk();
+  }
+}

@@ -1,0 +1,141 @@
+package io.crosscut.systemtests.simulation;
+
+import static io.crosscut.systemtests.simulation.Checks.requireTrue;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.topology.Generation;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.systemtests.simulation.LogImage.FrameKey;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Damages every copy of one frame, which exceeds the failure model: saved cuts may then be lost.
+ */
+final class LostCopyFaults {
+  private static final Duration MAX_REPORT_DELAY = Duration.ofSeconds(1);
+
+  private final SimulatedSystem system;
+  private final List<FrameKey> destroyedFrames = new ArrayList<>();
+
+  LostCopyFaults(SimulatedSystem system) {
+    this.system = system;
+  }
+
+  boolean hasDestroyedFrame() {
+    return !destroyedFrames.isEmpty();
+  }
+
+  /** Starts the repair, and from then on follows the advice to release holds on lost cuts. */
+  void verifyStandbys(OperatorActions operator) {
+    operator.getOperator().verifyStandbys();
+    releaseLostHolds(operator);
+  }
+
+  private void releaseLostHolds(OperatorActions operator) {
+    // A pending request for a hold could be granted after its release.
+    if (operator.isIdle()) {
+      IntervalSet lostCuts = system.getLatestReading().getLostCuts().getEpochs();
+      system.checker.expected.getRetention().heldEpochs().stream()
+          .filter(lostCuts::contains)
+          .forEach(operator.getOperator()::releaseHold);
+    }
+    system.simulation.schedule(SECONDS.toNanos(1), () -> releaseLostHolds(operator));
+  }
+
+  /** Returns false without a change unless all of {@code group} have checkpointed such a frame. */
+  boolean tryDestroyFrame(List<String> group, Predicate<FrameKey> filter) {
+    if (!system.checker.getGroupOf(group.getFirst()).isRepaired()) {
+      return false;
+    }
+    try {
+      List<FrameKey> common = listFrames(group.getFirst());
+      for (String standby : group) {
+        common.retainAll(new HashSet<>(listFrames(standby)));
+      }
+      common.removeIf(filter.negate());
+      if (common.isEmpty()) {
+        return false;
+      }
+      FrameKey frame = common.get(system.simulation.getRandom().nextInt(common.size()));
+      for (String standby : group) {
+        for (LogImage log : system.checker.getImage(standby).listLogs()) {
+          log.damageFrame(system.simulation.getHost(standby).getDisk(), frame);
+        }
+      }
+      destroyedFrames.add(frame);
+      ExpectedSource source =
+          system.checker.expected.getSource(frame.sequence().timeline(), frame.sequence().source());
+      source.justifyCause(Generation.Cause.BACKLOG_DROPPED);
+      source.justifyCause(Generation.Cause.DAMAGED_DATA);
+      return true;
+    } catch (CorruptDataException checkpointIsDamaged) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A cut whose only holder was down counts as lost until the reports after its return arrive. */
+  void awaitCurrentReports() {
+    system.runUntil(
+        "only cuts that need a destroyed frame are reported as lost",
+        () -> findUnexplainedCuts().isEmpty(),
+        MAX_REPORT_DELAY);
+  }
+
+  /**
+   * Returns the cuts that readers report as lost, after checking that each needs a destroyed frame.
+   */
+  IntervalSet getReportedCuts() {
+    IntervalSet unexplained = findUnexplainedCuts();
+    requireTrue(
+        unexplained.isEmpty(),
+        "P3: cuts %s are reported as lost, but need none of the destroyed frames %s",
+        unexplained,
+        destroyedFrames);
+    return system.getLatestReading().getLostCuts().getEpochs();
+  }
+
+  private IntervalSet findUnexplainedCuts() {
+    return destroyedFrames.stream()
+        .map(this::findDependentCuts)
+        .reduce(system.getLatestReading().getLostCuts().getEpochs(), IntervalSet::subtract);
+  }
+
+  private IntervalSet findDependentCuts(FrameKey frame) {
+    SequenceId sequence = frame.sequence();
+    return system
+        .checker
+        .expected
+        .getTopology()
+        .findSource(sequence.timeline(), sequence.source())
+        .stream()
+        .flatMap(
+            source ->
+                source.generations().stream()
+                    .filter(generation -> generation.firstEpoch() == sequence.generation())
+                    .map(source::getEpochsOf))
+        .reduce(IntervalSet.EMPTY, IntervalSet::unite)
+        .intersect(
+            IntervalSet.ofRange(
+                sequence.isBase() ? sequence.baseEpoch() : frame.set().getEpoch(),
+                Topology.MAX_EPOCH));
+  }
+
+  private List<FrameKey> listFrames(String standby) throws IOException {
+    List<FrameKey> frames = new ArrayList<>();
+    for (LogImage log : system.checker.getImage(standby).listLogs()) {
+      frames.addAll(log.listCheckpointedFrames());
+    }
+    return frames;
+  }
+}

@@ -1,8 +1,0 @@
-package io.crosscut.testkit.fault;
-
-/** A fault that the runner cannot apply. The message is the reason in the report. */
-final class FaultNotApplicableException extends Exception {
-  FaultNotApplicableException(String reason) {
-    super(reason);
-  }
-}

@@ -1,0 +1,326 @@
+package io.crosscut.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.admin.WatermarkReader.Reading;
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.Platform;
+import io.crosscut.platform.Role;
+import io.crosscut.platform.UsageException;
+import io.crosscut.platform.system.SystemClock;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
+import io.crosscut.protocol.message.CatalogProtocol.ReadTopology;
+import io.crosscut.protocol.message.CatalogProtocol.StoredTopology;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.metrics.AgeHistory;
+import io.crosscut.protocol.tls.Credentials;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.Placement;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyVersion;
+import io.crosscut.protocol.transport.SystemEventLoop;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Reads saved cuts and status from the standbys alone. Its methods block and are thread-safe. */
+public final class CatalogClient implements Closeable {
+
+  private static final Duration SLOW_NODE_TIMEOUT = Duration.ofMillis(500);
+
+  private final Credentials credentials;
+  private final SystemEventLoop loop;
+  private final Clock clock = new SystemClock();
+  private final WatermarkReader watermarkReader;
+  private final Map<Integer, List<StandbyConfig>> standbysByGroup;
+  private final Map<Integer, WatermarkReader> readersByGroup = new ConcurrentHashMap<>();
+  private final Platform platform;
+  private final Hello hello;
+  private final GroupRouter router;
+  private final ClusterStatusReader statusReader;
+  private volatile boolean acceptsLastStandby;
+  private volatile Topology topology = Topology.NONE;
+
+  public CatalogClient(ClusterConfig config) {
+    this(config, config.standbys());
+  }
+
+  /** Creates a client that contacts only {@code standbys}. */
+  public CatalogClient(ClusterConfig config, List<StandbyConfig> standbys) {
+    this(config, standbys, Hello.createOperator(config), () -> Credentials.loadOperator(config));
+  }
+
+  /**
+   * Creates a client with the identity of the standby {@code name}, for that node's own process.
+   */
+  public static CatalogClient connectAsStandby(ClusterConfig config, String name) {
+    return new CatalogClient(
+        config,
+        config.standbys(),
+        Hello.create(config, Role.STANDBY, name),
+        () -> Credentials.loadNode(config, name));
+  }
+
+  private CatalogClient(
+      ClusterConfig config,
+      List<StandbyConfig> standbys,
+      Hello hello,
+      Supplier<Credentials> credentialsLoader) {
+    StandbyConfig.requireNonEmpty(standbys);
+    standbysByGroup = new ConcurrentSkipListMap<>(StandbyConfig.indexByGroup(standbys));
+    if (!standbysByGroup.containsKey(ClusterConfig.CATALOG_GROUP)) {
+      throw new UsageException(
+          "none of the chosen standbys keeps the catalog; include two of group "
+              + ClusterConfig.CATALOG_GROUP);
+    }
+
+    this.hello = hello;
+    credentials = credentialsLoader.get();
+    loop = new SystemEventLoop();
+    platform = createPlatform(loop);
+    watermarkReader = getReader(ClusterConfig.CATALOG_GROUP);
+    statusReader =
+        new ClusterStatusReader(
+            config, hello.role(), clock, watermarkReader, this::getNodes, this::getTopology);
+    router = new GroupRouter(this, standby -> List.of(getNode(standby)));
+  }
+
+  /** Also contacts the replica groups that {@code edited} adds. */
+  public void updateConfig(ClusterConfig edited) {
+    statusReader.updateConfig(edited);
+    StandbyConfig.indexByGroup(edited.standbys()).forEach(standbysByGroup::putIfAbsent);
+  }
+
+  /** Throws a {@link UsageException} unless this client knows every group that saves new cuts. */
+  public void requireAllGroups() throws IOException {
+    for (SourceHistory source : getTopology().listCurrentSources()) {
+      for (int group : List.of(source.placement().getGroup(), source.placement().targetGroup())) {
+        if (listStandbys(group).isEmpty()) {
+          throw new UsageException(describeUnknownGroup(group));
+        }
+      }
+    }
+  }
+
+  static String describeUnknownGroup(int group) {
+    return "no standby of replica group "
+        + group
+        + " is known; add the group's [[standby]] tables to the configuration, and its nodes to any"
+        + " --from";
+  }
+
+  List<StandbyConfig> listStandbys(int group) {
+    return standbysByGroup.getOrDefault(group, List.of());
+  }
+
+  /** Returns the placement in the cached topology, which every plan and listing renews. */
+  Placement getPlacement(SequenceId sequence) throws IOException {
+    Optional<SourceHistory> source = topology.findSource(sequence.timeline(), sequence.source());
+    if (source.isEmpty()) {
+      source = getTopology().findSource(sequence.timeline(), sequence.source());
+    }
+    return source
+        .orElseThrow(
+            () ->
+                new DataUnavailableException(
+                    "the standbys know no source "
+                        + sequence.source()
+                        + " on timeline "
+                        + sequence.timeline(),
+                    null))
+        .placement();
+  }
+
+  Platform createPlatform(SystemEventLoop eventLoop) {
+    return eventLoop.createPlatform(clock, new SystemDisk(), credentials);
+  }
+
+  Hello getHello() {
+    return hello;
+  }
+
+  /** Returns the nodes of all groups. */
+  List<StandbyClient> getNodes() {
+    return standbysByGroup.keySet().stream()
+        .flatMap(group -> getReader(group).getNodes().stream())
+        .toList();
+  }
+
+  private StandbyClient getNode(StandbyConfig standby) {
+    return getReader(standby.getGroup()).getNodes().stream()
+        .filter(node -> node.getName().equals(standby.name()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Connects to {@code group} when it is first needed. */
+  private WatermarkReader getReader(int group) {
+    return readersByGroup.computeIfAbsent(
+        group,
+        _ ->
+            CompletableFuture.supplyAsync(
+                    () ->
+                        new WatermarkReader(
+                            platform, hello, requireNonNull(standbysByGroup.get(group))),
+                    loop)
+                .join());
+  }
+
+  /**
+   * Makes this client also read from a restarted catalog node that can reach no peer. Its cuts are
+   * unconfirmed, and can be older than those of an earlier read.
+   */
+  public CatalogClient acceptLastStandby() {
+    acceptsLastStandby = true;
+    return this;
+  }
+
+  /** Returns the announced watermark. */
+  public Reading readWatermark() throws IOException {
+    try {
+      return Futures.awaitResult(watermarkReader.readWatermark(0, SLOW_NODE_TIMEOUT));
+    } catch (IOException failure) {
+      if (!acceptsLastStandby || failure instanceof InterruptedIOException) {
+        throw failure;
+      }
+      return Futures.awaitResult(watermarkReader.readLastStandby()).orElseThrow(() -> failure);
+    }
+  }
+
+  /** Acts like {@link #readWatermark} once it exceeds {@code epoch}, or after {@code timeout}. */
+  public Reading awaitWatermarkAbove(long epoch, Duration timeout) throws IOException {
+    return Futures.awaitResult(watermarkReader.readWatermark(epoch + 1, timeout));
+  }
+
+  /**
+   * Returns the saved epoch as soon as it exceeds {@code epoch}, or at most about {@code timeout}
+   * later.
+   */
+  public long awaitSavedEpochAbove(long epoch, Duration timeout) throws IOException {
+    Reading reading = Futures.awaitResult(watermarkReader.awaitWatermark(epoch + 1, timeout));
+    return reading.confirmed() ? reading.watermark().epoch() : epoch;
+  }
+
+  public ClusterStatus getStatus() throws IOException {
+    return statusReader.readStatus();
+  }
+
+  /** Returns the last {@code secondCount} seconds of the age; none if no catalog node answers. */
+  public AgeHistory readAgeHistory(int secondCount) {
+    return statusReader.readAgeHistory(secondCount);
+  }
+
+  /** Returns the newest topology that the standbys have. */
+  public Topology getTopology() throws IOException {
+    return getTopology(readWatermark());
+  }
+
+  public RestorableCuts readRestorableCuts() throws IOException {
+    Reading reading = readWatermark();
+    return RestorableCuts.create(reading, getTopology(reading));
+  }
+
+  /**
+   * Returns the present caveats of cut {@code epoch}, whose break may have been reported since it
+   * was planned. If no standby answers, returns {@code knownBreaks}, and that newer cuts may exist.
+   */
+  public CutCaveats readCaveats(long epoch, List<HistoryBreak> knownBreaks)
+      throws InterruptedIOException {
+    try {
+      return readRestorableCuts().getCaveats(epoch);
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException _) {
+      return CutCaveats.create(knownBreaks, true);
+    }
+  }
+
+  /** Plans the restore of a cut, or throws a {@link UsageException} if it is not restorable. */
+  public RestorePlan planRestore(long epoch) throws IOException {
+    RestorableCuts cuts = readRestorableCuts();
+    cuts.requireRestorable(epoch);
+    return new CutReader(this, router, topology).planRestore(epoch, cuts.flags().listBreaks(epoch));
+  }
+
+  /**
+   * Returns the restorable cuts from {@code firstEpoch} to {@code lastEpoch}, which must be one.
+   */
+  public List<Cut> listCuts(long firstEpoch, long lastEpoch) throws IOException {
+    List<Cut> cuts = new ArrayList<>();
+    visitCuts(firstEpoch, lastEpoch, cuts::add);
+    return cuts;
+  }
+
+  /**
+   * Passes the cuts of {@link #listCuts} to {@code cutConsumer}, without keeping them in memory.
+   */
+  public void visitCuts(long firstEpoch, long lastEpoch, Consumer<Cut> cutConsumer)
+      throws IOException {
+    RestorableCuts cuts = readRestorableCuts();
+    cuts.requireRestorable(lastEpoch);
+    new CutReader(this, router, topology)
+        .readCuts(
+            cuts.getRestorableEpochs().intersect(IntervalSet.ofRange(firstEpoch, lastEpoch)),
+            cutConsumer);
+  }
+
+  /** Returns a cut, or throws a {@link UsageException} if it is not restorable. */
+  public Cut readCut(long epoch) throws IOException {
+    return listCuts(epoch, epoch).getFirst();
+  }
+
+  /** Fetches the topology if a report shows a newer one than the cached one. */
+  public synchronized Topology getTopology(Reading reading) throws IOException {
+    for (NodeReport report : reading.reports()) {
+      TopologyVersion reported =
+          new TopologyVersion(
+              report.storage().topologyTimeline(), report.storage().topologyEpoch());
+      if (reported.isNewerThan(topology.getVersion())) {
+        topology =
+            router
+                .getPool(ClusterConfig.CATALOG_GROUP)
+                .queryAnyNode(
+                    new ReadTopology(),
+                    StoredTopology.class,
+                    answer -> !reported.isNewerThan(answer.topology().getVersion()),
+                    "the topology")
+                .topology();
+      }
+    }
+    return topology;
+  }
+
+  /** Returns a reader that shares this client's connections. */
+  public ProofReader getProofReader() {
+    return new ProofReader(
+        group -> listStandbys(group).isEmpty() ? List.of() : getReader(group).getNodes());
+  }
+
+  /**
+   * Returns a reader that shares this client's connections. Bulk reads need a {@link DeltaClient}.
+   */
+  public DeltaReader getDeltaReader() {
+    return router;
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+}

@@ -1,0 +1,270 @@
+package io.crosscut.admin;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.crosscut.platform.Role;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
+import io.crosscut.protocol.message.CatalogProtocol.StorageReport;
+import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer of {@code status}.
+ *
+ * @param savedEpoch the newest announced cut; 0 if there is none
+ * @param ageMs an upper bound on the time since that cut's epoch ended, valid when this was
+ *     returned
+ * @param estimatedAgeMs the age by wall clocks, if nothing proves one and {@code ageMs} is null
+ * @param ageEvidence which of the two ages is present
+ * @param newerCutsMayExist true if only one standby answered
+ * @param promotion present exactly in the state {@code promoted}
+ */
+public record ClusterStatus(
+    long savedEpoch,
+    @Nullable Double ageMs,
+    @Nullable Double estimatedAgeMs,
+    AgeEvidence ageEvidence,
+    State state,
+    boolean newerCutsMayExist,
+    List<BlockingStream> blockingStreams,
+    List<SeedingSource> seeding,
+    List<UnopenedEpoch> unopenedEpochs,
+    List<NodeStatus> nodes,
+    @Nullable PromotionStatus promotion,
+    List<SourceStatus> sources,
+    List<GroupStatus> groups,
+    LinkUse link,
+    RestorableRange restorable,
+    RetentionStatus retention) {
+
+  /** The summary of a status, from best to worst. */
+  public enum State {
+    /** The newest cut is under one second old, and every node works. */
+    @JsonProperty("healthy")
+    HEALTHY,
+    /**
+     * The newest cut is under one second old, but a node is down or catching up, or a copy of a
+     * source is running.
+     */
+    @JsonProperty("degraded")
+    DEGRADED,
+    /** The newest cut is not proven to be under one second old. */
+    @JsonProperty("stale")
+    STALE,
+    /** No cut is saved yet. */
+    @JsonProperty("empty")
+    EMPTY,
+    /** A source has lost history, so no cut is saved until it is reseeded. */
+    @JsonProperty("diverged")
+    DIVERGED,
+    /**
+     * A promotion has ended the configuration's timeline, whose services are no longer backed up.
+     */
+    @JsonProperty("promoted")
+    PROMOTED;
+
+    public boolean isFresh() {
+      return this == HEALTHY || this == DEGRADED;
+    }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** The basis of an age. */
+  public enum AgeEvidence {
+    /** Monotonic clocks and message order prove the age. */
+    @JsonProperty("monotonic")
+    MONOTONIC,
+    /** The age compares two hosts' wall clocks and is an estimate. */
+    @JsonProperty("wall_clock")
+    WALL_CLOCK,
+    @JsonProperty("none")
+    NONE
+  }
+
+  /** The last epoch that a source showed before it was opened, since its agent started. */
+  public record UnopenedEpoch(String source, long epoch) {}
+
+  /** A stream whose marker for the next cut is overdue. */
+  public record BlockingStream(String stream, String reason) {}
+
+  /**
+   * A source whose snapshot is being shipped. Sizes are before compression, and the total is an
+   * estimate.
+   */
+  public record SeedingSource(String source, long sentBytes, long totalBytes) {}
+
+  /**
+   * The newest promotion, which has started {@code timeline}.
+   *
+   * @param finalEpoch the cut that {@code timeline} continues; null while the promotion is
+   *     unfinished
+   * @param location the host and directory of the promoted services; null like {@code finalEpoch}
+   */
+  public record PromotionStatus(
+      int endedTimeline, int timeline, @Nullable Long finalEpoch, @Nullable String location) {}
+
+  /**
+   * One source. Its streams are shipped together, so they share these values.
+   *
+   * @param targetGroup the group to which the source is moving, if it is
+   * @param replicatedEpoch the newest epoch that two standbys have of it
+   * @param lagMs the estimated time since that epoch ended; null if the newest cut has no age
+   * @param backlogMs the duration of the ended epochs that the agent has yet to send; null if it
+   *     does not report
+   * @param blocking whether its streams are among the blocking ones
+   * @param refusedCopies the clones and second agents that are running
+   */
+  public record SourceStatus(
+      String name,
+      int group,
+      @Nullable Integer targetGroup,
+      long replicatedEpoch,
+      @Nullable Long lagMs,
+      @Nullable Long backlogMs,
+      long sentBytesPerS,
+      boolean blocking,
+      boolean diverged,
+      List<RefusedCopy> refusedCopies,
+      List<String> streams) {
+    /** The JSON of version 1.0.0 has no {@code refused_copies}. */
+    public SourceStatus {
+      refusedCopies = Objects.requireNonNullElse(refusedCopies, List.of());
+    }
+  }
+
+  /** A replica group, and how many of its nodes answer and store new data. A cut needs two. */
+  public record GroupStatus(int group, int storingNodeCount) {}
+
+  /**
+   * The traffic to the standby region.
+   *
+   * @param sentBytesPerS the compressed payload of all agents over the last few seconds
+   * @param capacityBytesPerS known only for an emulated link
+   * @param backlogMs the greatest backlog of a source; null if no agent reports
+   */
+  public record LinkUse(
+      long sentBytesPerS, @Nullable Long capacityBytesPerS, @Nullable Long backlogMs) {}
+
+  /** Saved cuts of whose {@code source} no reachable standby has an intact copy. */
+  public record LostRange(String source, long first, long last) {}
+
+  /**
+   * The cuts within retention, from {@code firstEpoch} to {@code lastEpoch}; both 0 if there is
+   * none.
+   *
+   * @param spanMs the duration of the range, estimated from the epoch interval
+   * @param heldEpochs these are restorable even before {@code firstEpoch}
+   * @param firstFlaggedEpoch cuts from here on may not be causally closed, because a source lost
+   *     data; null once every break is acknowledged
+   */
+  public record RestorableRange(
+      long firstEpoch,
+      long lastEpoch,
+      long spanMs,
+      List<IntervalSet.Range> gaps,
+      List<LostRange> lost,
+      List<Long> heldEpochs,
+      @Nullable Long firstFlaggedEpoch) {}
+
+  /**
+   * How long cuts stay restorable.
+   *
+   * @param effectiveS null until the catalog has had a leader
+   * @param pendingS the value in the reader's configuration, if that is not in effect
+   * @param provisionalHold the cut that is held while a source may have an unreported break
+   */
+  public record RetentionStatus(
+      @Nullable Double effectiveS, @Nullable Double pendingS, @Nullable Long provisionalHold) {
+    static RetentionStatus create(Retention.Policy policy, Duration configured) {
+      long periodMs = policy.periodMs();
+      return new RetentionStatus(
+          periodMs == 0 ? null : periodMs / 1e3,
+          periodMs == configured.toMillis() ? null : configured.toMillis() / 1e3,
+          policy.provisionalEpoch() == 0 ? null : policy.provisionalEpoch());
+    }
+  }
+
+  /**
+   * One node as the standbys see it. Only a standby has a group, and only one that answers has the
+   * last three values.
+   */
+  public record NodeStatus(
+      String name,
+      Role role,
+      String state,
+      @Nullable Integer group,
+      @Nullable Long diskBytes,
+      @Nullable Long diskLimitBytes,
+      @Nullable Boolean compacting) {
+    public static final String UP = "up";
+    public static final String LEADER = "leader";
+    public static final String FOLLOWER = "follower";
+    public static final String UNREACHABLE = "unreachable";
+    public static final String FENCED = "fenced";
+
+    private static final Set<String> WORKING_STATES = Set.of(UP, "shipping", LEADER, FOLLOWER);
+
+    public NodeStatus(String name, Role role, String state) {
+      this(name, role, state, null, null, null, null);
+    }
+
+    /** Returns the status of the standby that has sent the detailed {@code report}. */
+    static NodeStatus ofStandby(
+        StandbyConfig standby, NodeReport report, LostCuts lostCuts, Duration epochInterval) {
+      StorageReport storage = report.storage();
+      return new NodeStatus(
+          standby.name(),
+          Role.STANDBY,
+          formatState(report, lostCuts, epochInterval),
+          standby.getGroup(),
+          storage.usedBytes(),
+          storage.limitBytes(),
+          storage.compacting());
+    }
+
+    public static String formatState(AgentState state) {
+      return state.name().toLowerCase(Locale.ROOT);
+    }
+
+    /**
+     * Returns the state of the standby that has sent the detailed {@code report}. No peer can
+     * repair {@code lostCuts}, so lacking them is no lag.
+     */
+    public static String formatState(NodeReport report, LostCuts lostCuts, Duration epochInterval) {
+      if (report.recovering()) {
+        return "recovering";
+      }
+      if (report.storage().full()) {
+        return "full";
+      }
+      long missingEpoch =
+          report.storage().missingCuts().subtract(lostCuts.getEpochs()).findFirstPresent(0);
+      long lagEpochs = Math.max(0, report.watermark().epoch() - missingEpoch);
+      return report.storage().catalogRecovering()
+              || lagEpochs * epochInterval.toMillis() > StatusBuilder.OVERDUE_MARGIN_MS
+          ? "repairing"
+          : UP;
+    }
+
+    public static boolean isWorkingState(String state) {
+      return WORKING_STATES.contains(state);
+    }
+
+    public boolean isWorking() {
+      return isWorkingState(state);
+    }
+  }
+}

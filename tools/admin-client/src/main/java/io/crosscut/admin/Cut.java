@@ -1,0 +1,81 @@
+package io.crosscut.admin;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.message.CatalogProtocol.Delta;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A saved cut, as {@code cuts show} reports it.
+ *
+ * @param nextEpochOpenedAt by the coordinator's wall clock; null if unknown. The cut has every
+ *     write that was acknowledged before it, and can have later ones
+ * @param markersPlacedBefore the latest wall-clock time at which a source had placed its marker
+ * @param recordCount the records that this cut adds to the previous one
+ * @param compressedBytes the stored payload that this cut adds to the previous one
+ * @param sealed whether every source was sealed, so that the cut has every acknowledged write
+ */
+public record Cut(
+    long epoch,
+    @Nullable Instant nextEpochOpenedAt,
+    Instant markersPlacedBefore,
+    long recordCount,
+    long compressedBytes,
+    boolean sealed,
+    List<StreamMarker> streams) {
+  /** A record of {@code stream} is in the cut if its position is at most {@code position}. */
+  public record StreamMarker(String stream, long position, String chain) {}
+
+  /**
+   * Returns a time that follows every write of the cut by its source's clock, in whole
+   * milliseconds.
+   */
+  @JsonProperty("ended_at")
+  public Instant endedAt() {
+    return markersPlacedBefore.plusNanos(999_999).truncatedTo(ChronoUnit.MILLIS);
+  }
+
+  static Cut combineDeltas(Map<SourceTopology, Delta> deltasBySource) {
+    Collection<Delta> deltas = deltasBySource.values();
+    List<MarkerEntry> markers =
+        deltas.stream().map(delta -> delta.manifest().markerEntry()).toList();
+    List<StreamMarker> streams = new ArrayList<>();
+    deltasBySource.forEach(
+        (source, delta) -> {
+          DeltaManifest manifest = delta.manifest();
+          for (int stream = 0; stream < source.streams().size(); stream++) {
+            streams.add(
+                new StreamMarker(
+                    source.streams().get(stream),
+                    manifest.markerEntry().marker().positions()[stream],
+                    HexFormat.of().toHexDigits(manifest.chains()[stream])));
+          }
+        });
+    return new Cut(
+        markers.getFirst().getEpoch(),
+        markers.stream()
+            .flatMap(marker -> Stream.ofNullable(marker.nextEpoch()))
+            .findFirst()
+            .map(record -> toInstant(record.openedAtMicros()))
+            .orElse(null),
+        toInstant(markers.stream().mapToLong(MarkerEntry::placedBeforeMicros).max().orElseThrow()),
+        deltas.stream().mapToLong(delta -> delta.manifest().recordCount()).sum(),
+        deltas.stream().mapToLong(Delta::compressedBytes).sum(),
+        deltas.stream().allMatch(delta -> delta.manifest().context().sealed()),
+        streams);
+  }
+
+  private static Instant toInstant(long wallMicros) {
+    return Instant.EPOCH.plus(wallMicros, ChronoUnit.MICROS);
+  }
+}

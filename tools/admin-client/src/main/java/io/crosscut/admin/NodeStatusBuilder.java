@@ -1,0 +1,103 @@
+package io.crosscut.admin;
+
+import io.crosscut.admin.ClusterStatus.NodeStatus;
+import io.crosscut.platform.Role;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
+import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
+import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.BinaryOperator;
+
+/** Derives the state of each node from the standbys' reports. */
+final class NodeStatusBuilder {
+  private final ClusterConfig config;
+  private final Map<String, NodeReport> reportsByNode;
+  private final LostCuts lostCuts;
+  private final Map<String, CoordinatorReport> coordinators = new HashMap<>();
+
+  NodeStatusBuilder(ClusterConfig config, Map<String, NodeReport> reportsByNode) {
+    this.config = config;
+    this.reportsByNode = reportsByNode;
+    lostCuts =
+        reportsByNode.values().stream()
+            .map(report -> report.storage().lostCuts())
+            .reduce(LostCuts.NONE, LostCuts::unite);
+    BinaryOperator<CoordinatorReport> selectNewest =
+        BinaryOperator.maxBy(
+            Comparator.comparingLong(CoordinatorReport::term)
+                .thenComparingLong(CoordinatorReport::openEpoch));
+    for (NodeReport report : reportsByNode.values()) {
+      report
+          .coordinators()
+          .forEach((name, coordinator) -> coordinators.merge(name, coordinator, selectNewest));
+    }
+  }
+
+  boolean isAnyCoordinatorHeard() {
+    return !coordinators.isEmpty();
+  }
+
+  /** Returns the open epoch, if a leader has reported it recently. */
+  OptionalLong findOpenEpoch() {
+    return coordinators.values().stream()
+        .filter(coordinator -> coordinator.state().equals(NodeStatus.LEADER))
+        .mapToLong(CoordinatorReport::openEpoch)
+        .max();
+  }
+
+  /** Lists the configured nodes, and the agents that only the topology has. */
+  List<NodeStatus> listNodes(Map<String, SourceStatusBuilder> sourcesByName) {
+    List<NodeStatus> nodes = new ArrayList<>();
+    config.standbys().forEach(standby -> nodes.add(createStandbyStatus(standby)));
+    for (CoordinatorConfig coordinator : config.coordinators()) {
+      CoordinatorReport report = coordinators.get(coordinator.name());
+      nodes.add(
+          new NodeStatus(
+              coordinator.name(),
+              Role.COORDINATOR,
+              report == null ? NodeStatus.UNREACHABLE : report.state()));
+    }
+    for (SourceStatusBuilder source : sourcesByName.values()) {
+      nodes.add(
+          new NodeStatus(
+              source.getHistory().agent(),
+              Role.AGENT,
+              source
+                  .findAgentReport()
+                  .map(report -> NodeStatus.formatState(report.state()))
+                  .orElse(NodeStatus.UNREACHABLE)));
+    }
+    for (AgentConfig agent : config.agents()) {
+      if (!sourcesByName.containsKey(agent.source())) {
+        nodes.add(
+            new NodeStatus(
+                agent.name(), Role.AGENT, NodeStatus.formatState(AgentState.NOT_IN_TOPOLOGY)));
+      }
+    }
+    return nodes;
+  }
+
+  private NodeStatus createStandbyStatus(StandbyConfig standby) {
+    NodeReport report = reportsByNode.get(standby.name());
+    return report == null
+        ? new NodeStatus(
+            standby.name(),
+            Role.STANDBY,
+            NodeStatus.UNREACHABLE,
+            standby.getGroup(),
+            null,
+            null,
+            null)
+        : NodeStatus.ofStandby(standby, report, lostCuts, config.getEpochInterval());
+  }
+}

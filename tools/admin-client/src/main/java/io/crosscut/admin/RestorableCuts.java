@@ -1,0 +1,96 @@
+package io.crosscut.admin;
+
+import io.crosscut.admin.WatermarkReader.Reading;
+import io.crosscut.platform.UsageException;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.CutFlags;
+import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.Topology;
+import java.util.List;
+
+/**
+ * Which cuts can be restored, and why others cannot.
+ *
+ * @param savedEpochs every cut that was ever saved, expired or not
+ * @param lost the unexpired cuts of which no reachable standby has an intact copy
+ * @param confirmed whether two nodes answered; otherwise newer cuts may exist
+ */
+public record RestorableCuts(
+    IntervalSet savedEpochs,
+    Retention retention,
+    CutFlags flags,
+    LostCuts lost,
+    boolean confirmed) {
+  static RestorableCuts create(Reading reading, Topology topology) {
+    Retention retention = reading.getRetention();
+    return new RestorableCuts(
+        reading.watermark().savedEpochs(),
+        retention,
+        CutFlags.create(topology, retention),
+        reading.getLostCuts(),
+        reading.confirmed());
+  }
+
+  /** Returns every break, acknowledged or not. */
+  public List<HistoryBreak> breaks() {
+    return flags.flags().stream().map(CutFlags.Flag::historyBreak).toList();
+  }
+
+  public CutCaveats getCaveats(long epoch) {
+    return CutCaveats.create(flags.listBreaks(epoch), !confirmed);
+  }
+
+  /**
+   * Returns the saved cuts from the floor on, and the held and leased ones, unless they are lost.
+   */
+  public IntervalSet getRestorableEpochs() {
+    return retention.selectRestorable(savedEpochs).subtract(lost.getEpochs());
+  }
+
+  /** Returns the ranges of epochs from the floor on that lie between saved cuts. */
+  public List<IntervalSet.Range> listGaps() {
+    return IntervalSet.ofRange(
+            savedEpochs.findFirstPresent(retention.floorEpoch()), savedEpochs.getLast())
+        .subtract(savedEpochs)
+        .listRanges();
+  }
+
+  /**
+   * Throws an exception that names the cause unless {@code epoch} is restorable: a {@link
+   * UsageException}, unless the cut is lost and a returning standby could still supply it.
+   */
+  public void requireRestorable(long epoch) throws DataUnavailableException {
+    IntervalSet epochs = getRestorableEpochs();
+    if (lost.getEpochs().contains(epoch) || (epochs.isEmpty() && !savedEpochs.isEmpty())) {
+      long lostEpoch = lost.getEpochs().contains(epoch) ? epoch : savedEpochs.getLast();
+      throw new DataUnavailableException(
+          "cut "
+              + lostEpoch
+              + " is lost, because the reachable standbys have no intact copy of its source "
+              + lost.formatSourcesAt(lostEpoch)
+              + "; start any stopped standby"
+              + (epochs.isEmpty()
+                  ? ""
+                  : ", or take the newest intact cut with 'crosscut restore --cut "
+                      + epochs.getLast()
+                      + "'"),
+          null);
+    }
+    if (epochs.isEmpty()) {
+      throw new UsageException(
+          "no cut is saved yet; run 'crosscut status' to see what the first one waits for");
+    }
+    if (!epochs.contains(epoch)) {
+      String cause =
+          savedEpochs.contains(epoch)
+              ? " has expired"
+              : epoch > savedEpochs.findFirstPresent(0) && epoch < savedEpochs.getLast()
+                  ? " is in a gap and was never saved"
+                  : " is not saved"
+                      + (confirmed ? "" : " as far as the only answering standby knows");
+      throw new UsageException("cut " + epoch + cause + "; choose a cut from " + epochs);
+    }
+  }
+}

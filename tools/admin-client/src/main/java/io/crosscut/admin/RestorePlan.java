@@ -1,0 +1,20 @@
+package io.crosscut.admin;
+
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.protocol.topology.HistoryBreak;
+import java.util.List;
+
+/**
+ * What to apply to empty storage to obtain cut {@code epoch}.
+ *
+ * @param breaks the losses in production because of which the cut may not be closed
+ */
+public record RestorePlan(long epoch, List<SourcePlan> sources, List<HistoryBreak> breaks) {
+  /**
+   * One source's share.
+   *
+   * @param ranges a base unless the generation starts empty, then the deltas up to the cut. A copy
+   *     of an earlier cut with the same delta sequence needs only the deltas that it lacks
+   */
+  public record SourcePlan(SourceTopology source, List<DeltaRange> ranges) {}
+}

@@ -1,0 +1,62 @@
+package io.crosscut.admin;
+
+import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.Topology;
+import java.io.IOException;
+
+/**
+ * The announced cuts, and the timeline that each belongs to.
+ *
+ * @param topology describes at least every cut of {@code watermark}
+ */
+public record SavedHistory(
+    Watermark watermark, Topology topology, Retention retention, LostCuts lost) {
+  /** Reads the history, or throws an {@link IOException} unless two standbys confirm it. */
+  public static SavedHistory readFrom(CatalogClient catalog) throws IOException {
+    return readFrom(catalog, catalog.readWatermark());
+  }
+
+  /** Acts like {@link #readFrom(CatalogClient)}, for a {@code reading} that the caller has. */
+  public static SavedHistory readFrom(CatalogClient catalog, WatermarkReader.Reading reading)
+      throws IOException {
+    if (!reading.confirmed()) {
+      throw new IOException("only one standby answers, and a cut counts only if two confirm it");
+    }
+    // Read second: two nodes have a cut's topology before any watermark contains that cut.
+    return new SavedHistory(
+        reading.watermark(),
+        catalog.getTopology(reading),
+        reading.getRetention(),
+        reading.getLostCuts());
+  }
+
+  /** Returns whether the saved cut {@code epoch} has expired. */
+  public boolean hasExpired(long epoch) {
+    return !retention.selectRestorable(watermark.savedEpochs()).contains(epoch);
+  }
+
+  /** Returns whether a committed promotion has ended {@code timeline}. */
+  public boolean hasEnded(int timeline) {
+    return watermark.timeline() > timeline;
+  }
+
+  /** Returns whether these standbys started to back up only after {@code timeline} had ended. */
+  public boolean startsAfter(int timeline) {
+    return hasEnded(timeline)
+        && (topology.sources().isEmpty() || topology.sources().getFirst().timeline() > timeline);
+  }
+
+  /**
+   * Returns the newest cut that {@code timeline} itself has added, or 0. Promoted services count
+   * epochs from 1 until their agents start, so an inherited cut says nothing about their writes.
+   */
+  public long findNewestEpoch(int timeline) {
+    return topology.sources().stream()
+        .filter(source -> source.timeline() == timeline)
+        .findFirst()
+        .map(source -> watermark.savedEpochs().intersect(topology.getEpochsOf(source)).getLast())
+        .orElse(0L);
+  }
+}

@@ -1,0 +1,176 @@
+package io.crosscut.admin;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.crosscut.admin.ClusterStatus.SourceStatus;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.CatalogProtocol.SourceReport;
+import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.Placement;
+import io.crosscut.protocol.topology.SourceHistory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Combines what the working standbys report about one source. */
+final class SourceStatusBuilder {
+  /** A standby that does not hear the writer passes on the report of a copy. */
+  private static final Comparator<AgentReport> REPORT_ORDER =
+      Comparator.comparing(
+              (AgentReport report) ->
+                  report.state() != AgentState.REFUSED && report.state() != AgentState.OUTVOTED)
+          .thenComparingLong(AgentReport::markerEpoch);
+
+  private final SourceHistory history;
+  private final Map<Integer, List<IntervalSet>> heldEpochsByGroup = new HashMap<>();
+  private @Nullable AgentReport agent;
+  private long sentBytesPerS;
+  private boolean chainBroken;
+
+  SourceStatusBuilder(SourceHistory history) {
+    this.history = history;
+  }
+
+  /** Adds the report of a node of {@code group}. */
+  void addReport(int group, SourceReport report) {
+    heldEpochsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(report.heldEpochs());
+    chainBroken |= report.chainBroken();
+    AgentReport reported = report.agent();
+    if (reported != null && (agent == null || REPORT_ORDER.compare(reported, agent) > 0)) {
+      agent = reported;
+      sentBytesPerS = report.sentBytesPerS();
+    }
+  }
+
+  SourceHistory getHistory() {
+    return history;
+  }
+
+  Optional<AgentReport> findAgentReport() {
+    return Optional.ofNullable(agent);
+  }
+
+  /** Returns how many nodes of the responsible group can reproduce the source at {@code epoch}. */
+  long countHolders(long epoch) {
+    return heldEpochsByGroup.getOrDefault(history.placement().getGroupAt(epoch), List.of()).stream()
+        .filter(epochs -> epochs.contains(epoch))
+        .count();
+  }
+
+  /** Returns the newest epoch that two nodes of one group have reached, or 0. */
+  long findReplicatedEpoch() {
+    long replicatedEpoch = 0;
+    for (List<IntervalSet> nodes : heldEpochsByGroup.values()) {
+      long highestEpoch = 0;
+      for (IntervalSet epochs : nodes) {
+        replicatedEpoch = Math.max(replicatedEpoch, Math.min(highestEpoch, epochs.getLast()));
+        highestEpoch = Math.max(highestEpoch, epochs.getLast());
+      }
+    }
+    return replicatedEpoch;
+  }
+
+  SourceStatus buildStatus(
+      long savedEpoch, @Nullable Long lagMs, long epochIntervalMs, boolean blocking) {
+    Placement placement = history.placement();
+    long replicatedEpoch = Math.max(savedEpoch, findReplicatedEpoch());
+    Long backlogMs = null;
+    if (agent != null && agent.markerEpoch() > 0) {
+      long sentEpoch = Math.max(replicatedEpoch, agent.sendingEpoch() - 1);
+      backlogMs = Math.max(0, agent.markerEpoch() - sentEpoch) * epochIntervalMs;
+    }
+    return new SourceStatus(
+        history.getName(),
+        placement.getGroup(),
+        placement.isMoving() ? placement.targetGroup() : null,
+        replicatedEpoch,
+        lagMs,
+        backlogMs,
+        sentBytesPerS,
+        blocking,
+        findDivergence().isPresent(),
+        agent == null ? List.of() : agent.refusedCopies(),
+        history.definition().streams());
+  }
+
+  /** Returns why no standby has the source's delta of {@code nextEpoch}. */
+  String explainMissingDelta(long nextEpoch) {
+    String source = history.getName();
+    Optional<String> divergence = findDivergence();
+    if (divergence.isPresent()) {
+      return "source %s has diverged: %s; to accept the loss, run 'crosscut reseed --source %s'"
+          .formatted(source, divergence.get(), source);
+    }
+    return agent == null
+        ? "the agent of "
+            + source
+            + " is not heard: it or its host is down, paused, cut off or delayed"
+        : describeAgent(source, agent, nextEpoch);
+  }
+
+  Optional<String> findRefusal() {
+    return findAgentReport()
+        .filter(report -> report.state() == AgentState.REFUSED)
+        .map(AgentReport::detail);
+  }
+
+  Optional<String> findDivergence() {
+    if (history.state() == SourceHistory.State.DIVERGED) {
+      return history.findCurrentBreak().map(HistoryBreak::detail);
+    }
+    if (chainBroken) {
+      return Optional.of("its hash chain does not continue the stored one");
+    }
+    return findAgentReport()
+        .filter(report -> report.state() == AgentState.DIVERGED)
+        .map(AgentReport::detail);
+  }
+
+  private static String describeAgent(String source, AgentReport agent, long nextEpoch) {
+    if (agent.seeding() != null && agent.state() == AgentState.SHIPPING) {
+      return source + " is being seeded";
+    }
+    return switch (agent.state()) {
+      case SOURCE_NOT_READY ->
+          "the service "
+              + source
+              + " has not published its log where its agent reads it; start or restart it with the"
+              + " agent's control_directory and data_directory";
+      case SOURCE_DAMAGED -> "source " + source + ": " + agent.detail();
+      case DISK_STALLED -> "the disk of " + source + " is slow or stalled";
+      case EPOCH_NOT_ANNOUNCED ->
+          source + " shows an epoch that no coordinator has announced to its agent";
+      case RESUMING ->
+          "the agent of "
+              + source
+              + " waits for two standbys to elect it and tell it where to resume";
+      case NOT_IN_TOPOLOGY ->
+          "the agent of "
+              + source
+              + " has not received a topology with its source from a coordinator";
+      case STARTING_GENERATION ->
+          "the agent of "
+              + source
+              + " must seed it, and waits for two standbys and the coordinators";
+      case DIVERGED, SPARE, OUTVOTED, REFUSED -> agent.detail();
+      case SHIPPING ->
+          agent.markerEpoch() < nextEpoch
+              ? "no coordinator has announced epoch "
+                  + (nextEpoch + 1)
+                  + " to the agent of "
+                  + source
+              : source
+                  + " is still sending: "
+                  + (agent.markerEpoch() - nextEpoch + 1)
+                  + " epochs of backlog, round trip "
+                  + NANOSECONDS.toMillis(agent.roundTripNanos())
+                  + " ms";
+    };
+  }
+}

@@ -1,0 +1,69 @@
+package io.crosscut.admin;
+
+import io.crosscut.platform.EventLoop;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.message.CatalogProtocol.Answer;
+import io.crosscut.protocol.message.CatalogProtocol.Query;
+import io.crosscut.protocol.message.CatalogProtocol.Reply;
+import io.crosscut.protocol.message.CatalogProtocol.Request;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Sends queries to one standby from any thread. */
+public final class StandbyClient {
+  private final EventLoop loop;
+  private final StandbyConfig config;
+  private final RequestChannel<Answer> channel;
+
+  /** Call this on the event loop of {@code platform}. */
+  StandbyClient(Platform platform, StandbyConfig config, Hello hello) {
+    this.loop = platform.loop();
+    this.config = config;
+    channel =
+        new RequestChannel<>(
+            platform,
+            config,
+            hello,
+            message ->
+                message instanceof Reply(long id, Answer answer)
+                    ? Optional.of(Map.entry(id, answer))
+                    : Optional.empty());
+  }
+
+  /** Creates a client from a thread other than the event loop. */
+  static StandbyClient connect(Platform platform, StandbyConfig config, Hello hello) {
+    return CompletableFuture.supplyAsync(
+            () -> new StandbyClient(platform, config, hello), platform.loop())
+        .join();
+  }
+
+  public String getName() {
+    return config.name();
+  }
+
+  /** Returns the answer, or fails with an IOException if the node is unreachable or too slow. */
+  public <T extends Answer> CompletableFuture<T> sendQuery(
+      Query query, Class<T> answerType, Duration timeout) {
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+    Consumer<String> failureCallback =
+        cause ->
+            answer.completeExceptionally(
+                new IOException(config.name() + " at " + config.address() + ": " + cause));
+    loop.execute(
+        () -> {
+          long requestId =
+              channel.sendRequest(id -> new Request(id, query), answer::complete, failureCallback);
+          loop.schedule(
+              timeout.toNanos(),
+              () ->
+                  channel.failRequest(requestId, "no answer within " + timeout.toMillis() + " ms"));
+        });
+    return answer.thenApply(answerType::cast);
+  }
+}

@@ -1,0 +1,383 @@
+package io.crosscut.admin;
+
+import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
+
+import io.crosscut.admin.ClusterStatus.AgeEvidence;
+import io.crosscut.admin.ClusterStatus.BlockingStream;
+import io.crosscut.admin.ClusterStatus.GroupStatus;
+import io.crosscut.admin.ClusterStatus.LinkUse;
+import io.crosscut.admin.ClusterStatus.LostRange;
+import io.crosscut.admin.ClusterStatus.NodeStatus;
+import io.crosscut.admin.ClusterStatus.PromotionStatus;
+import io.crosscut.admin.ClusterStatus.RestorableRange;
+import io.crosscut.admin.ClusterStatus.RetentionStatus;
+import io.crosscut.admin.ClusterStatus.SeedingSource;
+import io.crosscut.admin.ClusterStatus.SourceStatus;
+import io.crosscut.admin.ClusterStatus.State;
+import io.crosscut.admin.ClusterStatus.UnopenedEpoch;
+import io.crosscut.admin.WatermarkReader.Reading;
+import io.crosscut.platform.Role;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.LinkConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
+import io.crosscut.protocol.message.CatalogProtocol.SourceReport;
+import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
+import io.crosscut.protocol.metrics.AgeHistory;
+import io.crosscut.protocol.topology.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives a {@link ClusterStatus} from a watermark and the standbys' detailed reports. */
+final class StatusBuilder {
+  /** A cut is overdue when it is this much older than one epoch. */
+  static final long OVERDUE_MARGIN_MS = 250;
+
+  private final ClusterConfig config;
+  private final int timeline;
+  private final Topology topology;
+  private final Reading reading;
+  private final long savedEpoch;
+  private final long epochIntervalMs;
+  private final NodeStatusBuilder nodeBuilder;
+  private final Map<String, SourceStatusBuilder> sourcesByName = new LinkedHashMap<>();
+  private final Map<Integer, List<NodeReport>> workingNodesByGroup = new TreeMap<>();
+
+  /** Creates a builder for the status of the services on {@code timeline}. */
+  StatusBuilder(
+      ClusterConfig config,
+      int timeline,
+      Topology topology,
+      Reading reading,
+      Map<String, NodeReport> reportsByNode) {
+    this.config = config;
+    this.timeline = timeline;
+    this.topology = topology;
+    this.reading = reading;
+    savedEpoch = reading.watermark().epoch();
+    epochIntervalMs = config.getEpochInterval().toMillis();
+    nodeBuilder = new NodeStatusBuilder(config, reportsByNode);
+    topology
+        .listCurrentSources()
+        .forEach(source -> sourcesByName.put(source.getName(), new SourceStatusBuilder(source)));
+    for (StandbyConfig standby : config.standbys()) {
+      List<NodeReport> workingNodes =
+          workingNodesByGroup.computeIfAbsent(standby.getGroup(), _ -> new ArrayList<>());
+      NodeReport report = reportsByNode.get(standby.name());
+      if (report != null && !report.recovering()) {
+        workingNodes.add(report);
+        for (SourceReport sourceReport : report.sources()) {
+          SourceStatusBuilder source = sourcesByName.get(sourceReport.source());
+          if (source != null) {
+            source.addReport(standby.getGroup(), sourceReport);
+          }
+        }
+      }
+    }
+  }
+
+  ClusterStatus buildStatus(long nowNanos) {
+    Double ageMs = roundUpToMs(reading.computeProvenAgeNanos(nowNanos));
+    Double estimatedAgeMs = ageMs == null ? roundUpToMs(findWallClockAgeNanos()) : null;
+    PromotionStatus promotion = findPromotion();
+    boolean overdue = ageMs == null || ageMs > epochIntervalMs + OVERDUE_MARGIN_MS;
+    Map<String, String> reasonsBySource =
+        overdue && promotion == null ? findBlockingReasons() : Map.of();
+    List<SourceStatus> sources =
+        listSources(ageMs == null ? estimatedAgeMs : ageMs, reasonsBySource.keySet());
+    List<NodeStatus> nodes = nodeBuilder.listNodes(sourcesByName);
+    return new ClusterStatus(
+        savedEpoch,
+        ageMs,
+        estimatedAgeMs,
+        ageMs != null
+            ? AgeEvidence.MONOTONIC
+            : estimatedAgeMs != null ? AgeEvidence.WALL_CLOCK : AgeEvidence.NONE,
+        promotion == null ? computeState(ageMs, sources, nodes) : State.PROMOTED,
+        !reading.confirmed(),
+        listBlockingStreams(sources, reasonsBySource),
+        listSeedingSources(),
+        listUnopenedEpochs(),
+        promotion == null ? nodes : nodes.stream().map(StatusBuilder::fencePrimaryNode).toList(),
+        promotion,
+        sources,
+        listGroups(),
+        summarizeLink(sources),
+        summarizeRestorableCuts(),
+        RetentionStatus.create(reading.getRetention().getPolicy(), config.getRetention()));
+  }
+
+  /** Rounds up to 0.1 ms, so that an upper bound stays one. */
+  private static @Nullable Double roundUpToMs(OptionalLong nanos) {
+    return nanos.isPresent() ? Math.ceilDiv(nanos.getAsLong(), 100_000) / 10.0 : null;
+  }
+
+  private OptionalLong findWallClockAgeNanos() {
+    return reading.reports().stream()
+        .filter(report -> report.watermark().epoch() == savedEpoch)
+        .flatMap(report -> Stream.ofNullable(report.wallClockAgeNanos()))
+        .mapToLong(nanos -> Math.max(0, nanos))
+        .max();
+  }
+
+  private State computeState(
+      @Nullable Double ageMs, List<SourceStatus> sources, List<NodeStatus> nodes) {
+    if (sources.stream().anyMatch(SourceStatus::diverged)) {
+      return State.DIVERGED;
+    }
+    if (savedEpoch == 0) {
+      return State.EMPTY;
+    }
+    if (ageMs == null || ageMs >= AgeHistory.STALE_AGE_MS) {
+      return State.STALE;
+    }
+    return reading.confirmed()
+            && reading.getLostCuts().equals(LostCuts.NONE)
+            && nodes.stream().allMatch(NodeStatus::isWorking)
+            && sources.stream().allMatch(source -> source.refusedCopies().isEmpty())
+        ? State.HEALTHY
+        : State.DEGRADED;
+  }
+
+  private @Nullable PromotionStatus findPromotion() {
+    List<NodeReport> reports = workingNodesByGroup.values().stream().flatMap(List::stream).toList();
+    int newestTimeline =
+        Stream.concat(reports.stream(), reading.reports().stream())
+            .mapToInt(NodeReport::timeline)
+            .max()
+            .orElseThrow();
+    if (newestTimeline <= timeline) {
+      return null;
+    }
+    return reports.stream()
+        .flatMap(report -> Stream.ofNullable(report.promotion()))
+        .filter(promotion -> promotion.timeline() == newestTimeline)
+        .findFirst()
+        .map(
+            promotion ->
+                new PromotionStatus(
+                    timeline,
+                    newestTimeline,
+                    promotion.finalWatermark().epoch(),
+                    promotion.location()))
+        .orElse(new PromotionStatus(timeline, newestTimeline, null, null));
+  }
+
+  private static NodeStatus fencePrimaryNode(NodeStatus node) {
+    return node.role() == Role.STANDBY
+        ? node
+        : new NodeStatus(node.name(), node.role(), NodeStatus.FENCED);
+  }
+
+  private List<SourceStatus> listSources(@Nullable Double ageMs, Set<String> blockingSources) {
+    OptionalLong openEpoch = nodeBuilder.findOpenEpoch();
+    return sourcesByName.values().stream()
+        .map(
+            source ->
+                source.buildStatus(
+                    savedEpoch,
+                    ageMs == null
+                        ? null
+                        : estimateLagMs(
+                            source.findReplicatedEpoch(), (long) Math.ceil(ageMs), openEpoch),
+                    epochIntervalMs,
+                    blockingSources.contains(source.getHistory().getName())))
+        .toList();
+  }
+
+  /**
+   * Counts back from the open epoch if that is known, because epochs last slightly longer than
+   * their interval, and counting forward from an old cut would accumulate the difference.
+   */
+  private long estimateLagMs(long replicatedEpoch, long ageMs, OptionalLong openEpoch) {
+    if (replicatedEpoch <= savedEpoch) {
+      return ageMs;
+    }
+    long lagMs =
+        openEpoch.isPresent()
+            ? (openEpoch.getAsLong() - replicatedEpoch) * epochIntervalMs
+            : ageMs - (replicatedEpoch - savedEpoch) * epochIntervalMs;
+    return Math.min(ageMs, Math.max(epochIntervalMs, lagMs));
+  }
+
+  private List<GroupStatus> listGroups() {
+    return workingNodesByGroup.entrySet().stream()
+        .map(group -> new GroupStatus(group.getKey(), countStoringNodes(group.getValue())))
+        .toList();
+  }
+
+  private static int countStoringNodes(List<NodeReport> workingNodes) {
+    return (int) workingNodes.stream().filter(report -> !report.storage().full()).count();
+  }
+
+  private LinkUse summarizeLink(List<SourceStatus> sources) {
+    LinkConfig link = config.link();
+    return new LinkUse(
+        sources.stream().mapToLong(SourceStatus::sentBytesPerS).sum(),
+        link == null ? null : Math.round(link.mbitS() * 1e6 / Byte.SIZE),
+        sources.stream()
+            .flatMap(source -> Stream.ofNullable(source.backlogMs()))
+            .max(Long::compare)
+            .orElse(null));
+  }
+
+  private RestorableRange summarizeRestorableCuts() {
+    Retention retention = reading.getRetention();
+    RestorableCuts cuts = RestorableCuts.create(reading, topology);
+    IntervalSet epochs = cuts.getRestorableEpochs();
+    long firstEpoch = Math.min(epochs.getLast(), epochs.findFirstPresent(retention.floorEpoch()));
+    List<LostRange> lost = new ArrayList<>();
+    cuts.lost()
+        .epochsBySource()
+        .forEach(
+            (source, lostEpochs) ->
+                lostEpochs
+                    .listRanges()
+                    .forEach(
+                        range -> lost.add(new LostRange(source, range.first(), range.last()))));
+    return new RestorableRange(
+        firstEpoch,
+        epochs.getLast(),
+        (epochs.getLast() - firstEpoch) * epochIntervalMs,
+        cuts.listGaps(),
+        lost,
+        retention.heldEpochs().stream()
+            .filter(epoch -> !cuts.lost().getEpochs().contains(epoch))
+            .toList(),
+        cuts.flags().listUnacknowledged().stream()
+            .map(flag -> flag.historyBreak().lastClosedEpoch() + 1)
+            .filter(epoch -> epoch <= savedEpoch)
+            .min(Long::compare)
+            .orElse(null));
+  }
+
+  private List<SeedingSource> listSeedingSources() {
+    List<SeedingSource> seeding = new ArrayList<>();
+    sourcesByName.forEach(
+        (name, source) ->
+            source
+                .findAgentReport()
+                .map(AgentReport::seeding)
+                .ifPresent(
+                    progress ->
+                        seeding.add(
+                            new SeedingSource(name, progress.sentBytes(), progress.totalBytes()))));
+    return seeding;
+  }
+
+  private List<UnopenedEpoch> listUnopenedEpochs() {
+    List<UnopenedEpoch> unopened = new ArrayList<>();
+    sourcesByName.forEach(
+        (name, source) ->
+            source
+                .findAgentReport()
+                .filter(agent -> agent.unopenedEpoch() > 0)
+                .ifPresent(agent -> unopened.add(new UnopenedEpoch(name, agent.unopenedEpoch()))));
+    return unopened;
+  }
+
+  private static List<BlockingStream> listBlockingStreams(
+      List<SourceStatus> sources, Map<String, String> reasonsBySource) {
+    List<BlockingStream> streams = new ArrayList<>();
+    for (SourceStatus source : sources) {
+      String reason = reasonsBySource.get(source.name());
+      if (reason != null) {
+        source.streams().forEach(stream -> streams.add(new BlockingStream(stream, reason)));
+      }
+    }
+    return streams;
+  }
+
+  private Map<String, String> findBlockingReasons() {
+    long nextEpoch = findNextEpoch();
+    boolean primaryHeard =
+        nodeBuilder.isAnyCoordinatorHeard()
+            || sourcesByName.values().stream()
+                .anyMatch(source -> source.findAgentReport().isPresent());
+    Map<String, String> reasons = new HashMap<>();
+    sourcesByName.forEach(
+        (name, source) ->
+            findBlockingReason(source, nextEpoch, primaryHeard)
+                .ifPresent(reason -> reasons.put(name, reason)));
+    return reasons;
+  }
+
+  /** Skips the gap before a new generation, once the old one has nothing more to give. */
+  private long findNextEpoch() {
+    ToLongFunction<SourceStatusBuilder> getGenerationStart =
+        source -> source.getHistory().generations().getLast().firstEpoch();
+    long epoch = savedEpoch + 1;
+    for (SourceStatusBuilder source :
+        sourcesByName.values().stream()
+            .sorted(Comparator.comparingLong(getGenerationStart))
+            .toList()) {
+      if (source.getHistory().generations().size() > 1 && source.countHolders(epoch) == 0) {
+        epoch = Math.max(epoch, getGenerationStart.applyAsLong(source));
+      }
+    }
+    return Math.max(
+        epoch,
+        sourcesByName.values().stream()
+            .mapToLong(source -> source.getHistory().getFirstEpoch())
+            .min()
+            .orElse(0));
+  }
+
+  private Optional<String> findBlockingReason(
+      SourceStatusBuilder source, long nextEpoch, boolean primaryHeard) {
+    long holderCount = source.countHolders(nextEpoch);
+    if (source.getHistory().getFirstEpoch() > nextEpoch) {
+      return Optional.empty();
+    }
+    if (holderCount >= QUORUM) {
+      // A refused agent blocks a later cut, even if its predecessor has shipped nextEpoch.
+      return source.findRefusal();
+    }
+    Optional<String> groupProblem =
+        findGroupProblem(source.getHistory().placement().getGroupAt(nextEpoch));
+    if (groupProblem.isPresent()) {
+      return groupProblem;
+    }
+    if (holderCount > 0) {
+      return Optional.of("a standby is still fetching epoch " + nextEpoch + " from its peer");
+    }
+    return Optional.of(
+        primaryHeard || source.findDivergence().isPresent()
+            ? source.explainMissingDelta(nextEpoch)
+            : "the primary region is not heard: the link is down, or every agent and coordinator"
+                + " is");
+  }
+
+  private Optional<String> findGroupProblem(int group) {
+    List<NodeReport> workingNodes = workingNodesByGroup.get(group);
+    if (workingNodes == null) {
+      return Optional.of(
+          "unknown, because the configuration lacks the [[standby]] tables of group " + group);
+    }
+    if (workingNodes.size() < QUORUM) {
+      return Optional.of(
+          "%s standby of group %d is working, and a cut needs two"
+              .formatted(workingNodes.isEmpty() ? "no" : "only one", group));
+    }
+    return countStoringNodes(workingNodes) < QUORUM
+        ? Optional.of(
+            "the standbys are full in group "
+                + group
+                + "; add disk space, raise disk_limit_bytes, lower the retention or release holds")
+        : Optional.empty();
+  }
+}

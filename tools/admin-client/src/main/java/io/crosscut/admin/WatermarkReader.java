@@ -1,0 +1,262 @@
+package io.crosscut.admin;
+
+import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
+import static java.util.Objects.requireNonNullElse;
+
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig;
+import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
+import io.crosscut.protocol.message.CatalogProtocol.ReadLocalReport;
+import io.crosscut.protocol.message.CatalogProtocol.ReadReport;
+import io.crosscut.protocol.message.ClockReading;
+import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.Watermark;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Reads the announced watermark so that it never goes back: it asks two nodes, takes the maximum,
+ * and returns only when two nodes have persisted that. It never blocks, and runs on the event loop.
+ */
+public final class WatermarkReader {
+  /**
+   * The result of a read.
+   *
+   * @param confirmed whether two nodes have the watermark; otherwise newer cuts may exist
+   * @param reports the answers that the watermark was taken from
+   * @param provenAgesNanos the age of {@code watermark} by each node whose clock proves one
+   * @param requestedAtNanos the reader's clock before any of {@code reports} was created
+   */
+  public record Reading(
+      Watermark watermark,
+      boolean confirmed,
+      List<NodeReport> reports,
+      List<Long> provenAgesNanos,
+      long requestedAtNanos) {
+    /** Returns the newest retention that any of the reports has. */
+    public Retention getRetention() {
+      return reports.stream()
+          .map(report -> report.storage().retention())
+          .max(Retention.OLDEST_FIRST)
+          .orElseThrow();
+    }
+
+    /** Returns the unexpired cuts of which no reachable standby has an intact copy. */
+    public LostCuts getLostCuts() {
+      LostCuts lost =
+          reports.size() < QUORUM ? reports.getFirst().storage().ownLostCuts() : LostCuts.NONE;
+      return reports.stream()
+          .map(report -> report.storage().lostCuts())
+          .reduce(lost, LostCuts::unite)
+          .retainEpochs(getRetention().selectRestorable(watermark.savedEpochs()));
+    }
+
+    /**
+     * Returns an upper bound on the watermark's age at {@code nowNanos}, if two nodes prove one. It
+     * is the greatest of their ages, because a paused host's clock omits time.
+     */
+    public OptionalLong computeProvenAgeNanos(long nowNanos) {
+      return provenAgesNanos.size() < QUORUM
+              || getLostCuts().getEpochs().contains(watermark.epoch())
+          ? OptionalLong.empty()
+          : OptionalLong.of(
+              Collections.max(provenAgesNanos)
+                  + ClockReading.addDriftMargin(nowNanos - requestedAtNanos));
+    }
+  }
+
+  private static final String RECOVERING_DETAIL =
+      "still catching up with its peers; start them or, if both are lost, use 'crosscut restore'";
+
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration PERSIST_WAIT = Duration.ofSeconds(1);
+
+  /** How long to wait for the third node if only one of the first two proves an age. */
+  private static final Duration SECOND_PROOF_TIMEOUT = Duration.ofMillis(50);
+
+  private final Platform platform;
+  private final List<StandbyClient> nodes;
+
+  /**
+   * Creates an operator's reader of the catalog. Call this on the event loop of {@code platform}.
+   */
+  public WatermarkReader(Platform platform, ClusterConfig config) {
+    this(platform, Hello.createOperator(config), config.listStandbys(ClusterConfig.CATALOG_GROUP));
+  }
+
+  /**
+   * Creates a reader of {@code standbys}, which belong to one group. Only the catalog's watermark
+   * is announced.
+   */
+  public WatermarkReader(Platform platform, Hello hello, List<NodeConfig.StandbyConfig> standbys) {
+    this.platform = platform;
+
+    nodes = standbys.stream().map(standby -> new StandbyClient(platform, standby, hello)).toList();
+  }
+
+  public List<StandbyClient> getNodes() {
+    return nodes;
+  }
+
+  /** Like {@link #awaitWatermark}, but with detailed reports. */
+  public CompletableFuture<Reading> readWatermark(long awaitedEpoch, Duration maxWait) {
+    return readWatermark(new ReadReport(Watermark.NONE, awaitedEpoch, maxWait.toMillis(), true, 0));
+  }
+
+  /** Reads the watermark, giving the nodes up to {@code maxWait} to reach {@code awaitedEpoch}. */
+  public CompletableFuture<Reading> awaitWatermark(long awaitedEpoch, Duration maxWait) {
+    return readWatermark(
+        new ReadReport(Watermark.NONE, awaitedEpoch, maxWait.toMillis(), false, 0));
+  }
+
+  /**
+   * Returns the unconfirmed watermark on the disk of the only reachable node, which need not have
+   * compared it with a peer. Empty if several nodes answer, or if that node has no saved cut.
+   */
+  CompletableFuture<Optional<Reading>> readLastStandby() {
+    long requestedAtNanos = platform.clock().getMonotonicNanos();
+    CompletableFuture<List<NodeReport>> answers = CompletableFuture.completedFuture(List.of());
+    for (StandbyClient node : nodes) {
+      answers =
+          answers.thenCombine(
+              node.sendQuery(new ReadLocalReport(), NodeReport.class, ANSWER_TIMEOUT)
+                  .handle((report, _) -> Stream.ofNullable(report)),
+              (earlier, report) -> Stream.concat(earlier.stream(), report).toList());
+    }
+    return answers.thenApply(
+        reports ->
+            reports.size() == 1 && reports.getFirst().watermark().epoch() > 0
+                ? Optional.of(
+                    new Reading(
+                        reports.getFirst().watermark(),
+                        false,
+                        reports,
+                        List.of(),
+                        requestedAtNanos))
+                : Optional.empty());
+  }
+
+  private CompletableFuture<Reading> readWatermark(ReadReport query) {
+    long requestedAtNanos = platform.clock().getMonotonicNanos();
+    return collectReports(query).thenCompose(reports -> confirmReports(reports, requestedAtNanos));
+  }
+
+  private CompletableFuture<Reading> confirmReports(
+      Map<String, NodeReport> reports, long requestedAtNanos) {
+    Watermark newest =
+        reports.values().stream()
+            .map(NodeReport::watermark)
+            .reduce(Watermark.NONE, Watermark::getMaximum);
+    if (reports.size() < QUORUM
+        || reports.values().stream().allMatch(report -> report.watermark().includes(newest))) {
+      return CompletableFuture.completedFuture(
+          createReading(newest, reports, reports, requestedAtNanos));
+    }
+    // A later timeline confirms nothing, because its promotion may have dropped the newest cuts.
+    return collectReports(new ReadReport(newest, newest.epoch(), PERSIST_WAIT.toMillis(), false, 0))
+        .thenCompose(
+            confirmations ->
+                confirmations.values().stream()
+                        .anyMatch(report -> report.watermark().timeline() > newest.timeline())
+                    ? confirmReports(confirmations, requestedAtNanos)
+                    : CompletableFuture.completedFuture(
+                        createReading(newest, reports, confirmations, requestedAtNanos)));
+  }
+
+  /** A node's age for an older cut is also a bound, but its confirmation has a tighter one. */
+  private static Reading createReading(
+      Watermark watermark,
+      Map<String, NodeReport> reports,
+      Map<String, NodeReport> confirmations,
+      long requestedAtNanos) {
+    Map<String, Long> agesByNode = new TreeMap<>();
+    for (Map<String, NodeReport> answers : List.of(reports, confirmations)) {
+      answers.forEach(
+          (node, report) -> {
+            if (report.provenAgeNanos() != null
+                && report.watermark().epoch() <= watermark.epoch()) {
+              agesByNode.put(node, report.provenAgeNanos());
+            }
+          });
+    }
+    return new Reading(
+        watermark,
+        confirmations.size() >= QUORUM,
+        List.copyOf(reports.values()),
+        List.copyOf(agesByNode.values()),
+        requestedAtNanos);
+  }
+
+  private CompletableFuture<Map<String, NodeReport>> collectReports(ReadReport query) {
+    ReportCollector collector = new ReportCollector(query);
+    platform.loop().execute(collector::sendQueries);
+    return collector.result;
+  }
+
+  /**
+   * Collects the first two usable answers that include the query's known watermark, or fewer when
+   * all nodes have answered or failed. Fails if there is none.
+   */
+  private final class ReportCollector {
+    final CompletableFuture<Map<String, NodeReport>> result = new CompletableFuture<>();
+    private final ReadReport query;
+    private final Map<String, NodeReport> reports = new LinkedHashMap<>();
+    private final List<String> failures = new ArrayList<>();
+
+    ReportCollector(ReadReport query) {
+      this.query = query;
+    }
+
+    void sendQueries() {
+      for (StandbyClient node : nodes) {
+        var _ =
+            node.sendQuery(query, NodeReport.class, ANSWER_TIMEOUT.plusMillis(query.maxWaitMs()))
+                .whenComplete(
+                    (report, failure) -> {
+                      if (failure != null) {
+                        failures.add(requireNonNullElse(failure.getCause(), failure).getMessage());
+                      } else if (report.recovering()
+                          || !report.watermark().includes(query.knownWatermark())) {
+                        failures.add(node.getName() + ": " + RECOVERING_DETAIL);
+                      } else {
+                        reports.put(node.getName(), report);
+                      }
+                      completeIfSufficient();
+                    });
+      }
+    }
+
+    private void completeIfSufficient() {
+      if (failures.size() == nodes.size()) {
+        result.completeExceptionally(
+            new IOException("no standby can answer (" + String.join("; ", failures) + ")"));
+      } else if (reports.size() + failures.size() == nodes.size()) {
+        completeResult();
+      } else if (reports.size() == QUORUM) {
+        if (reports.values().stream().filter(report -> report.provenAgeNanos() != null).count()
+            == 1) {
+          platform.loop().schedule(SECOND_PROOF_TIMEOUT.toNanos(), this::completeResult);
+        } else {
+          completeResult();
+        }
+      }
+    }
+
+    private void completeResult() {
+      result.complete(new LinkedHashMap<>(reports));
+    }
+  }
+}

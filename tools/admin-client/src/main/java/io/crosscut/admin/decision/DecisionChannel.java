@@ -1,0 +1,51 @@
+package io.crosscut.admin.decision;
+
+import io.crosscut.admin.RequestChannel;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.message.DecisionProtocol.DecisionReply;
+import io.crosscut.protocol.message.DecisionProtocol.DecisionRequest;
+import io.crosscut.protocol.message.DecisionProtocol.Operation;
+import io.crosscut.protocol.message.DecisionProtocol.Outcome;
+import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Sends operations to one standby, on the event loop. */
+final class DecisionChannel {
+  private final String name;
+  private final RequestChannel<Outcome> channel;
+
+  DecisionChannel(Platform platform, StandbyConfig standby, Hello hello) {
+    name = standby.name();
+    channel =
+        new RequestChannel<>(
+            platform,
+            standby,
+            hello,
+            message ->
+                message instanceof DecisionReply(long id, Outcome outcome)
+                    ? Optional.of(Map.entry(id, outcome))
+                    : Optional.empty());
+  }
+
+  String getName() {
+    return name;
+  }
+
+  /** See {@link RequestChannel#isUnreachable}. */
+  boolean isUnreachable() {
+    return channel.isUnreachable();
+  }
+
+  /** Passes the reply to {@code callback}, or {@link Unavailable} if the connection fails first. */
+  void sendOperation(Operation operation, Consumer<Outcome> callback) {
+    var _ =
+        channel.sendRequest(
+            id -> new DecisionRequest(id, operation),
+            callback,
+            cause -> callback.accept(new Unavailable(cause)));
+  }
+}

@@ -1,0 +1,79 @@
+package io.crosscut.admin.decision;
+
+import io.crosscut.admin.Futures;
+import io.crosscut.admin.decision.DecisionSession.PromotionRequest;
+import io.crosscut.platform.Platform;
+import io.crosscut.platform.UsageException;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.message.DecisionProtocol.CatalogView;
+import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.transport.SystemEventLoop;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The blocking, thread-safe form of {@link DecisionSession}. Its methods throw a {@link
+ * UsageException} if the catalog refuses, and a {@link CatalogUnavailableException} if it does not
+ * answer.
+ */
+public final class DecisionClient implements Closeable {
+  private final SystemEventLoop loop;
+  private final DecisionSession session;
+
+  public DecisionClient(ClusterConfig config) {
+    StandbyConfig.requireNonEmpty(config.standbys());
+    loop = new SystemEventLoop();
+    Platform platform = loop.createOperatorPlatform(config);
+    session =
+        CompletableFuture.supplyAsync(() -> new DecisionSession(platform, config), loop).join();
+  }
+
+  public CatalogView readCatalog() throws IOException {
+    return callSession(DecisionSession::readCatalog);
+  }
+
+  public CatalogView holdCut(long epoch) throws IOException {
+    return callSession(decisions -> decisions.holdCut(epoch));
+  }
+
+  /** See {@link DecisionSession#releaseHold}. */
+  public boolean releaseHold(long epoch, @Nullable Long gracePeriodMs) throws IOException {
+    return callSession(decisions -> decisions.releaseHold(epoch, gracePeriodMs));
+  }
+
+  public CatalogView setRetention(Duration retention) throws IOException {
+    return callSession(decisions -> decisions.setRetention(retention));
+  }
+
+  /** See {@link DecisionSession#acknowledgeBreaks}. */
+  public CatalogView acknowledgeBreaks(long epoch) throws IOException {
+    return callSession(decisions -> decisions.acknowledgeBreaks(epoch));
+  }
+
+  /** See {@link DecisionSession#acquireLease}. */
+  public Lease acquireLease(long cutEpoch, String purpose) throws IOException {
+    return new Lease(
+        this, loop, callSession(decisions -> decisions.acquireLease(cutEpoch, purpose)));
+  }
+
+  /** See {@link DecisionSession#promoteTimeline}. */
+  public Promotion promoteTimeline(PromotionRequest request) throws IOException {
+    return callSession(decisions -> decisions.promoteTimeline(request));
+  }
+
+  /** Runs {@code call} on the event loop, and waits for its result. */
+  <T> T callSession(Function<DecisionSession, CompletableFuture<T>> call) throws IOException {
+    return Futures.awaitResult(
+        CompletableFuture.completedFuture(session).thenComposeAsync(call, loop));
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+}

@@ -1,0 +1,232 @@
+package io.crosscut.admin.decision;
+
+import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.message.DecisionProtocol.AcknowledgeBreaks;
+import io.crosscut.protocol.message.DecisionProtocol.CatalogView;
+import io.crosscut.protocol.message.DecisionProtocol.CheckCut;
+import io.crosscut.protocol.message.DecisionProtocol.CheckPromotion;
+import io.crosscut.protocol.message.DecisionProtocol.CheckRecovered;
+import io.crosscut.protocol.message.DecisionProtocol.CheckSeal;
+import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
+import io.crosscut.protocol.message.DecisionProtocol.Confirmed;
+import io.crosscut.protocol.message.DecisionProtocol.Fence;
+import io.crosscut.protocol.message.DecisionProtocol.Fenced;
+import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
+import io.crosscut.protocol.message.DecisionProtocol.Operation;
+import io.crosscut.protocol.message.DecisionProtocol.Outcome;
+import io.crosscut.protocol.message.DecisionProtocol.PlaceHold;
+import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.message.DecisionProtocol.PutLease;
+import io.crosscut.protocol.message.DecisionProtocol.ReadCatalog;
+import io.crosscut.protocol.message.DecisionProtocol.ReleaseHold;
+import io.crosscut.protocol.message.DecisionProtocol.SetRetention;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.Watermark;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator's side of the catalog protocol. It never blocks, and all calls and completions happen
+ * on the event loop. Results fail as {@link QuorumCall#collectOutcomes} describes.
+ */
+public final class DecisionSession {
+  /**
+   * What {@link #promoteTimeline} needs. See {@link Promotion}.
+   *
+   * @param seal null unless the switchover is planned
+   * @param timeout the limit for each step
+   */
+  public record PromotionRequest(
+      int timeline, UUID ownerId, String location, @Nullable SealEvidence seal, Duration timeout) {}
+
+  static final Duration LOG_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Platform platform;
+  private final Hello hello;
+  private final NavigableMap<Integer, List<StandbyConfig>> standbysByGroup;
+  private final Map<Integer, List<DecisionChannel>> channelsByGroup = new HashMap<>();
+
+  public DecisionSession(Platform platform, ClusterConfig config) {
+    this.platform = platform;
+    hello = Hello.createOperator(config);
+    standbysByGroup = StandbyConfig.indexByGroup(config.standbys());
+    var _ = getChannels(ClusterConfig.CATALOG_GROUP);
+  }
+
+  public CompletableFuture<CatalogView> readCatalog() {
+    return commitOperation(new ReadCatalog());
+  }
+
+  public CompletableFuture<CatalogView> holdCut(long epoch) {
+    return commitOperation(new PlaceHold(epoch));
+  }
+
+  /** Removes the hold on cut {@code epoch}, and returns whether there was one. */
+  public CompletableFuture<Boolean> releaseHold(long epoch) {
+    return releaseHold(epoch, null);
+  }
+
+  /** See {@link ReleaseHold} for {@code gracePeriodMs}. */
+  public CompletableFuture<Boolean> releaseHold(long epoch, @Nullable Long gracePeriodMs) {
+    return readCatalog()
+        .thenApply(CatalogView::retention)
+        .thenCompose(
+            retention ->
+                commitOperation(new ReleaseHold(epoch, retention.version(), gracePeriodMs))
+                    .thenApply(_ -> retention.heldEpochs().contains(epoch)));
+  }
+
+  /** See {@link SetRetention}. */
+  public CompletableFuture<CatalogView> setRetention(Duration retention) {
+    return commitOperation(new SetRetention(retention.toMillis()));
+  }
+
+  /** See {@link AcknowledgeBreaks}. */
+  public CompletableFuture<CatalogView> acknowledgeBreaks(long epoch) {
+    return commitOperation(new AcknowledgeBreaks(epoch));
+  }
+
+  /** Keeps cut {@code cutEpoch} from expiring and the floor from moving. */
+  public CompletableFuture<LeaseRenewer> acquireLease(long cutEpoch, String purpose) {
+    long id = platform.random().nextLong();
+    return commitOperation(new PutLease(id, cutEpoch, null, purpose))
+        .thenApply(
+            view -> new LeaseRenewer(platform.loop(), this, view.findLease(id).orElseThrow()));
+  }
+
+  /** Asks the agents of {@code timeline} to seal their sources until the result is cancelled. */
+  public SealRequester requestSeal(int timeline) {
+    return new SealRequester(platform, this, timeline);
+  }
+
+  /**
+   * Performs rule 16, and returns the timeline's promotion, which is another owner's if that was
+   * committed first. A repetition continues from any point of failure.
+   */
+  public CompletableFuture<Promotion> promoteTimeline(PromotionRequest request) {
+    int timeline = request.timeline();
+    // The read also keeps a catalog that cannot commit from being fenced.
+    return commitOperation(new ReadCatalog(), request.timeout())
+        .thenCompose(
+            view ->
+                view.findPromotion(timeline).isPresent()
+                    ? CompletableFuture.completedFuture(view)
+                    : fenceQuorum(request)
+                        .thenCompose(watermark -> commitFinalCut(request, watermark)))
+        .thenCompose(
+            view ->
+                callNodes(
+                        () -> new CheckPromotion(timeline),
+                        Confirmed.class,
+                        QUORUM,
+                        request.timeout())
+                    .thenApply(_ -> view.findPromotion(timeline).orElseThrow()));
+  }
+
+  /**
+   * An announced watermark is on two catalog nodes, so one of any two fenced ones has it. They come
+   * first, because their fence spreads to the other groups even if this process ends. Nothing is
+   * fenced unless two nodes of every group can confirm the fence.
+   */
+  private CompletableFuture<Watermark> fenceQuorum(PromotionRequest request) {
+    SealEvidence seal = request.seal();
+    Fence fence = new Fence(request.timeline(), seal == null ? null : seal.sealIds());
+    Set<Integer> otherGroups = standbysByGroup.tailMap(ClusterConfig.CATALOG_GROUP, false).keySet();
+    CheckSeal checkSeal = new CheckSeal(request.timeline() - 1);
+    return confirmInAllGroups(new CheckRecovered(), request.timeout())
+        .thenCompose(
+            _ -> callGroups(seal == null ? Set.of() : otherGroups, checkSeal, request.timeout()))
+        .thenCompose(_ -> callNodes(() -> fence, Fenced.class, QUORUM, request.timeout()))
+        .thenCompose(
+            nodes -> callGroups(otherGroups, fence, request.timeout()).thenApply(_ -> nodes))
+        .thenApply(
+            nodes ->
+                nodes.stream()
+                    .map(Fenced::watermark)
+                    .reduce(Watermark.NONE, Watermark::getMaximum));
+  }
+
+  private CompletableFuture<CatalogView> commitFinalCut(
+      PromotionRequest request, Watermark watermark) {
+    Promotion promotion =
+        new Promotion(
+            request.timeline(),
+            watermark,
+            request.ownerId(),
+            request.location(),
+            request.seal() != null);
+    return confirmInAllGroups(new CheckCut(watermark.epoch()), request.timeout())
+        .thenCompose(_ -> commitOperation(new CommitPromotion(promotion), request.timeout()));
+  }
+
+  private CompletableFuture<CatalogView> commitOperation(LogOperation operation) {
+    return commitOperation(operation, LOG_TIMEOUT);
+  }
+
+  CompletableFuture<CatalogView> commitOperation(LogOperation operation, Duration timeout) {
+    return callNodes(() -> operation, CatalogView.class, 1, timeout).thenApply(List::getFirst);
+  }
+
+  CompletableFuture<Void> confirmInAllGroups(Operation operation, Duration timeout) {
+    return callGroups(listGroups(), operation, timeout);
+  }
+
+  Set<Integer> listGroups() {
+    return standbysByGroup.keySet();
+  }
+
+  /** Connects to {@code group} when it is first needed. */
+  List<DecisionChannel> getChannels(int group) {
+    return channelsByGroup.computeIfAbsent(
+        group,
+        _ ->
+            requireNonNull(standbysByGroup.get(group)).stream()
+                .map(standby -> new DecisionChannel(platform, standby, hello))
+                .toList());
+  }
+
+  /** Completes when two nodes of each of {@code groups} have performed their operation. */
+  private CompletableFuture<Void> callGroups(
+      Set<Integer> groups, Operation operation, Duration timeout) {
+    return CompletableFuture.allOf(
+        groups.stream()
+            .map(
+                group ->
+                    new QuorumCall<>(
+                            platform.loop(),
+                            getChannels(group),
+                            () -> operation,
+                            Outcome.class,
+                            QUORUM)
+                        .collectOutcomes(timeout))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Calls the catalog nodes. */
+  <T extends Outcome> CompletableFuture<List<T>> callNodes(
+      Supplier<Operation> operationSupplier,
+      Class<T> outcomeType,
+      int requiredCount,
+      Duration timeout) {
+    return new QuorumCall<>(
+            platform.loop(),
+            getChannels(ClusterConfig.CATALOG_GROUP),
+            operationSupplier,
+            outcomeType,
+            requiredCount)
+        .collectOutcomes(timeout);
+  }
+}

@@ -1,0 +1,46 @@
+package io.crosscut.admin.decision;
+
+import io.crosscut.platform.EventLoop;
+import io.crosscut.protocol.message.DecisionProtocol;
+import java.io.Closeable;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A lease that is renewed in the background until it or its client is closed. Thread-safe. */
+public final class Lease implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Lease.class);
+
+  private final DecisionClient client;
+  private final EventLoop loop;
+  private final LeaseRenewer renewer;
+
+  Lease(DecisionClient client, EventLoop loop, LeaseRenewer renewer) {
+    this.client = client;
+    this.loop = loop;
+    this.renewer = renewer;
+  }
+
+  /** Declares that the owner needs only the deltas after cut {@code epoch}. Does not block. */
+  public void advance(long epoch) {
+    loop.execute(() -> renewer.advanceLease(epoch));
+  }
+
+  /** Returns whether data that the lease covered has expired because renewals failed. */
+  public boolean isLapsed() {
+    return renewer.isLapsed();
+  }
+
+  /** Releases the lease. Call it before the client is closed. */
+  @Override
+  public void close() {
+    try {
+      client.callSession(_ -> renewer.releaseLease());
+    } catch (IOException e) {
+      LOGGER.warn(
+          "the lease was not released, and lapses in {} s: {}",
+          DecisionProtocol.LEASE_DURATION.toSeconds(),
+          e.getMessage());
+    }
+  }
+}

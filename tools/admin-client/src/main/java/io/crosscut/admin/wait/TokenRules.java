@@ -1,0 +1,205 @@
+package io.crosscut.admin.wait;
+
+import io.crosscut.admin.SavedHistory;
+import io.crosscut.client.CausalToken;
+import io.crosscut.client.CausalToken.Coverage;
+import io.crosscut.client.WriteProof;
+import io.crosscut.client.wait.WaitResult;
+import io.crosscut.client.wait.WaitResult.State;
+import io.crosscut.protocol.message.CatalogProtocol.Verdict;
+import io.crosscut.protocol.message.CutFlags;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.SourceHistory;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Decides whether a token is saved (rule 19). Every reply that reveals a write which cut {@code e}
+ * lacks carries an epoch above {@code e}. So each cut from the token's epoch on, also one after a
+ * gap, has every write that the token names, unless production has lost it. The token's proofs tell
+ * these two cases apart, whether or not anybody has noticed the loss.
+ */
+final class TokenRules {
+  private static final String REMEDY =
+      "read or repeat those writes in a new scope, and wait for its token";
+
+  private final CausalToken token;
+  private final SavedHistory history;
+  private final long savedEpoch;
+
+  TokenRules(CausalToken token, SavedHistory history) {
+    this.token = token;
+    this.history = history;
+    savedEpoch = history.findNewestEpoch(token.timeline());
+  }
+
+  CausalToken getToken() {
+    return token;
+  }
+
+  /** Returns empty if the result depends on whether the newest cut has the token's proofs. */
+  Optional<WaitResult> findResultWithoutProofs() {
+    int timeline = token.timeline();
+    long epoch = token.timestamp().epoch();
+    if (history.startsAfter(timeline)) {
+      return Optional.of(
+          new WaitResult(
+              State.INVALID,
+              "the token belongs to timeline "
+                  + timeline
+                  + ", which these standbys never backed up; ask the standbys of that timeline"));
+    }
+    boolean isCovered = savedEpoch >= Math.max(1, epoch);
+    if (!isCovered && history.hasEnded(timeline)) {
+      return Optional.of(createLostResult("the token's epoch " + epoch + " will never be saved"));
+    }
+    for (SourceHistory source : history.topology().sources()) {
+      if (source.timeline() >= timeline && precedesReseeding(source, epoch)) {
+        return Optional.of(createBreakResult(source.getName()));
+      }
+    }
+    if (token.coverage() == Coverage.INCOMPLETE) {
+      return Optional.of(
+          createResult(
+              State.UNPROVEN,
+              "the token does not name all writes of its context, which has seen a service or a"
+                  + " token of release 1.0.0 or more than "
+                  + CausalToken.MAX_PROOF_COUNT
+                  + " histories; "
+                  + REMEDY));
+    }
+    if (!isCovered) {
+      return Optional.of(
+          createPendingResult(
+              "timeline " + timeline + " has no saved cut from epoch " + epoch + " on yet"));
+    }
+    if (history.lost().getEpochs().contains(savedEpoch)) {
+      return Optional.of(
+          createPendingResult("no reachable standby has an intact copy of cut " + savedEpoch));
+    }
+    if (history.hasExpired(savedEpoch)) {
+      return Optional.of(
+          createResult(
+              State.UNPROVEN,
+              "cut "
+                  + savedEpoch
+                  + ", the last of timeline "
+                  + timeline
+                  + ", has expired; "
+                  + REMEDY));
+    }
+    return token.proofs().stream()
+        .map(WriteProof::source)
+        .filter(name -> findSavedSource(name).isEmpty())
+        .findFirst()
+        .map(
+            name ->
+                history.hasEnded(timeline)
+                    ? createLostResult("source '" + name + "' will never be saved")
+                    : createPendingResult("source '" + name + "' is in no saved cut yet"));
+  }
+
+  /** Returns the result, given the newest cut's verdict on each of the token's proofs. */
+  WaitResult evaluateVerdicts(List<Verdict> verdicts) {
+    WaitResult result = createResult(State.SAVED, "the token is in saved cut " + savedEpoch);
+    for (int index = 0; index < verdicts.size(); index++) {
+      WriteProof proof = token.proofs().get(index);
+      Verdict verdict = verdicts.get(index);
+      String subject = "position " + proof.position() + " of source '" + proof.source() + "'";
+      if (verdict == Verdict.ABSENT) {
+        return createResult(
+            State.HISTORY_BREAK,
+            "saved cut "
+                + savedEpoch
+                + " lacks the token's writes at "
+                + subject
+                + ", so that service was rolled back or cloned; "
+                + REMEDY);
+      }
+      if (verdict == Verdict.UNKNOWN
+          || (verdict == Verdict.IN_RUN
+              && (token.coverage() == Coverage.EXACT || mayBeFromLostCopy(proof)))) {
+        result =
+            createResult(
+                State.UNPROVEN,
+                "the standbys have no fingerprint of "
+                    + subject
+                    + ", because it was compacted, seeded or part of a very long epoch; "
+                    + REMEDY);
+      }
+    }
+    return result;
+  }
+
+  WaitResult createPendingResult(String cause) {
+    return createResult(State.PENDING, cause + "; see 'crosscut status'");
+  }
+
+  private Optional<SourceHistory> findSavedSource(String name) {
+    return history
+        .topology()
+        .findSource(token.timeline(), name)
+        .filter(source -> source.getFirstEpoch() <= savedEpoch);
+  }
+
+  /** A memory snapshot continues its run, so a run proves no write near a known loss. */
+  private boolean mayBeFromLostCopy(WriteProof proof) {
+    SourceHistory source = findSavedSource(proof.source()).orElseThrow();
+    return precedesReseeding(source, proof.epoch())
+        || source.breaks().stream()
+            .anyMatch(
+                loss ->
+                    loss.isFromCopy()
+                        && loss.lastClosedEpoch() <= proof.epoch()
+                        && proof.epoch() <= loss.getReportEpoch());
+  }
+
+  /**
+   * Returns whether {@code source} has a break, and was not reseeded by the token's timeline at
+   * {@code epoch}. Such a token can depend on a lost write that it does not name, and even a write
+   * that the newest cut has may be missing from the cuts after the reseeding.
+   */
+  private boolean precedesReseeding(SourceHistory source, long epoch) {
+    List<HistoryBreak> breaks =
+        source.breaks().stream().filter(loss -> !loss.isFromCopy()).toList();
+    if (breaks.isEmpty()) {
+      return false;
+    }
+    HistoryBreak lastBreak = breaks.getLast();
+    return source.timeline() != token.timeline()
+        || source.generations().stream()
+            .noneMatch(
+                generation ->
+                    generation.firstEpoch() > lastBreak.generation()
+                        && generation.firstEpoch() <= epoch);
+  }
+
+  private WaitResult createLostResult(String consequence) {
+    return createResult(
+        State.LOST,
+        "a promotion ended timeline "
+            + token.timeline()
+            + (savedEpoch == 0 ? " before its first cut" : " at cut " + savedEpoch)
+            + ", so "
+            + consequence
+            + "; 'crosscut stranded' lists the lost writes");
+  }
+
+  private WaitResult createBreakResult(String source) {
+    return createResult(
+        State.HISTORY_BREAK,
+        "source '"
+            + source
+            + "' has lost acknowledged writes, possibly some that the token covers; after"
+            + " 'crosscut reseed', "
+            + REMEDY);
+  }
+
+  private WaitResult createResult(State state, String detail) {
+    return new WaitResult(
+        state,
+        savedEpoch,
+        !CutFlags.create(history.topology(), history.retention()).listBreaks(savedEpoch).isEmpty(),
+        detail);
+  }
+}

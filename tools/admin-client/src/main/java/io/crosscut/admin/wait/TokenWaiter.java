@@ -1,0 +1,173 @@
+package io.crosscut.admin.wait;
+
+import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.SavedHistory;
+import io.crosscut.client.CausalToken;
+import io.crosscut.client.InvalidTokenException;
+import io.crosscut.client.wait.WaitResult;
+import io.crosscut.client.wait.WaitResult.State;
+import io.crosscut.protocol.config.ClusterConfig;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Waits until causal tokens are in announced cuts. Thread-safe. One thread follows the catalog for
+ * all callers, and only while there is one.
+ */
+public final class TokenWaiter implements Closeable {
+  private record Wait(
+      List<CausalToken> tokens, long deadlineNanos, CompletableFuture<List<WaitResult>> result) {
+    void offerResults(List<WaitResult> results) {
+      if (results.stream().anyMatch(offered -> offered.state() != State.PENDING)
+          || System.nanoTime() - deadlineNanos >= 0) {
+        result.complete(results);
+      }
+    }
+  }
+
+  /** Bounds how late a timeout, a promotion or a break is noticed. A new cut is noticed at once. */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final CatalogClient catalog;
+  private final UUID clusterId;
+  private final BlockingQueue<Wait> arrivals = new LinkedBlockingQueue<>();
+  private final Thread thread;
+
+  /** The history whose successor the thread is waiting for; null at any other time. */
+  private volatile @Nullable SavedHistory currentHistory;
+
+  /** Creates a waiter that closes {@code catalog} when it is closed. */
+  public TokenWaiter(CatalogClient catalog, UUID clusterId) {
+    this.catalog = catalog;
+    this.clusterId = clusterId;
+    thread = Thread.ofPlatform().name("token-waiter").daemon().start(this::serveWaits);
+  }
+
+  /** Also asks the replica groups that {@code edited} adds. */
+  public void updateConfig(ClusterConfig edited) {
+    catalog.updateConfig(edited);
+  }
+
+  /**
+   * Returns the verdict on {@code encodedToken}. It is {@link State#PENDING} only after {@code
+   * timeout} and one attempt to read the catalog.
+   */
+  public CompletableFuture<WaitResult> awaitToken(String encodedToken, Duration timeout) {
+    return awaitTokens(List.of(encodedToken), timeout).thenApply(List::getFirst);
+  }
+
+  /** Acts like {@link #awaitToken}, and returns as soon as any token is not pending. */
+  public CompletableFuture<List<WaitResult>> awaitTokens(
+      List<String> encodedTokens, Duration timeout) {
+    List<CausalToken> tokens = new ArrayList<>();
+    List<WaitResult> refusals = new ArrayList<>();
+    for (String encodedToken : encodedTokens) {
+      try {
+        tokens.add(CausalToken.parse(encodedToken).requireCluster(clusterId).requireWrites());
+        refusals.add(new WaitResult(State.PENDING, "another token of the request is invalid"));
+      } catch (InvalidTokenException e) {
+        refusals.add(new WaitResult(State.INVALID, String.valueOf(e.getMessage())));
+      }
+    }
+    if (tokens.isEmpty() || tokens.size() < encodedTokens.size()) {
+      return CompletableFuture.completedFuture(refusals);
+    }
+    Wait wait = new Wait(tokens, System.nanoTime() + timeout.toNanos(), new CompletableFuture<>());
+    arrivals.add(wait);
+    // The thread drains the arrivals after each later change of this field.
+    SavedHistory history = currentHistory;
+    if (history != null) {
+      evaluateWaits(List.of(wait), history);
+    }
+    return wait.result();
+  }
+
+  private void serveWaits() {
+    List<Wait> waits = new ArrayList<>();
+    try {
+      while (true) {
+        waits.removeIf(wait -> wait.result().isDone());
+        if (waits.isEmpty()) {
+          waits.add(arrivals.take());
+        }
+        try {
+          followCatalog(waits);
+        } catch (IOException e) {
+          arrivals.drainTo(waits);
+          WaitResult pending = new WaitResult(State.PENDING, String.valueOf(e.getMessage()));
+          waits.forEach(
+              wait -> wait.offerResults(Collections.nCopies(wait.tokens().size(), pending)));
+          Thread.sleep(POLL_INTERVAL);
+        } catch (RuntimeException e) {
+          waits.forEach(wait -> wait.result().completeExceptionally(e));
+        }
+      }
+    } catch (InterruptedException _) {
+      // This waiter was closed.
+    }
+  }
+
+  /** Evaluates {@code waits} against each new cut, until none is left. */
+  private void followCatalog(List<Wait> waits) throws IOException {
+    SavedHistory history = SavedHistory.readFrom(catalog);
+    try {
+      while (true) {
+        currentHistory = history;
+        arrivals.drainTo(waits);
+        waits.removeIf(wait -> wait.result().isDone());
+        if (waits.isEmpty()) {
+          return;
+        }
+        evaluateWaits(waits, history);
+        history =
+            SavedHistory.readFrom(
+                catalog, catalog.awaitWatermarkAbove(history.watermark().epoch(), POLL_INTERVAL));
+      }
+    } finally {
+      currentHistory = null;
+    }
+  }
+
+  private void evaluateWaits(List<Wait> waits, SavedHistory history) {
+    Iterator<CompletableFuture<WaitResult>> evaluations =
+        TokenEvaluator.evaluateTokens(
+                waits.stream().flatMap(wait -> wait.tokens().stream()).toList(),
+                history,
+                catalog.getProofReader())
+            .iterator();
+    for (Wait wait : waits) {
+      List<CompletableFuture<WaitResult>> results =
+          wait.tokens().stream().map(_ -> evaluations.next()).toList();
+      var _ =
+          CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+              .thenRun(
+                  () -> wait.offerResults(results.stream().map(CompletableFuture::join).toList()))
+              .exceptionally(
+                  failure -> {
+                    wait.result().completeExceptionally(failure);
+                    return null;
+                  });
+    }
+  }
+
+  /** Stops the thread. Unfinished waits are never completed. */
+  @Override
+  public void close() {
+    thread.interrupt();
+    try (catalog) {
+      thread.join();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

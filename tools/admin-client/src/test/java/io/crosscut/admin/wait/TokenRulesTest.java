@@ -1,0 +1,258 @@
+package io.crosscut.admin.wait;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.admin.SavedHistory;
+import io.crosscut.client.CausalToken;
+import io.crosscut.client.CausalToken.Coverage;
+import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.WriteProof;
+import io.crosscut.client.wait.WaitResult;
+import io.crosscut.client.wait.WaitResult.State;
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.CatalogProtocol.Verdict;
+import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.Generation;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.Placement;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TokenRulesTest {
+  private static final SourceTopology SOURCE =
+      new SourceTopology("db", "database", List.of("db/0"));
+
+  private final List<SourceHistory> sources = new ArrayList<>();
+  private Watermark watermark = Watermark.NONE;
+  private Retention retention = Retention.NONE;
+  private LostCuts lost = LostCuts.NONE;
+  private Coverage coverage = Coverage.EXACT;
+  private Verdict verdict = Verdict.MATCHES;
+  private String proofSource = "db";
+  private long maxProofEpoch = Long.MAX_VALUE;
+
+  @ParameterizedTest
+  @CsvSource({
+    "EXACT, MATCHES, SAVED",
+    "EXACT, IN_RUN, UNPROVEN",
+    "EXACT, UNKNOWN, UNPROVEN",
+    "EXACT, ABSENT, HISTORY_BREAK",
+    "BY_RUN, MATCHES, SAVED",
+    "BY_RUN, IN_RUN, SAVED",
+    "BY_RUN, UNKNOWN, UNPROVEN",
+    "BY_RUN, ABSENT, HISTORY_BREAK",
+    "INCOMPLETE, MATCHES, UNPROVEN"
+  })
+  void savedEpochConfirmsOnlyProvenWrites(
+      Coverage tokenCoverage, Verdict cutVerdict, State expectedState) {
+    coverage = tokenCoverage;
+    verdict = cutVerdict;
+    addTimeline(1, List.of(1L), List.of());
+    saveCuts(1, 1, 10);
+    assertThat(listStates(1, 5, 10)).containsOnly(expectedState);
+
+    saveCuts(2, 1, 10);
+    assertThat(listStates(1, 5, 11)).as("a final cut").containsExactly(expectedState, State.LOST);
+  }
+
+  @Test
+  void lostCutConfirmsNothing() {
+    addTimeline(1, List.of(1L), List.of());
+    saveCuts(1, 1, 10);
+    lost = new LostCuts(Map.of("db", IntervalSet.ofRange(8, 10)));
+
+    assertThat(listStates(1, 5, 10)).containsOnly(State.PENDING);
+  }
+
+  @Test
+  void expiredFinalCutProvesNothing() {
+    addTimeline(1, List.of(1L), List.of());
+    addTimeline(2, List.of(12L), List.of());
+    saveCuts(2, 1, 10);
+    saveCuts(2, 12, 20);
+    retention = new Retention(1, 15, List.of(), List.of());
+
+    assertThat(listStates(1, 5)).containsOnly(State.UNPROVEN);
+  }
+
+  @Test
+  void neverConfirmsAWriteOfASourceThatTheCutLacks() {
+    proofSource = "queue";
+    addTimeline(1, List.of(1L), List.of());
+    saveCuts(1, 1, 10);
+    assertThat(listStates(1, 5)).containsOnly(State.PENDING);
+
+    saveCuts(2, 1, 10);
+    assertThat(listStates(1, 5)).containsOnly(State.LOST);
+  }
+
+  @Test
+  void runProvesNoWriteFromBeforeABreakBecauseAMemorySnapshotContinuesIt() {
+    addTimeline(1, List.of(1L, 50L), List.of(new HistoryBreak("db", 1, 28, "snapshot")));
+    saveCuts(1, 50, 60);
+    coverage = Coverage.BY_RUN;
+    verdict = Verdict.IN_RUN;
+    assertThat(listStates(1, 55)).containsOnly(State.SAVED);
+
+    maxProofEpoch = 49;
+    assertThat(listStates(1, 55)).containsOnly(State.UNPROVEN);
+  }
+
+  @Test
+  void refusedCopyAffectsOnlyWritesWithoutAFingerprint() {
+    addTimeline(1, List.of(1L), List.of(new HistoryBreak("db", -30, 20, "clone")));
+    saveCuts(1, 1, 60);
+    coverage = Coverage.BY_RUN;
+    assertThat(listStates(1, 19, 25, 31)).containsOnly(State.SAVED);
+
+    verdict = Verdict.IN_RUN;
+    assertThat(listStates(1, 19, 25, 31)).containsExactly(State.SAVED, State.UNPROVEN, State.SAVED);
+  }
+
+  @Test
+  void confirmsExactlyTheEpochsUpToTheNewestCut() {
+    assertThat(listStates(1, 0, 1)).containsOnly(State.PENDING);
+    addTimeline(1, List.of(1L), List.of());
+    saveCuts(1, 1, 10);
+
+    assertThat(listStates(1, 0, 1, 10)).containsOnly(State.SAVED);
+    assertThat(listStates(1, 11, Long.MAX_VALUE)).containsOnly(State.PENDING);
+    assertThat(listStates(2, 1, 10)).as("a later timeline").containsOnly(State.PENDING);
+  }
+
+  @Test
+  void confirmsAnEpochInAGapWithTheFirstCutAfterIt() {
+    addTimeline(1, List.of(1L, 50L), List.of());
+    saveCuts(1, 1, 10);
+    assertThat(listStates(1, 20)).containsOnly(State.PENDING);
+
+    saveCuts(1, 50, 50);
+    assertThat(evaluateToken(1, 20))
+        .returns(State.SAVED, WaitResult::state)
+        .returns(50L, WaitResult::epoch)
+        .returns(false, WaitResult::flagged);
+  }
+
+  @Test
+  void neverConfirmsAnEpochAboveTheFinalCutOfItsTimeline() {
+    addTimeline(1, List.of(1L), List.of());
+    saveCuts(2, 1, 10);
+    assertThat(listStates(1, 10, 11)).containsExactly(State.SAVED, State.LOST);
+
+    addTimeline(2, List.of(12L, 13L), List.of());
+    saveCuts(2, 13, 100);
+    assertThat(listStates(1, 11, 13, 100, 101)).containsOnly(State.LOST);
+    assertThat(evaluateToken(1, 10))
+        .returns(State.SAVED, WaitResult::state)
+        .returns(10L, WaitResult::epoch);
+  }
+
+  @Test
+  void inheritedCutsConfirmNoTokenOfThePromotedServices() {
+    addTimeline(1, List.of(1L), List.of());
+    saveCuts(2, 1, 10);
+    assertThat(listStates(2, 0, 1, 10)).containsOnly(State.PENDING);
+    addTimeline(2, List.of(12L, 13L), List.of());
+    assertThat(listStates(2, 1)).containsOnly(State.PENDING);
+
+    saveCuts(2, 13, 13);
+    assertThat(listStates(2, 1, 13, 14)).containsExactly(State.SAVED, State.SAVED, State.PENDING);
+  }
+
+  @Test
+  void everyTokenOfATimelineThatEndedWithoutACutIsLost() {
+    addTimeline(1, List.of(1L), List.of());
+    addTimeline(3, List.of(12L), List.of());
+    saveCuts(3, 1, 10);
+    saveCuts(3, 12, 20);
+
+    assertThat(listStates(2, 0, 1, 15)).containsOnly(State.LOST);
+  }
+
+  @Test
+  void separateBackupRefusesTokensOfEarlierTimelines() {
+    addTimeline(2, List.of(1L), List.of());
+    saveCuts(2, 1, 100);
+
+    assertThat(listStates(1, 5)).containsOnly(State.INVALID);
+  }
+
+  @Test
+  void breakRefusesEveryTokenFromBeforeTheReseeding() {
+    List<HistoryBreak> breaks = List.of(new HistoryBreak("db", 20, 28, "old disk"));
+    addTimeline(1, List.of(1L), List.of());
+    addTimeline(2, List.of(20L), breaks);
+    saveCuts(2, 1, 10);
+    saveCuts(2, 20, 30);
+    assertThat(listStates(2, 21, 30, 1000)).containsOnly(State.HISTORY_BREAK);
+
+    sources.removeLast();
+    addTimeline(2, List.of(20L, 50L), breaks);
+    saveCuts(2, 50, 60);
+    assertThat(listStates(1, 5)).containsOnly(State.HISTORY_BREAK);
+    assertThat(listStates(2, 49, 50, 61))
+        .containsExactly(State.HISTORY_BREAK, State.SAVED, State.PENDING);
+    assertThat(evaluateToken(2, 50).flagged()).isTrue();
+
+    addTimeline(3, List.of(70L), List.of());
+    saveCuts(3, 70, 70);
+    assertThat(listStates(3, 1)).containsOnly(State.SAVED);
+  }
+
+  private void addTimeline(int timeline, List<Long> generationEpochs, List<HistoryBreak> breaks) {
+    long firstEpoch = generationEpochs.getFirst();
+    sources.add(
+        new SourceHistory(
+            timeline,
+            SOURCE,
+            "agent",
+            List.of(firstEpoch),
+            generationEpochs.stream()
+                .map(epoch -> new Generation(epoch, Generation.Cause.OPERATOR_REQUEST, epoch))
+                .toList(),
+            breaks,
+            SourceHistory.State.ACTIVE,
+            new Placement(List.of(new Placement.Assignment(firstEpoch, 1)), 1)));
+  }
+
+  private void saveCuts(int timeline, long firstEpoch, long lastEpoch) {
+    watermark =
+        new Watermark(
+            timeline,
+            watermark.savedEpochs().unite(IntervalSet.ofRange(firstEpoch, lastEpoch)),
+            null);
+  }
+
+  private List<State> listStates(int timeline, long... epochs) {
+    return LongStream.of(epochs).mapToObj(epoch -> evaluateToken(timeline, epoch).state()).toList();
+  }
+
+  private WaitResult evaluateToken(int timeline, long epoch) {
+    Topology topology =
+        sources.isEmpty() ? Topology.NONE : new Topology(sources.getLast().timeline(), 1, sources);
+    WriteProof proof = new WriteProof(proofSource, 1, 100, 1, Math.min(epoch, maxProofEpoch), 1);
+    TokenRules rules =
+        new TokenRules(
+            new CausalToken(
+                new UUID(0, 0),
+                timeline,
+                new HybridTimestamp(epoch, 0, 0),
+                coverage,
+                List.of(proof)),
+            new SavedHistory(watermark, topology, retention, lost));
+    return rules
+        .findResultWithoutProofs()
+        .orElseGet(() -> rules.evaluateVerdicts(List.of(verdict)));
+  }
+}

@@ -1,0 +1,268 @@
+package io.crosscut.audit.drill;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.ClusterStatus;
+import io.crosscut.admin.RestorePlan;
+import io.crosscut.admin.process.ClusterReadiness;
+import io.crosscut.admin.process.NodeSupervisor;
+import io.crosscut.audit.drill.DrillReport.CheckResult;
+import io.crosscut.audit.drill.DrillReport.Result;
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.platform.UsageException;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.restore.directory.AppliedCut;
+import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standinclient.StandinClient;
+import io.crosscut.standinclient.StandinException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One restore of a cut into scratch space, with the {@link Check}s on it. */
+public final class Drill {
+  /** Returns the finding of a check that passes, and throws otherwise. */
+  @FunctionalInterface
+  private interface Step {
+    String runStep() throws IOException, InterruptedException;
+  }
+
+  private final ClusterConfig production;
+  private final DrillOptions options;
+  private final CopyWriter writer;
+  private final ScratchSpace scratch;
+  private final Consumer<String> progressListener;
+  private final Map<Check, CheckResult> results = new EnumMap<>(Check.class);
+  private @Nullable AppliedCut writtenCut;
+  private ReservedState cutState = new ReservedState(Map.of());
+  private ReservedState resolvedState = cutState;
+  private @Nullable Double restoreTimeS;
+
+  private Drill(
+      ClusterConfig production,
+      DrillOptions options,
+      CopyWriter writer,
+      ScratchSpace scratch,
+      Consumer<String> progressListener) {
+    this.production = production;
+    this.options = options;
+    this.writer = writer;
+    this.scratch = scratch;
+    this.progressListener = progressListener;
+  }
+
+  /**
+   * Runs a drill, and returns once its processes and files are removed.
+   *
+   * @throws IOException if no cut can be chosen or the drill is aborted, but not for a failed check
+   */
+  public static DrillReport runDrill(
+      ClusterConfig production,
+      CatalogClient catalog,
+      CopyWriter writer,
+      DrillOptions options,
+      Consumer<String> progressListener)
+      throws IOException {
+    try (ScratchSpace scratch = new ScratchSpace(options.scratchParent())) {
+      try {
+        return new Drill(production, options, writer, scratch, progressListener)
+            .createReport(catalog);
+      } catch (IOException e) {
+        scratch.requireNotAborted();
+        throw e;
+      }
+    }
+  }
+
+  private DrillReport createReport(CatalogClient catalog) throws IOException {
+    // The first read connects and loads classes, and that time would count as age.
+    var _ = catalog.getStatus();
+    ClusterStatus status = catalog.getStatus();
+    long startNanos = System.nanoTime();
+    Instant startedAt = Instant.now();
+    RestorePlan plan =
+        catalog.planRestore(requireNonNullElse(options.epoch(), status.savedEpoch()));
+    long epoch = plan.epoch();
+    Instant cutEndedAt = catalog.listCuts(epoch, epoch).getFirst().endedAt();
+    int timeline = catalog.getTopology().listSourcesAt(epoch).getFirst().timeline();
+    progressListener.accept("Restoring cut " + epoch + " into " + scratch.getDirectory());
+
+    runCheck(Check.LOSS_WINDOW, () -> verifyAge(status));
+    if (runCheck(Check.RESTORE, () -> restoreCopy(epoch))) {
+      verifyCopy(startNanos);
+    }
+    List<CheckResult> checks =
+        Stream.of(Check.values())
+            .map(
+                check ->
+                    results.getOrDefault(
+                        check, check.createResult(Result.SKIPPED, "an earlier check has failed")))
+            .toList();
+    return new DrillReport(
+        DrillReport.FORMAT_VERSION,
+        checks.stream().allMatch(check -> check.result() == Result.PASSED),
+        options.version(),
+        production.clusterId(),
+        production.getOperatorName(),
+        startedAt.truncatedTo(ChronoUnit.MILLIS),
+        Instant.now().truncatedTo(ChronoUnit.MILLIS),
+        epoch,
+        timeline,
+        cutEndedAt,
+        status.savedEpoch(),
+        status.ageMs(),
+        restoreTimeS,
+        writtenCut == null ? null : writtenCut.digest(),
+        writtenCut == null ? null : writtenCut.byteCount(),
+        plan.breaks(),
+        checks);
+  }
+
+  private String verifyAge(ClusterStatus status) throws IOException {
+    Double ageMs = status.ageMs();
+    if (ageMs == null || status.newerCutsMayExist()) {
+      throw new IOException(
+          ageMs == null
+              ? "no standby can prove the age of the newest cut"
+              : "only one standby answered, so the newest cut is not confirmed");
+    }
+    return requireWithinLimit(
+        "the proven age of cut " + status.savedEpoch(),
+        Duration.ofMillis((long) Math.ceil(ageMs)),
+        options.maxAge());
+  }
+
+  private String restoreCopy(long epoch) throws IOException {
+    Path directory = scratch.getDirectory();
+    AppliedCut cut = writer.writeCut(epoch, directory);
+    writtenCut = cut;
+    String expectedDigest = options.expectedDigest();
+    if (expectedDigest != null && !expectedDigest.equalsIgnoreCase(cut.digest())) {
+      throw new IOException(
+          "the digest is " + cut.digest() + ", but " + expectedDigest + " was expected");
+    }
+    List<SourceTopology> sources = cut.sources();
+    cutState = ReservedState.readFrom(directory, sources);
+    writer.completeCopy(directory, Drill::removeQueueRetention);
+    resolvedState = ReservedState.readFrom(directory, sources);
+    return String.format(
+        Locale.ROOT,
+        "restored %,d bytes of %d sources%s",
+        cut.byteCount(),
+        sources.size(),
+        expectedDigest == null ? "" : ", with the expected digest");
+  }
+
+  /** Messages would otherwise expire while they are read back. */
+  private static ClusterConfig removeQueueRetention(ClusterConfig copy) {
+    List<StandinConfig> standins =
+        copy.standins().stream()
+            .map(
+                standin ->
+                    new StandinConfig(
+                        standin.name(),
+                        standin.service(),
+                        standin.address(),
+                        standin.dataDirectory(),
+                        standin.streams(),
+                        null,
+                        standin.backlogLimitBytes(),
+                        standin.httpAddress()))
+            .toList();
+    return new ClusterConfig(
+        copy.clusterId(),
+        copy.timeline(),
+        null,
+        null,
+        null,
+        copy.controlDirectory(),
+        copy.coordinators(),
+        copy.standbys(),
+        standins,
+        copy.agents(),
+        copy.link(),
+        copy.tls());
+  }
+
+  private void verifyCopy(long startNanos) throws IOException {
+    ClusterConfig copy = ConfigFiles.read(NodeSupervisor.getConfigFile(scratch.getDirectory()));
+    if (!runCheck(
+        Check.ISOLATION,
+        () -> CopyChecks.verifyIsolation(copy, scratch.getDirectory(), production))) {
+      return;
+    }
+    try (StandinClient client = new StandinClient(ServiceDirectories.fromConfig(copy))) {
+      if (runCheck(Check.SERVICES, () -> startServices(client, copy))) {
+        Duration restoreTime = Duration.ofNanos(System.nanoTime() - startNanos);
+        restoreTimeS = restoreTime.toMillis() / 1e3;
+        String digest = requireNonNull(requireNonNull(writtenCut).digest());
+        runCheck(
+            Check.RESTORE_TIME,
+            () -> requireWithinLimit("the restore time", restoreTime, options.maxRestoreTime()));
+        runCheck(
+            Check.TRANSACTIONS,
+            () -> CopyChecks.verifyTransactions(client, cutState, resolvedState));
+        runCheck(Check.READ_BACK, () -> new ServiceReader(client, cutState).verifyDigest(digest));
+        runCheck(
+            Check.PROBE_WRITE,
+            () -> CopyChecks.verifyWrites(client, cutState.entriesByStream().keySet()));
+      }
+    }
+  }
+
+  private String startServices(StandinClient client, ClusterConfig copy)
+      throws IOException, InterruptedException {
+    ClusterReadiness.startAndAwait(scratch.openCluster());
+    return CopyChecks.verifyIdentity(client, copy, production);
+  }
+
+  private static String requireWithinLimit(String subject, Duration value, @Nullable Duration limit)
+      throws IOException {
+    String finding =
+        subject
+            + " is "
+            + value.toMillis()
+            + " ms, and "
+            + (limit == null ? "no limit was set" : "the limit is " + limit.toMillis() + " ms");
+    if (limit != null && value.compareTo(limit) > 0) {
+      throw new IOException(finding);
+    }
+    return finding;
+  }
+
+  /** Records the result of {@code step}, and returns whether it passed. */
+  private boolean runCheck(Check check, Step step) throws IOException {
+    CheckResult result;
+    try {
+      result = check.createResult(Result.PASSED, step.runStep());
+    } catch (IOException
+        | UncheckedIOException
+        | InterruptedException
+        | StandinException
+        | UsageException e) {
+      result =
+          check.createResult(
+              Result.FAILED,
+              e instanceof FileSystemException ? e.toString() : String.valueOf(e.getMessage()));
+    }
+    scratch.requireNotAborted();
+    results.put(check, result);
+    progressListener.accept("Check " + result.name() + ": " + result.result());
+    return result.result() == Result.PASSED;
+  }
+}

@@ -1,0 +1,145 @@
+package io.crosscut.audit.stranded;
+
+import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.CutCaveats;
+import io.crosscut.admin.RestorableCuts;
+import io.crosscut.admin.SavedHistory;
+import io.crosscut.admin.UnsavedMarkerReader;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.platform.UsageException;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cut at which a promotion ended a timeline.
+ *
+ * @param epoch 0 if the timeline saved no cut
+ * @param topology null if the standbys were not asked
+ * @param markersBySource empty if the standbys were not asked, or the cut has expired
+ * @param shippedMarkersBySource the newest marker that a standby still has, if it follows the cut
+ * @param breaks those that flag the cut
+ */
+public record FinalCut(
+    long epoch,
+    @Nullable Topology topology,
+    Map<String, Marker> markersBySource,
+    Map<String, Marker> shippedMarkersBySource,
+    List<HistoryBreak> breaks) {
+  /** Returns a cut whose markers must come from the agents' journals. */
+  public static FinalCut fromEpoch(long epoch) {
+    return new FinalCut(epoch, null, Map.of(), Map.of(), List.of());
+  }
+
+  /** Asks the standbys, or throws a {@link UsageException} unless {@code timeline} ended there. */
+  public static FinalCut readFrom(CatalogClient catalog, int timeline) throws IOException {
+    SavedHistory history = SavedHistory.readFrom(catalog);
+    if (!history.hasEnded(timeline) || history.startsAfter(timeline)) {
+      throw new UsageException(
+          "these standbys know no promotion that ended timeline "
+              + timeline
+              + "; run 'crosscut promote' first, and pass the old primary's configuration here");
+    }
+    long epoch = history.findNewestEpoch(timeline);
+    Map<String, Marker> markersBySource = new HashMap<>();
+    RestorableCuts cuts = catalog.readRestorableCuts();
+    if (cuts.getRestorableEpochs().contains(epoch)) {
+      for (SourceHistory source : history.topology().listSourcesAt(epoch)) {
+        markersBySource.put(
+            source.getName(),
+            catalog
+                .getDeltaReader()
+                .readDeltas(source.getSequenceAt(epoch), epoch, epoch)
+                .getFirst()
+                .manifest()
+                .markerEntry()
+                .marker());
+      }
+    }
+    return new FinalCut(
+        epoch,
+        history.topology(),
+        markersBySource,
+        UnsavedMarkerReader.readNewestMarkers(catalog, history.topology(), timeline, epoch),
+        cuts.flags().listBreaks(epoch));
+  }
+
+  /** Returns the sources of {@code config}, and any others that the backup had on its timeline. */
+  List<SourceTopology> listSources(ClusterConfig config) {
+    Map<String, SourceTopology> sourcesByName = new TreeMap<>();
+    if (topology != null) {
+      topology.sources().stream()
+          .filter(source -> source.timeline() == config.getTimeline())
+          .forEach(source -> sourcesByName.put(source.getName(), source.definition()));
+    }
+    for (StandinConfig standin : config.standins()) {
+      sourcesByName.merge(
+          standin.name(),
+          standin.toSourceTopology(),
+          (stored, configured) ->
+              stored.streams().size() < configured.streams().size() ? configured : stored);
+    }
+    return List.copyOf(sourcesByName.values());
+  }
+
+  /** Returns whether the cut is known to hold nothing of the log of {@code source}. */
+  boolean lacksSource(String source) {
+    return topology != null
+        && topology.listSourcesAt(epoch).stream()
+            .noneMatch(stored -> stored.getName().equals(source));
+  }
+
+  static String formatMarker(Marker marker) {
+    return marker.positions()[0] + ":" + HexFormat.of().toHexDigits(marker.fingerprints()[0]);
+  }
+
+  /** Adds the problems that only the standbys know, and so a list that was made offline lacks. */
+  StrandedReport.Coverage verifyCoverage(
+      int timeline, String source, StrandedReport.Coverage coverage) {
+    List<String> problems = new ArrayList<>();
+    Marker marker = markersBySource.get(source);
+    if (marker != null
+        && coverage.marker() != null
+        && !formatMarker(marker).equals(coverage.marker())) {
+      problems.add("its agent's journal does not match the marker of cut " + epoch);
+    }
+    Marker shipped = shippedMarkersBySource.get(source);
+    if (shipped != null && coverage.log() != null && !coverage.log().containsMarker(shipped)) {
+      problems.add(LogRange.describeMissingRecords(shipped));
+    }
+    listLaterBreaks(timeline, source)
+        .forEach(
+            loss ->
+                problems.add(
+                    "it lost acknowledged writes before the failover (" + loss.detail() + ")"));
+    List<HistoryBreak> ownBreaks =
+        breaks.stream().filter(loss -> loss.source().equals(source)).toList();
+    return coverage.addFindings(problems, CutCaveats.create(ownBreaks, false).listWarnings(epoch));
+  }
+
+  private List<HistoryBreak> listLaterBreaks(int timeline, String source) {
+    return Stream.ofNullable(topology)
+        .flatMap(stored -> stored.findSource(timeline, source).stream())
+        .flatMap(
+            history ->
+                history.breaks().stream()
+                    .filter(
+                        historyBreak ->
+                            lacksSource(source)
+                                || historyBreak.generation()
+                                    >= history.getGenerationAt(epoch).firstEpoch()))
+        .toList();
+  }
+}

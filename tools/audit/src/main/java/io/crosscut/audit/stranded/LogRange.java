@@ -1,0 +1,159 @@
+package io.crosscut.audit.stranded;
+
+import io.crosscut.connector.source.Marker;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.storage.LogReader;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.protocol.marker.MarkerJournal;
+import io.crosscut.standin.log.CommitLog;
+import io.crosscut.standin.log.LogHistory;
+import io.crosscut.standin.log.PublishedLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a stand-in's log that follows the final cut.
+ *
+ * @param retainedPosition the start of the oldest segment
+ * @param markerPosition the final cut's marker, or the end of what an old disk has of that cut;
+ *     null if neither is known
+ * @param endPosition the end of the stored bytes
+ * @param journaledPosition the agent's last marker, before which every entry was committed
+ * @param problems why records after the final cut may be missing from the range
+ */
+record LogRange(
+    long retainedPosition,
+    @Nullable Long markerPosition,
+    @Nullable String markerId,
+    long endPosition,
+    long journaledPosition,
+    List<LogHistory.Run> runs,
+    List<String> problems) {
+  static String describeMissingRecords(Marker marker) {
+    return "its log lacks records that were committed before marker "
+        + marker.epoch()
+        + "; the disk is old or damaged";
+  }
+
+  /** Compares the log of {@code standin} with {@code cut} and with its agent's journal. */
+  static LogRange locateCut(Disk disk, ClusterConfig config, StandinConfig standin, FinalCut cut)
+      throws IOException {
+    AtomicReference<@Nullable Marker> journaledCut = new AtomicReference<>();
+    AtomicReference<@Nullable Marker> journalEnd = new AtomicReference<>();
+    Optional<AgentConfig> agent = config.findAgentOf(standin.name());
+    List<String> problems = new ArrayList<>();
+    if (agent.isPresent()
+        && !MarkerJournal.scanEntries(
+            disk,
+            agent.get().dataDirectory(),
+            entry -> {
+              journalEnd.set(entry.marker());
+              // The entry before a generation has the position of a snapshot, not that of a cut.
+              if (entry.getEpoch() == cut.epoch() && entry.generation() <= cut.epoch()) {
+                journaledCut.set(entry.marker());
+              }
+            })) {
+      problems.add("its agent's marker journal is damaged, so a loss of records may be unnoticed");
+    }
+    Marker marker =
+        cut.markersBySource().containsKey(standin.name())
+            ? cut.markersBySource().get(standin.name())
+            : journaledCut.get();
+    Marker lastMarker = journalEnd.get();
+    Path logDirectory = CommitLog.getLogDirectory(standin.dataDirectory());
+    try (LogReader reader = new LogReader(disk, logDirectory)) {
+      StoredLog log =
+          new StoredLog(
+              reader,
+              LogHistory.read(disk, standin.dataDirectory()),
+              reader
+                  .findNextSegment(-1)
+                  .orElseThrow(() -> new IOException(logDirectory + " holds no log")));
+      if (lastMarker != null && log.contradictsMarker(lastMarker)) {
+        problems.add(describeMissingRecords(lastMarker));
+      }
+      Long markerPosition = null;
+      if (cut.lacksSource(standin.name())) {
+        markerPosition = 0L;
+      } else if (marker != null && !log.contradictsMarker(marker)) {
+        markerPosition = PublishedLog.getPosition(marker);
+      } else if (marker != null && log.findRollbackPosition(marker).isPresent()) {
+        // What the service has written since carries old epochs.
+        markerPosition = log.findRollbackPosition(marker).getAsLong();
+        problems.add(describeMissingRecords(marker));
+      } else {
+        problems.add(
+            (marker == null
+                    ? "neither a standby nor its agent's journal supplied"
+                    : "its log does not match")
+                + " the marker of cut "
+                + cut.epoch()
+                + ", so only records of later epochs are listed");
+      }
+      if (markerPosition != null && log.isTrimmedAt(markerPosition)) {
+        problems.add(
+            "its log was trimmed from the final cut at position "
+                + markerPosition
+                + " to position "
+                + log.retainedPosition()
+                + "; compare 'crosscut dump' of it with a restore of the final cut");
+      }
+      // Read first, because a running service raises both.
+      long syncedPosition = reader.readSyncedPosition();
+      long endPosition = reader.findStoredEndPosition();
+      if (endPosition < syncedPosition) {
+        problems.add(
+            "its log is truncated: it ends at position %d, but was synced up to position %d"
+                .formatted(endPosition, syncedPosition));
+      }
+      return new LogRange(
+          log.retainedPosition(),
+          markerPosition,
+          marker == null ? null : FinalCut.formatMarker(marker),
+          endPosition,
+          PublishedLog.getPosition(lastMarker),
+          log.history().map(LogHistory::runs).orElse(List.of()),
+          problems);
+    }
+  }
+
+  private record StoredLog(LogReader reader, Optional<LogHistory> history, long retainedPosition) {
+    /** The fingerprint of a position is in the entry that ends there. */
+    boolean isTrimmedAt(long position) {
+      return retainedPosition > 0 && position <= retainedPosition;
+    }
+
+    /**
+     * Returns where the service has continued a copy of the log that ended before {@code marker}.
+     */
+    OptionalLong findRollbackPosition(Marker marker) {
+      return history.stream()
+          .flatMapToLong(stored -> stored.findNextRunStart(marker.fingerprints()[0]).stream())
+          .filter(position -> position < PublishedLog.getPosition(marker))
+          .findFirst();
+    }
+
+    boolean contradictsMarker(Marker marker) throws IOException {
+      long position = PublishedLog.getPosition(marker);
+      try {
+        return !isTrimmedAt(position)
+            && (history.isEmpty()
+                || history
+                        .get()
+                        .computeMarkerFingerprint(position, reader.readFingerprint(position))
+                    != marker.fingerprints()[0]);
+      } catch (CorruptDataException _) {
+        return true;
+      }
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.crosscut.cli;
+
+import io.crosscut.agent.Agent;
+import io.crosscut.agent.AgentWatchdog;
+import io.crosscut.agent.SpareWarmUp;
+import io.crosscut.monitor.NodeMonitor;
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.Disk;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.ConfigWatcher;
+import io.crosscut.standin.StandinSource;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+
+/** {@code crosscut agent}. */
+@Command(
+    name = "agent",
+    description = "Runs the agent of one source host, or its warm spare if it is already running.")
+final class AgentCommand extends NodeCommand {
+  @Override
+  Throwable runNode(ClusterConfig config, Clock clock, Disk disk) throws IOException {
+    NodeMonitor monitor = new NodeMonitor(config, name);
+    StandinSource source = StandinSource.open(config, config.getAgent(name).source(), clock, disk);
+    // InetAddress would wait for DNS.
+    String hostName = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+    return runEventLoop(
+        clock,
+        disk,
+        monitor,
+        platform -> {
+          Agent agent = Agent.start(platform, config, name, hostName, source);
+          new AgentWatchdog(platform, config, name).start(agent);
+          SpareWarmUp.scheduleWarmUp(platform.loop(), agent);
+          monitor.observeAgent(platform.loop(), agent::createReport);
+          new ConfigWatcher(
+              configOption.file,
+              config,
+              edited -> {
+                var _ = edited.getAgent(name);
+                source.updateConfig(edited);
+                platform.loop().execute(() -> agent.updateConfig(edited));
+              });
+        });
+  }
+}

@@ -1,0 +1,170 @@
+package io.crosscut.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.crosscut.platform.UsageException;
+import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.protocol.tls.Credentials;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * The {@code crosscut} command: parses arguments, and turns failures into messages and exit codes.
+ */
+@Command(
+    name = "crosscut",
+    description =
+        "Continuous backup of a database, a message queue and an object store to one causally"
+            + " closed cut.",
+    footerHeading = "%nExample:%n",
+    footer = "  crosscut demo",
+    usageHelpAutoWidth = true)
+public final class Main {
+  static final int EXIT_SUCCESS = 0;
+  static final int EXIT_FAILURE = 1;
+  static final int EXIT_USAGE = 2;
+
+  /** The commands that connect at once, and whose start-up time matters. */
+  private static final Set<String> EARLY_TLS_COMMANDS =
+      Set.of("coordinator", "agent", "standby", "status", "cuts", "restore", "promote");
+
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          LocalCommand.class,
+          LoadCommand.class,
+          BenchCommand.class,
+          StatusCommand.class,
+          EndpointsCommand.class,
+          CutsCommand.class,
+          RestoreCommand.class,
+          VerifyCommand.class,
+          FollowCommand.class,
+          PromoteCommand.class,
+          StrandedCommand.class,
+          DrillCommand.class,
+          WaitCommand.class,
+          DumpCommand.class,
+          TopologyCommand.class,
+          ReseedCommand.class,
+          AcknowledgeCommand.class,
+          RetentionCommand.class,
+          InitCommand.class,
+          CertificatesCommand.class,
+          ConfigCommand.class,
+          CompletionCommand.class,
+          CoordinatorCommand.class,
+          AgentCommand.class,
+          StandinCommand.class,
+          StandbyCommand.class,
+          LinkCommand.class);
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean helpRequested;
+
+  @Mixin VersionOption versionOption;
+
+  public static void main(String[] arguments) {
+    if (arguments.length > 0 && EARLY_TLS_COMMANDS.contains(arguments[0])) {
+      Credentials.initializeInBackground();
+      ConfigFiles.initializeInBackground();
+    }
+    // Building the models of all subcommands would add a quarter to the startup time.
+    List<Class<?>> selected =
+        SUBCOMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    StandardOutput output = new StandardOutput();
+    System.setOut(new PrintStream(new BufferedOutputStream(output), true, System.out.charset()));
+    int exitCode =
+        createCommandLine(selected.isEmpty() ? SUBCOMMANDS : selected).execute(arguments);
+    Optional<IOException> failure = output.findFailure();
+    failure.ifPresent(
+        cause ->
+            System.err.println("crosscut: cannot write to standard output: " + cause.getMessage()));
+    System.exit(failure.isPresent() && exitCode == EXIT_SUCCESS ? EXIT_FAILURE : exitCode);
+  }
+
+  static CommandLine createCommandLine() {
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    CommandLine commandLine = new CommandLine(new Main());
+    subcommands.forEach(commandLine::addSubcommand);
+    return commandLine
+        .setExpandAtFiles(false)
+        .registerConverter(Path.class, new PathConverter())
+        .registerConverter(Duration.class, new DurationConverter())
+        .registerConverter(Instant.class, new InstantConverter())
+        .registerConverter(CutArgument.class, CutArgument::parse)
+        .setParameterExceptionHandler((error, _) -> reportUsageError(findRootError(error)))
+        .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command));
+  }
+
+  /** The parser reports a misspelled option as a missing one, so unmatched arguments come first. */
+  private static ParameterException findRootError(ParameterException error) {
+    for (CommandLine command = error.getCommandLine();
+        command != null;
+        command = command.getParent()) {
+      if (!command.getUnmatchedArguments().isEmpty()) {
+        return new UnmatchedArgumentException(command, command.getUnmatchedArguments());
+      }
+    }
+    return error;
+  }
+
+  private static int reportUsageError(ParameterException error) {
+    CommandLine command = error.getCommandLine();
+    command.getErr().println("crosscut: " + error.getMessage());
+    UnmatchedArgumentException.printSuggestions(error, command.getErr());
+    command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+    return EXIT_USAGE;
+  }
+
+  /** Only a defect in the program gets a stack trace. */
+  private static int reportFailure(Exception error, CommandLine command) {
+    Throwable cause =
+        error instanceof UncheckedIOException || error instanceof CompletionException
+            ? requireNonNullElse(error.getCause(), error)
+            : error;
+    if (cause instanceof UsageException || cause instanceof IOException) {
+      // The message of a file system error can be the bare path; its class names the cause.
+      command
+          .getErr()
+          .println(
+              "crosscut: "
+                  + (cause instanceof FileSystemException
+                      ? cause.getClass().getSimpleName() + ": "
+                      : "")
+                  + cause.getMessage());
+    } else {
+      cause.printStackTrace(command.getErr());
+    }
+    return cause instanceof UsageException ? EXIT_USAGE : EXIT_FAILURE;
+  }
+}

@@ -1,0 +1,217 @@
+package io.crosscut.cli;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.CutCaveats;
+import io.crosscut.admin.DataUnavailableException;
+import io.crosscut.platform.OutputPaths;
+import io.crosscut.platform.UsageException;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.restore.directory.AppliedCut;
+import io.crosscut.restore.directory.ColdRestore;
+import io.crosscut.restore.directory.CutSelection;
+import io.crosscut.restore.directory.RestoreDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code crosscut restore}. */
+@Command(
+    name = "restore",
+    description =
+        "Writes a saved cut into new data directories for the three services. Needs only two"
+            + " standbys. Run the same command again to continue an interrupted restore.",
+    footerHeading = "%nExample:%n",
+    footer = "  crosscut restore --config crosscut.toml --cut latest --output restored")
+final class RestoreCommand implements Callable<Integer> {
+  static final class Selection {
+    @Option(names = "--cut", paramLabel = "latest|EPOCH", description = "The cut to restore.")
+    CutArgument cut = new CutArgument(null);
+
+    @Option(
+        names = "--time",
+        paramLabel = "RFC3339",
+        description =
+            "Restores the newest cut that is certain to hold no write issued after this time. A"
+                + " time after the newest cut is refused.")
+    @Nullable Instant time;
+  }
+
+  /** The report of {@code --dry-run}. */
+  record Plan(long epoch, Instant endedAt, @JsonUnwrapped CutCaveats caveats, boolean dryRun) {}
+
+  /**
+   * A finished restore.
+   *
+   * @param endedAt null if an earlier run has written all data, and the standbys do not supply it
+   * @param digest identifies the cut's logical state, before in-doubt transactions are resolved
+   * @param bytes the uncompressed size of the records and blobs that all runs applied
+   * @param durationS the duration of this run
+   * @param resumed whether this run continued an interrupted one
+   */
+  record Result(
+      long epoch,
+      @Nullable Instant endedAt,
+      String digest,
+      long bytes,
+      double durationS,
+      boolean resumed,
+      @JsonUnwrapped CutCaveats caveats) {}
+
+  @Mixin ConfigOption configOption;
+  @Mixin ReportOption reportOption;
+
+  @ArgGroup(multiplicity = "1")
+  Selection selection;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "DIR",
+      description = "An absent or empty directory, or that of an interrupted restore.")
+  Path outputDirectory;
+
+  @Option(
+      names = "--from",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Contacts only these standbys.")
+  Set<String> standbyNames = new LinkedHashSet<>();
+
+  @Option(names = "--dry-run", description = "Shows the chosen cut and writes nothing.")
+  boolean dryRun;
+
+  @Option(
+      names = "--read-back",
+      description =
+          "Also reads all restored records from the output, and fails unless they match the"
+              + " digest.")
+  boolean readsBack;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterConfig config = configOption.readConfig();
+    List<StandbyConfig> standbys =
+        standbyNames.isEmpty()
+            ? config.standbys()
+            : standbyNames.stream().map(config::getStandby).toList();
+    try (RestoreDirectory directory =
+        new RestoreDirectory(outputDirectory, config.clusterId(), false)) {
+      long startNanos = System.nanoTime();
+      boolean isResumed = directory.hasState();
+      Instant endedAt;
+      CutCaveats caveats;
+      try (CatalogClient catalog = new CatalogClient(config, standbys).acceptLastStandby()) {
+        ColdRestore restore =
+            new ColdRestore(
+                config,
+                catalog,
+                directory,
+                new CutSelection(selection.cut.epoch(), selection.time),
+                reportOption);
+        long epoch = restore.selectEpoch();
+        if (dryRun) {
+          printPlan(catalog, epoch);
+          return Main.EXIT_SUCCESS;
+        }
+        endedAt = findEndTime(catalog, epoch);
+        applyCut(restore, epoch);
+        caveats = catalog.readCaveats(epoch, directory.readAppliedCut().orElseThrow().breaks());
+      }
+      var _ = directory.completeServices(config, UnaryOperator.identity());
+      printResult(
+          directory.readAppliedCut().orElseThrow(),
+          endedAt,
+          caveats,
+          System.nanoTime() - startNanos,
+          isResumed);
+      // Last, so that a run that was killed before its report can be repeated.
+      directory.deleteControlFiles();
+    }
+    return Main.EXIT_SUCCESS;
+  }
+
+  private void applyCut(ColdRestore restore, long epoch) throws IOException {
+    try {
+      restore.applyCut(epoch, "restore", readsBack);
+    } catch (DataUnavailableException e) {
+      throw new IOException(
+          e.getMessage()
+              + "\n"
+              + "Run the same command again to continue, or restore another cut into a new"
+              + " directory.",
+          e);
+    }
+  }
+
+  /**
+   * A restore that has written all data can finish without the standbys, and after its cut's
+   * expiry.
+   */
+  private static @Nullable Instant findEndTime(CatalogClient catalog, long epoch) {
+    try {
+      return catalog.readCut(epoch).endedAt();
+    } catch (IOException | UsageException _) {
+      return null;
+    }
+  }
+
+  private void printPlan(CatalogClient catalog, long epoch) throws IOException {
+    CutCaveats caveats = catalog.readCaveats(epoch, catalog.planRestore(epoch).breaks());
+    caveats.listWarnings(epoch).forEach(reportOption::printWarning);
+    reportOption.printReport(
+        new Plan(epoch, catalog.readCut(epoch).endedAt(), caveats, true),
+        plan ->
+            "Would restore cut "
+                + epoch
+                + ", which ended at "
+                + plan.endedAt()
+                + ", into "
+                + outputDirectory
+                + ". Nothing was written.");
+  }
+
+  private void printResult(
+      AppliedCut cut,
+      @Nullable Instant endedAt,
+      CutCaveats caveats,
+      long durationNanos,
+      boolean isResumed) {
+    caveats.listWarnings(cut.epoch()).forEach(reportOption::printWarning);
+    reportOption.printReport(
+        new Result(
+            cut.epoch(),
+            endedAt,
+            requireNonNull(cut.digest()),
+            cut.byteCount(),
+            NANOSECONDS.toMillis(durationNanos) / 1e3,
+            isResumed,
+            caveats),
+        result ->
+            String.format(
+                Locale.ROOT,
+                "Restored cut %d: %,d bytes in %.1f s%s.%nDigest: %s%nStart the services with:"
+                    + " crosscut local up --dir %s",
+                result.epoch(),
+                result.bytes(),
+                result.durationS(),
+                isResumed ? " (resumed)" : "",
+                result.digest(),
+                OutputPaths.quoteForShell(outputDirectory)));
+  }
+}

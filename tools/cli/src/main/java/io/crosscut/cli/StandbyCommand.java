@@ -1,0 +1,49 @@
+package io.crosscut.cli;
+
+import io.crosscut.monitor.NodeMonitor;
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.Disk;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.ConfigWatcher;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.standby.Standby;
+import io.crosscut.standby.wait.WaitServer;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+
+/** {@code crosscut standby}. */
+@Command(
+    name = "standby",
+    description = "Runs a standby node, which stores the backup and saves cuts.")
+final class StandbyCommand extends NodeCommand {
+  private static final int MAX_IO_THREAD_COUNT = 4;
+
+  /** Leaves one core each to the event loop and the store's writer. */
+  @Override
+  int getIoThreadCount() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 0, MAX_IO_THREAD_COUNT);
+  }
+
+  @Override
+  Throwable runNode(ClusterConfig config, Clock clock, Disk disk) {
+    NodeMonitor monitor = new NodeMonitor(config, name);
+    return runEventLoop(
+        clock,
+        disk,
+        monitor,
+        platform -> {
+          Standby standby = Standby.start(platform, config, name);
+          Consumer<ClusterConfig> waitServer = WaitServer.startIfConfigured(config, name);
+          monitor.observeStandby(platform.loop(), standby::createReport);
+          new ConfigWatcher(
+              configOption.file,
+              config,
+              edited -> {
+                StandbyConfig self = edited.getStandby(name);
+                monitor.updateConfig(edited);
+                waitServer.accept(edited);
+                platform.loop().execute(() -> standby.updateConfig(edited, self));
+              });
+        });
+  }
+}

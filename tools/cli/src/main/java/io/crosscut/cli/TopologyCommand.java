@@ -1,0 +1,167 @@
+package io.crosscut.cli;
+
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.epoch.TopologyClient;
+import io.crosscut.protocol.topology.Generation;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyChange.DefineSources;
+import io.crosscut.standin.RoutingGuard;
+import io.crosscut.standin.ServiceDirectories;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code crosscut topology}. */
+@Command(
+    name = "topology",
+    description = "Shows and extends the sources and streams that cuts cover.",
+    subcommands = {TopologyCommand.Show.class, TopologyCommand.Apply.class},
+    footerHeading = "%nExample:%n",
+    footer = "  crosscut topology show --config crosscut.toml")
+final class TopologyCommand {
+  @Command(
+      name = "show",
+      description = "Shows the topology that the coordinators have committed.",
+      footerHeading = "%nExample:%n",
+      footer = "  crosscut topology show --config crosscut.toml --json")
+  static final class Show implements Callable<Integer> {
+    @Mixin ConfigOption configOption;
+    @Mixin CoordinatorOptions coordinatorOptions;
+    @Mixin ReportOption reportOption;
+
+    @Override
+    public Integer call() throws IOException {
+      reportOption.printReport(
+          coordinatorOptions.commitChange(configOption.readConfig(), _ -> Optional.empty()).after(),
+          Show::formatTopology);
+      return Main.EXIT_SUCCESS;
+    }
+
+    private static String formatTopology(Topology topology) {
+      List<String> lines = new ArrayList<>();
+      lines.add("Timeline " + topology.timeline() + ", last changed in epoch " + topology.epoch());
+      for (SourceHistory source : topology.listCurrentSources()) {
+        lines.add(
+            "%n%s (%s), agent %s, group %d%s: %s"
+                .formatted(
+                    source.getName(),
+                    source.definition().service(),
+                    source.agent(),
+                    source.placement().getGroup(),
+                    source.placement().isMoving()
+                        ? ", moving to group " + source.placement().targetGroup()
+                        : "",
+                    formatConstant(source.state())));
+        Map<Long, List<String>> streamsByFirstEpoch = new TreeMap<>();
+        List<String> streams = source.definition().streams();
+        for (int index = 0; index < streams.size(); index++) {
+          streamsByFirstEpoch
+              .computeIfAbsent(source.streamFirstEpochs().get(index), _ -> new ArrayList<>())
+              .add(streams.get(index));
+        }
+        streamsByFirstEpoch.forEach(
+            (epoch, names) ->
+                lines.add("  streams from epoch " + epoch + ": " + String.join(", ", names)));
+        for (Generation generation : source.generations()) {
+          lines.add(
+              "  generation from epoch "
+                  + generation.firstEpoch()
+                  + ": "
+                  + formatConstant(generation.cause()));
+        }
+        source.placement().assignments().stream()
+            .skip(1)
+            .forEach(
+                move -> lines.add("  group " + move.group() + " from epoch " + move.firstEpoch()));
+        for (HistoryBreak historyBreak : source.breaks()) {
+          lines.add(
+              "  break after epoch "
+                  + historyBreak.lastClosedEpoch()
+                  + ": "
+                  + historyBreak.detail());
+        }
+      }
+      return String.join("\n", lines);
+    }
+
+    private static String formatConstant(Enum<?> constant) {
+      return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+  }
+
+  @Command(
+      name = "apply",
+      description =
+          "Adds the configuration's new sources and appended streams to the backup, and starts to"
+              + " move each source whose group has changed. First copy the file to all hosts, and"
+              + " start the new stand-ins and agents.",
+      footerHeading = "%nExample:%n",
+      footer = "  crosscut topology apply --config crosscut.toml")
+  static final class Apply implements Callable<Integer> {
+    record Summary(long topologyEpoch, List<String> addedStreams, List<String> movingSources) {}
+
+    @Mixin ConfigOption configOption;
+    @Mixin CoordinatorOptions coordinatorOptions;
+    @Mixin ReportOption reportOption;
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterConfig config = configOption.readConfig();
+      TopologyClient.Result result =
+          coordinatorOptions.commitChange(
+              config,
+              topology -> {
+                RoutingGuard.checkRouting(
+                    listStreams(topology), ServiceDirectories.fromConfig(config));
+                return Optional.of(DefineSources.fromConfig(config));
+              });
+      Set<String> addedStreams = listStreams(result.after());
+      addedStreams.removeAll(listStreams(result.before()));
+      reportOption.printReport(
+          new Summary(
+              result.after().epoch(),
+              List.copyOf(addedStreams),
+              result.after().listCurrentSources().stream()
+                  .filter(source -> source.placement().isMoving())
+                  .map(SourceHistory::getName)
+                  .toList()),
+          Apply::formatSummary);
+      return Main.EXIT_SUCCESS;
+    }
+
+    private static String formatSummary(Summary summary) {
+      String streams =
+          summary.addedStreams.isEmpty()
+              ? "The topology already has every stream of the configuration."
+              : "Cuts from epoch "
+                  + summary.topologyEpoch
+                  + " also cover "
+                  + String.join(", ", summary.addedStreams)
+                  + ".";
+      return summary.movingSources.isEmpty()
+          ? streams
+          : streams
+              + "\nMoving "
+              + String.join(", ", summary.movingSources)
+              + " in the background; 'crosscut topology show' tells when that is done.";
+    }
+
+    private static Set<String> listStreams(Topology topology) {
+      return topology.listCurrentSources().stream()
+          .flatMap(source -> source.definition().streams().stream())
+          .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+  }
+}

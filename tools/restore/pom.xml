@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.crosscut</groupId>
+    <artifactId>crosscut-parent</artifactId>
+    <version>1.0.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>crosscut-restore</artifactId>
+  <description>Turns a saved cut into service data: a cold restore, a warm copy and a promotion.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.crosscut</groupId>
+      <artifactId>crosscut-admin-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.crosscut</groupId>
+      <artifactId>crosscut-standin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

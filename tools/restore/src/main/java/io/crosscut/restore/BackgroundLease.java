@@ -1,0 +1,64 @@
+package io.crosscut.restore;
+
+import io.crosscut.admin.TaskScope;
+import io.crosscut.admin.decision.CatalogUnavailableException;
+import io.crosscut.admin.decision.DecisionClient;
+import io.crosscut.admin.decision.Lease;
+import io.crosscut.platform.UsageException;
+import io.crosscut.protocol.config.ClusterConfig;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+
+/**
+ * Keeps the expiry floor from passing the data of a restore. The restore does not wait for the
+ * lease, because it must also work while the catalog has no leader.
+ */
+public final class BackgroundLease implements AutoCloseable {
+  private final DecisionClient decisions;
+  private final TaskScope scope = new TaskScope(Executors.newVirtualThreadPerTaskExecutor());
+  private final Future<Lease> lease;
+
+  /** Tries to lease the cut that {@code cutEpoch} returns until it succeeds or is closed. */
+  public BackgroundLease(
+      ClusterConfig config, String purpose, Callable<Long> cutEpoch, Consumer<String> warnings) {
+    decisions = new DecisionClient(config);
+    lease =
+        scope.submitTask(
+            () -> {
+              for (boolean hasWarned = false; ; Restorer.sleepBeforeRetry()) {
+                try {
+                  return decisions.acquireLease(cutEpoch.call(), purpose);
+                } catch (CatalogUnavailableException e) {
+                  if (!hasWarned) {
+                    warnings.accept("continuing without a lease: " + e.getMessage());
+                    hasWarned = true;
+                  }
+                } catch (IOException | UsageException _) {
+                  // The restore itself reports unreachable standbys and expired cuts.
+                }
+              }
+            });
+  }
+
+  /** Declares that only the deltas after cut {@code epoch} are still needed. */
+  public void advanceTo(long epoch) {
+    findLease().ifPresent(acquired -> acquired.advance(epoch));
+  }
+
+  private Optional<Lease> findLease() {
+    return lease.state() == Future.State.SUCCESS
+        ? Optional.of(lease.resultNow())
+        : Optional.empty();
+  }
+
+  @Override
+  public void close() {
+    scope.close();
+    findLease().ifPresent(Lease::close);
+    decisions.close();
+  }
+}

@@ -1,0 +1,193 @@
+package io.crosscut.restore;
+
+import io.crosscut.admin.DataUnavailableException;
+import io.crosscut.admin.DeltaReader;
+import io.crosscut.admin.Futures;
+import io.crosscut.admin.RestorePlan;
+import io.crosscut.admin.RestorePlan.SourcePlan;
+import io.crosscut.admin.TaskScope;
+import io.crosscut.connector.restore.RestoreTarget;
+import io.crosscut.connector.restore.SourceWriter;
+import io.crosscut.platform.UsageException;
+import io.crosscut.platform.codec.CorruptDataException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Brings a target to a saved cut, all sources in parallel, and verifies what it writes. */
+public final class Restorer {
+  /** Plans a cut, as {@link io.crosscut.admin.CatalogClient#planRestore} does. */
+  @FunctionalInterface
+  public interface Planner {
+    RestorePlan planRestore(long epoch) throws IOException;
+  }
+
+  /** Bounds the memory of a restore with many sources. */
+  private static final int MAX_CONCURRENT_SOURCES = 8;
+
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+  private final Planner planner;
+  private final RestoreTarget target;
+  private final Duration retryTimeout;
+  private final ProgressCounters counters = new ProgressCounters();
+  private final SourceRestorer sourceRestorer;
+
+  /** A source fails when its next data has been unavailable for {@code retryTimeout}. */
+  public Restorer(
+      Planner planner, DeltaReader reader, RestoreTarget target, Duration retryTimeout) {
+    this.planner = planner;
+    this.target = target;
+    this.retryTimeout = retryTimeout;
+    sourceRestorer = new SourceRestorer(reader, target, counters);
+  }
+
+  public ProgressCounters.Counts getProgress() {
+    return counters.sumCounts();
+  }
+
+  /** Applies what the target lacks of a cut, without making it durable. */
+  public void applyCut(RestorePlan plan) throws IOException {
+    var _ = processSources(plan, source -> applyWithRetries(plan.epoch(), source, null));
+  }
+
+  /** Makes everything that was applied durable. */
+  public void syncSources() throws IOException {
+    var _ =
+        TaskScope.mapInParallel(
+            target.listOpenWriters(),
+            MAX_CONCURRENT_SOURCES,
+            writer -> {
+              writer.syncRecords();
+              return writer;
+            });
+  }
+
+  /**
+   * Applies what the target lacks of a cut, makes it durable, and returns the digest of the logical
+   * state.
+   *
+   * @param temporaryFile a free path on a disk with 24 bytes of space for each mutation
+   * @param readsBack whether to also read all stored data, and compare it with the digest
+   */
+  public String restoreCut(RestorePlan plan, Path temporaryFile, boolean readsBack)
+      throws IOException {
+    Map<String, StreamDigest> streamDigests = new ConcurrentHashMap<>();
+    var _ =
+        processSources(
+            plan,
+            source -> {
+              List<StreamDigest> digests =
+                  restoreSource(plan.epoch(), source, temporaryFile, readsBack);
+              for (int index = 0; index < digests.size(); index++) {
+                streamDigests.put(source.source().streams().get(index), digests.get(index));
+              }
+              return digests;
+            });
+    return StreamDigest.combineDigests(streamDigests);
+  }
+
+  private List<StreamDigest> restoreSource(
+      long epoch, SourcePlan plan, Path temporaryFile, boolean readsBack) throws IOException {
+    int streamCount = plan.source().streams().size();
+    try (DigestLog digestLog =
+            new DigestLog(temporaryFile, streamCount, DigestLog.DEFAULT_MAX_TABLE_KEYS);
+        TaskScope scope = new TaskScope(Executors.newSingleThreadExecutor())) {
+      SourceWriter writer = applyWithRetries(epoch, plan, digestLog);
+      Future<List<StreamDigest>> computation =
+          digestLog.isStarted() ? scope.submitTask(digestLog::computeDigests) : null;
+      writer.syncRecords();
+      if (computation == null) {
+        return readStreamDigests(writer, streamCount);
+      }
+      List<StreamDigest> digests = Futures.awaitResult(computation);
+      if (readsBack && !digests.equals(readStreamDigests(writer, streamCount))) {
+        // A repeated command would otherwise report the digest of the wrong data.
+        target.deleteSource(plan.source().name());
+        throw new CorruptDataException(
+            "the stored data of source "
+                + plan.source().name()
+                + " differed from what was written, and was deleted; check the output disk, and run"
+                + " the command again");
+      }
+      return digests;
+    }
+  }
+
+  private <T> List<T> processSources(RestorePlan plan, TaskScope.IoFunction<SourcePlan, T> function)
+      throws IOException {
+    // A later timeline can have other sources.
+    for (String name : target.listSourceNames()) {
+      if (findSource(plan, name).isEmpty()) {
+        target.deleteSource(name);
+      }
+    }
+    counters.resetCounts(plan);
+    return TaskScope.mapInParallel(plan.sources(), MAX_CONCURRENT_SOURCES, function);
+  }
+
+  /** Each retry has a new plan, because a compaction may have replaced the data of the old one. */
+  private SourceWriter applyWithRetries(
+      long epoch, SourcePlan initialPlan, @Nullable DigestLog digestLog) throws IOException {
+    SourcePlan plan = initialPlan;
+    byte[] failedProgress = null;
+    long deadlineNanos = 0;
+    while (true) {
+      try {
+        return sourceRestorer.applyPlan(plan, digestLog);
+      } catch (DataUnavailableException failure) {
+        byte[] progress = target.openSource(plan.source()).readProgress();
+        if (!Arrays.equals(progress, failedProgress)) {
+          failedProgress = progress;
+          deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+        } else if (System.nanoTime() - deadlineNanos > 0) {
+          throw failure;
+        } else {
+          sleepBeforeRetry();
+        }
+        plan = renewPlan(epoch, plan);
+      }
+    }
+  }
+
+  private SourcePlan renewPlan(long epoch, SourcePlan oldPlan) throws IOException {
+    try {
+      return findSource(planner.planRestore(epoch), oldPlan.source().name()).orElseThrow();
+    } catch (UsageException expired) {
+      throw new DataUnavailableException(expired.getMessage(), expired);
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException _) {
+      // The next read reports which standbys do not answer.
+      return oldPlan;
+    }
+  }
+
+  static void sleepBeforeRetry() throws InterruptedIOException {
+    Futures.sleepFor(RETRY_INTERVAL);
+  }
+
+  private static Optional<SourcePlan> findSource(RestorePlan plan, String name) {
+    return plan.sources().stream()
+        .filter(source -> source.source().name().equals(name))
+        .findFirst();
+  }
+
+  private static List<StreamDigest> readStreamDigests(SourceWriter writer, int streamCount)
+      throws IOException {
+    return TaskScope.mapInParallel(
+        IntStream.range(0, streamCount).boxed().toList(),
+        Runtime.getRuntime().availableProcessors(),
+        index -> StreamDigest.fromScan(visitor -> writer.scanStream(index, visitor)));
+  }
+}

@@ -1,0 +1,66 @@
+package io.crosscut.restore.directory;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.RestorableCuts;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.restore.CutSelector;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects a cut by its epoch or by a time, or the newest if both are null.
+ *
+ * @param time selects the newest cut that is certain to hold no write issued after it
+ */
+public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
+  /** A cut that precedes the requested time by more than this and its resolution gets a warning. */
+  private static final Duration MAX_SILENT_DISTANCE = Duration.ofSeconds(1);
+
+  /** Returns the epoch of the cut, or throws a {@link UsageException} if it is not restorable. */
+  public long resolveEpoch(ClusterConfig config, CatalogClient catalog, RecoveryListener listener)
+      throws IOException {
+    RestorableCuts cuts = catalog.readRestorableCuts();
+    long resolvedEpoch =
+        requireNonNullElse(
+            epoch, (time == null ? cuts.savedEpochs() : cuts.getRestorableEpochs()).getLast());
+    cuts.requireRestorable(resolvedEpoch);
+    if (epoch == null && !cuts.confirmed()) {
+      listener.printWarning(
+          "only one standby answered, so cuts newer than " + resolvedEpoch + " may exist");
+    }
+    return time == null ? resolvedEpoch : selectEpochAt(time, config, catalog, listener);
+  }
+
+  private static long selectEpochAt(
+      Instant time, ClusterConfig config, CatalogClient catalog, RecoveryListener listener)
+      throws IOException {
+    IntervalSet epochs = catalog.readRestorableCuts().getRestorableEpochs();
+    long epoch = CutSelector.findCutAt(catalog::readCut, epochs, time, config.getMaxClockError());
+    Instant endedAt = catalog.readCut(epoch).endedAt();
+    Duration distance =
+        Duration.between(endedAt, time)
+            .minus(config.getMaxClockError())
+            .minus(config.getEpochInterval());
+    if (epoch < epochs.getLast()
+        && (!epochs.contains(epoch + 1) || distance.compareTo(MAX_SILENT_DISTANCE) > 0)) {
+      listener.printWarning(
+          "no cut is restorable between "
+              + epoch
+              + " and "
+              + epochs.findFirstPresent(epoch + 1)
+              + ", so the chosen cut is from "
+              + endedAt);
+    }
+    return epoch;
+  }
+
+  /** Returns the option of {@code crosscut restore} that makes this selection. */
+  String formatOption() {
+    return time != null ? "--time " + time : "--cut " + requireNonNullElse(epoch, "latest");
+  }
+}

@@ -1,0 +1,126 @@
+package io.crosscut.restore.directory;
+
+import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.DataUnavailableException;
+import io.crosscut.admin.DeltaClient;
+import io.crosscut.admin.RestorePlan;
+import io.crosscut.admin.decision.DecisionClient;
+import io.crosscut.admin.decision.Lease;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.restore.Restorer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A warm copy that a promotion has taken over from its follower. */
+final class FollowedDirectory implements Closeable {
+  private static final Duration MAX_CATCH_UP_TIME = Duration.ofSeconds(1);
+  private static final int MAX_CATCH_UP_COUNT = 4;
+
+  private final RestoreDirectory directory;
+  private final ClusterConfig production;
+  private @Nullable DeltaClient deltas;
+  private @Nullable Restorer restorer;
+
+  private FollowedDirectory(RestoreDirectory directory, ClusterConfig production) {
+    this.directory = directory;
+    this.production = production;
+  }
+
+  /**
+   * Stops the follower of {@code outputDirectory}, waits for any concurrent promotion, and locks
+   * the directory. An absent or empty directory is a copy that lacks everything.
+   *
+   * @throws UsageException if the directory holds something else
+   */
+  static FollowedDirectory takeOver(Path outputDirectory, ClusterConfig production)
+      throws IOException {
+    RestoreDirectory directory =
+        new RestoreDirectory(outputDirectory, production.clusterId(), true);
+    FollowedDirectory followed = new FollowedDirectory(directory, production);
+    try {
+      new FollowerControl(outputDirectory).lockForPromotion(directory);
+      directory.initializeState(null);
+      return followed;
+    } catch (IOException | RuntimeException e) {
+      followed.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Applies the newest saved cut, and repeats that while it takes long. Only reading a cut proves
+   * that it restores, and a fence cannot be undone.
+   */
+  void applyNewestCut(CatalogClient catalog, DecisionClient decisions) throws IOException {
+    for (int count = 0;
+        count < MAX_CATCH_UP_COUNT && directory.readAppliedCut().isEmpty();
+        count++) {
+      Restorer opened = getRestorer(catalog);
+      long startNanos = System.nanoTime();
+      long epoch = catalog.readWatermark().watermark().epoch();
+      try (Lease _ = decisions.acquireLease(epoch, "promote")) {
+        opened.applyCut(catalog.planRestore(epoch));
+      } catch (DataUnavailableException e) {
+        // The failed reads have made the standbys check the data, so they can name an intact cut.
+        catalog.readRestorableCuts().requireRestorable(epoch);
+        throw e;
+      }
+      if (System.nanoTime() - startNanos < MAX_CATCH_UP_TIME.toNanos()) {
+        return;
+      }
+    }
+  }
+
+  /**
+   * Applies what the copy lacks of cut {@code finalEpoch}, makes it startable as {@code timeline}
+   * of the production cluster, and returns its configuration file. A repeated call completes an
+   * interrupted one, and otherwise changes nothing.
+   *
+   * @param configEditor adds to a configuration that has only the stand-ins
+   */
+  Path finishPromotion(
+      CatalogClient catalog,
+      long finalEpoch,
+      int timeline,
+      UnaryOperator<ClusterConfig> configEditor)
+      throws IOException {
+    Optional<AppliedCut> cut = directory.readAppliedCut();
+    if (cut.isEmpty()) {
+      RestorePlan plan = catalog.planRestore(finalEpoch);
+      Restorer opened = getRestorer(catalog);
+      opened.applyCut(plan);
+      opened.syncSources();
+      directory.writeAppliedCut(
+          AppliedCut.fromPlan(
+              plan, null, opened.getProgress().byteCount(), production.clusterId(), timeline));
+    } else if (cut.get().epoch() != finalEpoch || cut.get().timeline() != timeline) {
+      throw directory.createRefusal(
+          "was promoted to timeline "
+              + cut.get().timeline()
+              + " at cut "
+              + cut.get().epoch()
+              + "; choose another directory");
+    }
+    return directory.completeServices(production, configEditor);
+  }
+
+  private Restorer getRestorer(CatalogClient catalog) throws IOException {
+    if (restorer == null) {
+      deltas = new DeltaClient(catalog);
+      restorer = directory.createRestorer(catalog, deltas);
+    }
+    return restorer;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (DeltaClient _ = deltas) {
+      directory.close();
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.crosscut.restore.directory;
+
+import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.DataUnavailableException;
+import io.crosscut.admin.decision.DecisionClient;
+import io.crosscut.admin.process.ClusterReadiness;
+import io.crosscut.admin.process.Launcher;
+import io.crosscut.admin.process.LocalNode;
+import io.crosscut.admin.process.NodeSupervisor;
+import io.crosscut.platform.Address;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.Role;
+import io.crosscut.platform.UsageException;
+import io.crosscut.platform.storage.AtomicFiles;
+import io.crosscut.platform.storage.FileFormat;
+import io.crosscut.platform.system.PortReservation;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
+import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.standinclient.StandinException;
+import io.crosscut.standinclient.wire.FrameSocket;
+import io.crosscut.standinclient.wire.Handshake;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * The output of {@code promote}, locked against followers and other promotions until it is closed.
+ */
+final class PromotedDirectory implements Closeable {
+  private static final FileFormat OWNER_FORMAT = new FileFormat("XPRO", 1);
+  private static final String OWNER_FILE = "promotion";
+  private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
+  private static final int HANDSHAKE_TIMEOUT_MS = 180_000;
+
+  private final Path directory;
+  private final ClusterConfig production;
+  private final FollowedDirectory copy;
+  private final PortReservation ports = new PortReservation();
+
+  /**
+   * Stops the follower, or throws a {@link UsageException} if the directory cannot start {@code
+   * timeline}.
+   */
+  PromotedDirectory(Path directory, ClusterConfig production, int timeline) throws IOException {
+    this.directory = directory;
+    this.production = production;
+    Path configFile = directory.resolve(ConfigFiles.FILE_NAME);
+    if (Files.exists(configFile) && ConfigFiles.read(configFile).getTimeline() != timeline) {
+      throw new UsageException(
+          "--output "
+              + directory
+              + " holds services that do not belong to timeline "
+              + timeline
+              + "; choose an empty directory or the output of 'crosscut follow'");
+    }
+    copy = FollowedDirectory.takeOver(directory, production);
+  }
+
+  /** Returns the durable id by which the catalog tells this directory from any other. */
+  UUID getOrCreateOwnerId() throws IOException {
+    Disk disk = new SystemDisk();
+    Path file = directory.resolve(OWNER_FILE);
+    UUID ownerId =
+        AtomicFiles.readValue(disk, file, OWNER_FORMAT, UUID.class).orElseGet(UUID::randomUUID);
+    // Written even if it exists: a killed process may have left the rename unsynced.
+    AtomicFiles.writeValue(disk, file, OWNER_FORMAT, ownerId);
+    return ownerId;
+  }
+
+  String describeLocation() throws IOException {
+    return Files.readAllLines(HOST_NAME_FILE).getFirst() + ":" + directory.toRealPath();
+  }
+
+  /** See {@link FollowedDirectory#applyNewestCut}. */
+  void applyNewestCut(CatalogClient catalog, DecisionClient decisions) throws IOException {
+    try {
+      copy.applyNewestCut(catalog, decisions);
+    } catch (DataUnavailableException e) {
+      throw new IOException(e.getMessage() + ". This command has fenced nothing", e);
+    }
+  }
+
+  /** Applies the final cut, makes the services startable, and returns their configuration file. */
+  Path finishPromotion(CatalogClient catalog, Promotion promotion) throws IOException {
+    // The names stay, so that production's certificates and the standbys' configuration admit them.
+    List<CoordinatorConfig> coordinators = new ArrayList<>();
+    for (CoordinatorConfig coordinator : production.coordinators()) {
+      coordinators.add(
+          new CoordinatorConfig(
+              coordinator.name(), ports.allocateAddress(), Path.of(coordinator.name())));
+    }
+    return copy.finishPromotion(
+        catalog,
+        promotion.finalWatermark().epoch(),
+        promotion.timeline(),
+        services -> addBackupNodes(services, coordinators));
+  }
+
+  /** Starts the services that do not run, and waits until all accept requests. */
+  void startServices() throws IOException, InterruptedException {
+    try (Launcher launcher = new Launcher(Launcher.Lifetime.DETACHED)) {
+      NodeSupervisor cluster = new NodeSupervisor(directory, launcher);
+      List<LocalNode> services = cluster.listNodes(Role.STANDIN);
+      ClusterReadiness.startAndAwait(cluster, services);
+      for (LocalNode service : services) {
+        try {
+          awaitHandshake(cluster.getConfig(), service.name());
+        } catch (IOException | StandinException e) {
+          throw new IOException(
+              service.name()
+                  + " accepts no requests ("
+                  + e.getMessage()
+                  + "); see "
+                  + cluster.getLogFile(service)
+                  + ", and repeat this command",
+              e);
+        }
+      }
+    }
+  }
+
+  /** A service listens before it has opened its store, but answers only afterwards. */
+  private static void awaitHandshake(ClusterConfig config, String service) throws IOException {
+    Address address = config.getStandin(service).address();
+    try (Socket socket = new Socket(address.host(), address.port());
+        FrameSocket frames = new FrameSocket(socket)) {
+      socket.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
+      new Handshake(config.clusterId(), config.getTimeline(), 1).performOn(frames);
+    }
+  }
+
+  private ClusterConfig addBackupNodes(
+      ClusterConfig services, List<CoordinatorConfig> coordinators) {
+    List<StandbyConfig> standbys =
+        production.standbys().stream()
+            .map(
+                standby ->
+                    new StandbyConfig(
+                        standby.name(),
+                        standby.address(),
+                        null,
+                        standby.dataDirectory(),
+                        standby.diskLimitBytes(),
+                        standby.group(),
+                        standby.httpAddress(),
+                        standby.waitAddress()))
+            .toList();
+    List<AgentConfig> agents =
+        services.standins().stream().map(standin -> createAgent(standin.name())).toList();
+    return new ClusterConfig(
+        services.clusterId(),
+        services.timeline(),
+        production.epochIntervalMs(),
+        production.maxClockErrorMs(),
+        production.retentionS(),
+        null,
+        coordinators,
+        standbys,
+        services.standins(),
+        agents,
+        null,
+        production.tls());
+  }
+
+  private AgentConfig createAgent(String source) {
+    Optional<AgentConfig> agent = production.findAgentOf(source);
+    String name = agent.map(AgentConfig::name).orElse("agent-" + source);
+    return new AgentConfig(
+        name, source, Path.of(name), agent.map(AgentConfig::group).orElse(null), null);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (ports) {
+      copy.close();
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package io.crosscut.restore.directory;
+
+import io.crosscut.restore.Restorer;
+import java.io.Closeable;
+
+/** Shows the course of a restore or a promotion to the operator. */
+public interface RecoveryListener {
+  void printProgress(String line);
+
+  void printWarning(String message);
+
+  /** Shows the progress of {@code restorer} until the result is closed. */
+  Closeable showProgress(String title, Restorer restorer);
+}

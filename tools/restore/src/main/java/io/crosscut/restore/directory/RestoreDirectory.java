@@ -1,0 +1,215 @@
+package io.crosscut.restore.directory;
+
+import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.DeltaClient;
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.OutputPaths;
+import io.crosscut.platform.UsageException;
+import io.crosscut.platform.system.PortReservation;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.restore.Restorer;
+import io.crosscut.standin.StandinRestoreTarget;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The output of {@code restore}, {@code follow} and {@code promote}: the stand-ins' data
+ * directories, and a configuration that starts them, which is written last.
+ */
+public final class RestoreDirectory implements Closeable {
+  static final String LOCK_FILE = "restore.lock";
+
+  /** The control files of the three commands, and what an empty ext4 file system contains. */
+  private static final Pattern NAMES_IN_UNUSED_DIRECTORY =
+      Pattern.compile(
+          "restore\\.(lock|state\\.tmp)|follow\\.(pid|stop)|promotion(\\.\\w+)?|lost\\+found");
+
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Disk disk = new SystemDisk();
+  private final Path directory;
+  private final UUID clusterId;
+  private final boolean isWarmCopy;
+  private @Nullable Closeable lock;
+  private @Nullable StandinRestoreTarget target;
+
+  /** Changes no file. Throws a {@link UsageException} unless {@code directory} can be used. */
+  public RestoreDirectory(Path directory, UUID clusterId, boolean isWarmCopy) throws IOException {
+    this.directory = directory;
+    this.clusterId = clusterId;
+    this.isWarmCopy = isWarmCopy;
+    Path existingPath = OutputPaths.findExistingPath(directory);
+    if (Files.exists(directory) && !Files.isDirectory(directory)) {
+      throw createRefusal("is not a directory; choose a new or empty directory");
+    }
+    if (!Files.isDirectory(existingPath) || !Files.isWritable(existingPath)) {
+      throw createRefusal(
+          "cannot be written, because "
+              + existingPath
+              + " is not a writable directory; choose another path");
+    }
+    var _ = readState();
+  }
+
+  /** Returns the state that an earlier run left, and refuses any other content. */
+  Optional<RestoreState> readState() throws IOException {
+    // Listed first: a concurrent run writes its state before any other file.
+    List<String> names = disk.listNames(directory);
+    Optional<RestoreState> state = RestoreState.readFrom(disk, directory);
+    if (state.isEmpty()) {
+      if (!names.stream().allMatch(NAMES_IN_UNUSED_DIRECTORY.asMatchPredicate())) {
+        throw createRefusal("is not empty; choose a new or empty directory");
+      }
+    } else if (!state.get().clusterId().equals(clusterId)) {
+      throw createRefusal(
+          "holds a copy of cluster " + state.get().clusterId() + "; choose another directory");
+    } else if (isWarmCopy != (state.get().request() == null)) {
+      throw createRefusal(
+          isWarmCopy
+              ? "holds an unfinished restore; finish it with 'crosscut restore', or choose another"
+                  + " directory"
+              : "belongs to 'crosscut follow' and 'crosscut promote'; choose another directory");
+    }
+    return state;
+  }
+
+  /** Returns whether an earlier run has started to fill the directory. */
+  public boolean hasState() throws IOException {
+    return readState().isPresent();
+  }
+
+  public Optional<AppliedCut> readAppliedCut() throws IOException {
+    return readState().map(RestoreState::finalCut);
+  }
+
+  UsageException createRefusal(String problem) {
+    return new UsageException("--output " + directory + " " + problem);
+  }
+
+  /** Creates and locks the directory until it is closed; false if another process has the lock. */
+  boolean tryLock() throws IOException {
+    disk.createDirectories(directory);
+    lock = disk.tryLock(directory.resolve(LOCK_FILE)).orElse(null);
+    return lock != null;
+  }
+
+  void requireLock() throws IOException {
+    if (!tryLock()) {
+      throw createRefusal(
+          "is in use by another restore, follow or promote; stop that process, or choose another"
+              + " directory");
+    }
+  }
+
+  /** Records what the locked directory is for, unless an earlier run has done so. */
+  void initializeState(RestoreState.@Nullable Request request) throws IOException {
+    if (readState().isEmpty()) {
+      new RestoreState(clusterId, request, null).writeTo(disk, directory);
+    }
+  }
+
+  public Restorer createRestorer(CatalogClient catalog, DeltaClient deltas) throws IOException {
+    return new Restorer(catalog::planRestore, deltas.getReader(), openTarget(), RETRY_TIMEOUT);
+  }
+
+  Path getTemporaryFile() {
+    return directory.resolve("restore.tmp");
+  }
+
+  private StandinRestoreTarget openTarget() throws IOException {
+    if (target == null) {
+      target = new StandinRestoreTarget(disk, directory, !isWarmCopy);
+    }
+    return target;
+  }
+
+  /** Records that every source holds {@code cut} durably. */
+  void writeAppliedCut(AppliedCut cut) throws IOException {
+    new RestoreState(clusterId, readState().orElseThrow().request(), cut).writeTo(disk, directory);
+  }
+
+  /**
+   * Makes the final cut startable unless it is already, and returns its configuration file. {@code
+   * configEditor} receives a configuration with only the stand-ins.
+   */
+  public Path completeServices(ClusterConfig production, UnaryOperator<ClusterConfig> configEditor)
+      throws IOException {
+    Path configFile = directory.resolve(ConfigFiles.FILE_NAME);
+    if (!disk.exists(configFile)) {
+      try (PortReservation ports = new PortReservation()) {
+        ClusterConfig config =
+            configEditor.apply(createConfig(production, readAppliedCut().orElseThrow(), ports));
+        try (StandinRestoreTarget completedTarget = openTarget()) {
+          completedTarget.completeRestore(config);
+        }
+        ConfigFiles.write(disk, configFile, config);
+      }
+    }
+    return configFile;
+  }
+
+  /** Paths are relative, so that the directory can be moved. */
+  private static ClusterConfig createConfig(
+      ClusterConfig production, AppliedCut cut, PortReservation ports) throws IOException {
+    List<StandinConfig> standins = new ArrayList<>();
+    for (SourceTopology source : cut.sources()) {
+      Optional<StandinConfig> original =
+          production.standins().stream()
+              .filter(standin -> standin.name().equals(source.name()))
+              .findFirst();
+      standins.add(
+          new StandinConfig(
+              source.name(),
+              source.service(),
+              ports.allocateAddress(),
+              Path.of(source.name()),
+              source.streams(),
+              original.map(StandinConfig::retentionS).orElse(null),
+              original.map(StandinConfig::backlogLimitBytes).orElse(null),
+              null));
+    }
+    return new ClusterConfig(
+        cut.clusterId(),
+        cut.timeline(),
+        null,
+        null,
+        null,
+        null,
+        List.of(),
+        List.of(),
+        standins,
+        List.of(),
+        null,
+        /* tls= */ null);
+  }
+
+  /** Makes a reported restore an ordinary directory, which no later restore accepts. */
+  public void deleteControlFiles() throws IOException {
+    disk.delete(getTemporaryFile());
+    disk.delete(directory.resolve(RestoreState.FILE_NAME));
+    disk.delete(directory.resolve(LOCK_FILE));
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (Closeable _ = lock;
+        Closeable _ = target) {
+      lock = null;
+      target = null;
+    }
+  }
+}

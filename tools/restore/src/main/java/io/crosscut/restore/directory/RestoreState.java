@@ -1,0 +1,35 @@
+package io.crosscut.restore.directory;
+
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.storage.AtomicFiles;
+import io.crosscut.platform.storage.FileFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an output directory of {@code restore} or {@code follow} is meant to become. How far each
+ * source has got is stored with that source.
+ *
+ * @param clusterId the cluster that is backed up
+ * @param request null for a warm copy
+ * @param finalCut set once every source holds that cut durably. Nothing is applied after that,
+ *     because resolving transactions makes the state differ from the cut
+ */
+record RestoreState(UUID clusterId, @Nullable Request request, @Nullable AppliedCut finalCut) {
+  static final String FILE_NAME = "restore.state";
+  private static final FileFormat FORMAT = new FileFormat("XRST", 1);
+
+  /** The options of {@code restore} that select a cut, and the cut that they selected. */
+  record Request(String selection, long epoch) {}
+
+  static Optional<RestoreState> readFrom(Disk disk, Path directory) throws IOException {
+    return AtomicFiles.readValue(disk, directory.resolve(FILE_NAME), FORMAT, RestoreState.class);
+  }
+
+  void writeTo(Disk disk, Path directory) throws IOException {
+    AtomicFiles.writeValue(disk, directory.resolve(FILE_NAME), FORMAT, this);
+  }
+}
