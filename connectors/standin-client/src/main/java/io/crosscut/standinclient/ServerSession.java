@@ -101,7 +101,7 @@ final class ServerSession implements Closeable {
   // deduplication window.
   private final Deque<SentRequest> pendingWrites = new ArrayDeque<>();
   private final Map<Long, SentRequest> otherRequests = new LinkedHashMap<>();
-  private final Map<String, List<PendingRequest<?>>> heldRequests = new HashMap<>();
+  private final Map<String, List<PendingRequest<?>>> deferredRequests = new HashMap<>();
   private int heldCount;
   private long heldBytes;
   private long pendingBytes;
@@ -170,7 +170,7 @@ final class ServerSession implements Closeable {
     }
     // The request that opens a held stream does not count.
     int pendingCount =
-        pendingWrites.size() + otherRequests.size() + heldCount - heldRequests.size();
+        pendingWrites.size() + otherRequests.size() + heldCount - deferredRequests.size();
     long byteCount = pendingBytes + heldBytes;
     if (pendingCount >= Limits.MAX_PENDING_REQUESTS || byteCount >= Limits.MAX_PENDING_BYTES) {
       throw new StandinException(
@@ -182,15 +182,16 @@ final class ServerSession implements Closeable {
               + address
               + " are unanswered; wait for replies before sending more");
     }
-    if (streams.isOpen(stream) && !heldRequests.containsKey(stream)) {
+    if (streams.isOpen(stream) && !deferredRequests.containsKey(stream)) {
       enqueueRequest(request);
     } else {
-      holdRequest(stream, request);
+      deferRequest(stream, request);
     }
   }
 
-  private synchronized void holdRequest(String stream, PendingRequest<?> request) {
-    List<PendingRequest<?>> held = heldRequests.computeIfAbsent(stream, key -> new ArrayList<>());
+  private synchronized void deferRequest(String stream, PendingRequest<?> request) {
+    List<PendingRequest<?>> held =
+        deferredRequests.computeIfAbsent(stream, key -> new ArrayList<>());
     held.add(request);
     heldCount++;
     heldBytes += request.frame().limit();
@@ -216,7 +217,7 @@ final class ServerSession implements Closeable {
     if (failure == null) {
       streams.recordOpen(stream);
       synchronized (this) {
-        removeHeldRequests(stream).forEach(this::enqueueRequest);
+        removeDeferredRequests(stream).forEach(this::enqueueRequest);
       }
     } else if (failure instanceof StandinException refusal
         && streams.isTemporaryRefusal(stream, refusal)
@@ -224,13 +225,13 @@ final class ServerSession implements Closeable {
       CompletableFuture.delayedExecutor(RECONNECT_DELAY_MS, MILLISECONDS)
           .execute(() -> openStream(stream, startedAtNanos));
     } else {
-      removeHeldRequests(stream)
+      removeDeferredRequests(stream)
           .forEach(request -> request.result().completeExceptionally(failure));
     }
   }
 
-  private synchronized List<PendingRequest<?>> removeHeldRequests(String stream) {
-    List<PendingRequest<?>> held = requireNonNullElse(heldRequests.remove(stream), List.of());
+  private synchronized List<PendingRequest<?>> removeDeferredRequests(String stream) {
+    List<PendingRequest<?>> held = requireNonNullElse(deferredRequests.remove(stream), List.of());
     heldCount -= held.size();
     held.forEach(request -> heldBytes -= request.frame().limit());
     return held.stream().sorted(Comparator.comparingLong(PendingRequest::callIndex)).toList();
@@ -285,7 +286,7 @@ final class ServerSession implements Closeable {
 
   /** Resends the unanswered requests, and returns when the connection or the session has ended. */
   private void serveConnection(FrameChannel channel) throws IOException {
-    failWritesBehindHeldRequests();
+    failWritesBehindDeferredRequests();
     long lastResentSequence;
     synchronized (this) {
       if (isClosed) {
@@ -325,11 +326,11 @@ final class ServerSession implements Closeable {
    * A write that was in flight when the server closed its stream must not be resent, because it
    * would overtake the held writes.
    */
-  private void failWritesBehindHeldRequests() {
+  private void failWritesBehindDeferredRequests() {
     List<SentRequest> writes;
     synchronized (this) {
-      writes = pendingWrites.stream().filter(this::isBehindHeldRequest).toList();
-      pendingWrites.removeIf(this::isBehindHeldRequest);
+      writes = pendingWrites.stream().filter(this::isBehindDeferredRequest).toList();
+      pendingWrites.removeIf(this::isBehindDeferredRequest);
       writes.forEach(write -> pendingBytes -= write.byteCount());
     }
     for (SentRequest write : writes) {
@@ -337,8 +338,8 @@ final class ServerSession implements Closeable {
     }
   }
 
-  private synchronized boolean isBehindHeldRequest(SentRequest write) {
-    return heldRequests.containsKey(write.request().stream());
+  private synchronized boolean isBehindDeferredRequest(SentRequest write) {
+    return deferredRequests.containsKey(write.request().stream());
   }
 
   private void failWithUnknownOutcome(PendingRequest<?> write, String serverResponse) {
@@ -374,7 +375,7 @@ final class ServerSession implements Closeable {
     } else if (failure != null
         && failure.getCode() == Code.NOT_ADMITTED
         && request.operation() != Operation.OPEN_STREAM) {
-      holdRequest(request.stream(), request);
+      deferRequest(request.stream(), request);
     } else {
       request.complete(reply);
     }

@@ -49,7 +49,7 @@ final class CutRulesTest {
   private final ClusterConfig config = SimulatedClusters.createConfig(1, 2, 100);
   private final SimulatedHost host = new Simulation(1).getHost(NAME);
   private final MemoryControlBlocks controlBlocks = new MemoryControlBlocks();
-  private final List<LogRecord> revealedRecords = new ArrayList<>();
+  private final List<LogRecord> visibleRecords = new ArrayList<>();
   private CommitLog log;
   private StandinSource source;
   private Marker lastMarker;
@@ -75,7 +75,7 @@ final class CutRulesTest {
     commitWrite(HybridTimestamp.ZERO);
     commitWrite(new HybridTimestamp(5, 0, 0));
 
-    List<HybridTimestamp> timestamps = revealedRecords.stream().map(LogRecord::timestamp).toList();
+    List<HybridTimestamp> timestamps = visibleRecords.stream().map(LogRecord::timestamp).toList();
     assertThat(timestamps)
         .isSorted()
         .doesNotHaveDuplicates()
@@ -87,7 +87,7 @@ final class CutRulesTest {
   void markerPrecedesFirstRecordOfLaterEpochInSameGroupCommit() throws IOException {
     long earlyPosition = appendRecord(HybridTimestamp.ZERO);
     long latePosition = appendRecord(new HybridTimestamp(3, 0, 0));
-    log.commitRecords(revealedRecords::add);
+    log.commitRecords(visibleRecords::add);
     SourceCursor cursor = source.openCursor(null);
     AtomicInteger recordCount = new AtomicInteger();
     RecordSink sink = (_, _, _, _) -> recordCount.incrementAndGet();
@@ -101,7 +101,7 @@ final class CutRulesTest {
     assertThat(placeMarker()).isGreaterThanOrEqualTo(latePosition);
     assertThat(cursor.readToMarker(lastMarker, 1 << 20, sink)).isTrue();
     assertThat(recordCount).hasValue(2);
-    assertThat(revealedRecords)
+    assertThat(visibleRecords)
         .extracting(LogRecord::position)
         .containsExactly(earlyPosition, latePosition);
   }
@@ -351,7 +351,7 @@ final class CutRulesTest {
     commitWrite(HybridTimestamp.ZERO);
     commitWrite(HybridTimestamp.ZERO);
 
-    assertThat(revealedRecords).hasSize(3);
+    assertThat(visibleRecords).hasSize(3);
     assertThatThrownBy(() -> source.placeMarker(1, null))
         .isInstanceOf(SourceDivergedException.class);
   }
@@ -369,7 +369,7 @@ final class CutRulesTest {
     assertThatThrownBy(() -> source.verifyMarker(lastMarker))
         .isInstanceOf(SourceDivergedException.class);
     assertThat(commitWrite(new HybridTimestamp(9, 0, 0)).position())
-        .isEqualTo(revealedRecords.getFirst().position());
+        .isEqualTo(visibleRecords.getFirst().position());
     assertThatThrownBy(() -> source.placeMarker(2, lastMarker))
         .isInstanceOf(SourceDivergedException.class);
   }
@@ -479,7 +479,7 @@ final class CutRulesTest {
   private Acknowledgement commitWrite(HybridTimestamp token) {
     try {
       long position = appendRecord(token);
-      log.commitRecords(revealedRecords::add);
+      log.commitRecords(visibleRecords::add);
       return new Acknowledgement(position, log.readClock());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

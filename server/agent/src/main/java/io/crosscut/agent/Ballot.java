@@ -2,8 +2,8 @@ package io.crosscut.agent;
 
 import io.crosscut.platform.Message;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import io.crosscut.protocol.message.WriterProtocol.Priority;
-import io.crosscut.protocol.message.WriterProtocol.Rival;
 import io.crosscut.protocol.message.WriterProtocol.WriterClaim;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.session.Dialer;
@@ -51,8 +51,10 @@ final class Ballot implements Dialer.Listener {
     round++;
   }
 
-  List<Rival> listRunningRivals() {
-    return vote == null ? List.of() : vote.rivals().stream().filter(Rival::running).toList();
+  List<CompetingClaim> listRunningCompetitors() {
+    return vote == null
+        ? List.of()
+        : vote.rivals().stream().filter(CompetingClaim::running).toList();
   }
 
   WriterClaim createClaim(Candidate candidate, boolean hasBeenWriter) {
@@ -61,7 +63,7 @@ final class Ballot implements Dialer.Listener {
         round,
         hasBeenWriter && candidate.tail() != null && isGranted(),
         candidate.priority() == Priority.WRITER
-            ? listRunningRivals().stream().map(Rival::id).toList()
+            ? listRunningCompetitors().stream().map(CompetingClaim::id).toList()
             : List.of());
   }
 

@@ -2,7 +2,7 @@ package io.crosscut.agent;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.crosscut.agent.SourceInspection.ComparedRival;
+import io.crosscut.agent.SourceInspection.ComparedClaim;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Clock;
 import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
@@ -40,7 +40,7 @@ final class CopyTracker {
     /** It has lacked part of the backup's history. */
     boolean outdated;
 
-    boolean ranBesideWriter;
+    boolean ranConcurrentlyWithWriter;
 
     /** The greatest tail that this source lacks; negative if there is none. */
     long foreignPosition = -1;
@@ -63,12 +63,12 @@ final class CopyTracker {
   }
 
   /** Takes a comparison with the log of the writer. */
-  void recordRival(ComparedRival compared, SourceHistory history) {
+  void recordCompetitor(ComparedClaim compared, SourceHistory history) {
     Candidate candidate = compared.rival().candidate();
     long position = compared.tail().positions()[0];
     Copy copy = copies.computeIfAbsent(CopyId.fromCandidate(candidate), _ -> new Copy());
     copy.outdated |= candidate.priority().compareTo(Priority.OUTDATED) <= 0;
-    copy.ranBesideWriter |= candidate.ranBesideWriter();
+    copy.ranConcurrentlyWithWriter |= candidate.ranConcurrentlyWithWriter();
     Marker start = candidate.startMarker();
     // Rule 6: every write after a marker is acknowledged with a later epoch.
     long unwrittenEpoch =
@@ -137,7 +137,7 @@ final class CopyTracker {
                                 && loss.detail()
                                     .endsWith(describeReporter(copy.getKey().location()))
                                 // Otherwise it can be an earlier process on the same old disk.
-                                && (copy.getValue().ranBesideWriter
+                                && (copy.getValue().ranConcurrentlyWithWriter
                                     || !copy.getKey().location().equals(ownLocation))))
         .map(loss -> new WithdrawBreak(loss.source(), loss.generation(), loss.detail()));
   }
@@ -147,10 +147,10 @@ final class CopyTracker {
     return "; seen on " + location;
   }
 
-  /** Describes those of {@code runningRivals} that are known to have run beside a writer. */
-  List<RefusedCopy> listRefusedCopies(List<Candidate> runningRivals) {
-    return runningRivals.stream()
-        .filter(Candidate::ranBesideWriter)
+  /** Describes those of {@code runningCompetitors} that are known to have run beside a writer. */
+  List<RefusedCopy> listRefusedCopies(List<Candidate> runningCompetitors) {
+    return runningCompetitors.stream()
+        .filter(Candidate::ranConcurrentlyWithWriter)
         .map(CopyId::fromCandidate)
         .distinct()
         .map(

@@ -89,7 +89,7 @@ final class FrameSender {
 
   /** Call this every {@link #INTERVAL_NANOS}. */
   void runTimers() {
-    group.countSilence(INTERVAL_NANOS);
+    group.updateUnresponsiveTimes(INTERVAL_NANOS);
     backgroundLimit.updateLimit(
         INTERVAL_NANOS, group.findLoadedRoundTripNanos(), window.getByteCount());
     linkQueueDetector.updateLimit(INTERVAL_NANOS, group.findRoundTripNanos(), 0);

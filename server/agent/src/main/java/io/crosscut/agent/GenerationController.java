@@ -435,7 +435,7 @@ final class GenerationController implements EpochFeed.Listener {
     List<ReplicaGroup> responsible = groups.listResponsibleGroups();
     if (!election.isElected()
         || (!requested && !responsible.getLast().hasUncongestedQuorum())
-        || !responsible.getFirst().canExposeOldDisk(source.getFirstEpoch())
+        || !responsible.getFirst().canDetectRollback(source.getFirstEpoch())
         || !responsible.stream().skip(1).allMatch(ReplicaGroup::hasRecoveredQuorum)) {
       return;
     }

@@ -27,8 +27,8 @@ final class ReplicaGroup {
   /** A connection and the node that it leads to. */
   record Route(StandbyLink link, Dialer dialer) {}
 
-  private static final long HEARD_RECENTLY_NANOS = MILLISECONDS.toNanos(40);
-  private static final long SILENCE_THRESHOLD_NANOS = MILLISECONDS.toNanos(80);
+  private static final long RECENT_ACKNOWLEDGEMENT_NANOS = MILLISECONDS.toNanos(40);
+  private static final long UNRESPONSIVE_THRESHOLD_NANOS = MILLISECONDS.toNanos(80);
 
   /** Smaller delays are explained by the intervals of acknowledgements and timers. */
   private static final long SLOW_NODE_MARGIN_NANOS = MILLISECONDS.toNanos(60);
@@ -112,7 +112,7 @@ final class ReplicaGroup {
    * {@code firstEpoch} on, or all nodes are heard. Otherwise an old source disk could match all
    * their markers (rule 12).
    */
-  boolean canExposeOldDisk(long firstEpoch) {
+  boolean canDetectRollback(long firstEpoch) {
     List<Acknowledgement> acknowledgements = listAcknowledgements();
     long savedEpoch =
         acknowledgements.stream().mapToLong(Acknowledgement::savedEpoch).reduce(0, Math::max);
@@ -128,20 +128,20 @@ final class ReplicaGroup {
   }
 
   /** Updates each node's silence and recent delay, {@code elapsedNanos} after the last call. */
-  void countSilence(long elapsedNanos) {
-    if (links.stream().anyMatch(link -> link.wasHeardWithin(HEARD_RECENTLY_NANOS))) {
-      links.forEach(link -> link.addSilence(elapsedNanos));
+  void updateUnresponsiveTimes(long elapsedNanos) {
+    if (links.stream().anyMatch(link -> link.hasAcknowledgedWithin(RECENT_ACKNOWLEDGEMENT_NANOS))) {
+      links.forEach(link -> link.addUnresponsiveTime(elapsedNanos));
     }
     long bestRoundTripNanos = findRoundTripNanos();
     links.forEach(link -> link.updateRecentDelay(elapsedNanos, bestRoundTripNanos));
   }
 
-  static boolean isSilent(StandbyLink link) {
-    return link.isSilentFor(SILENCE_THRESHOLD_NANOS);
+  static boolean isUnresponsive(StandbyLink link) {
+    return link.isUnresponsiveFor(UNRESPONSIVE_THRESHOLD_NANOS);
   }
 
-  boolean hasSilentNode() {
-    return links.stream().anyMatch(ReplicaGroup::isSilent);
+  boolean hasUnresponsiveNode() {
+    return links.stream().anyMatch(ReplicaGroup::isUnresponsive);
   }
 
   int countCopies(long epoch, FrameSetId set, int index) {
@@ -178,7 +178,7 @@ final class ReplicaGroup {
    */
   boolean hasUncongestedQuorum() {
     return links.stream()
-            .filter(link -> !isSilent(link))
+            .filter(link -> !isUnresponsive(link))
             .flatMap(link -> link.getAcknowledgement().stream())
             .filter(ack -> !ack.diskCongested())
             .count()
@@ -195,7 +195,7 @@ final class ReplicaGroup {
   /** Returns the oldest epoch that another agent is sending, by the best informed working node. */
   long findOldestSendingEpoch() {
     return links.stream()
-        .filter(link -> !isSilent(link))
+        .filter(link -> !isUnresponsive(link))
         .flatMap(link -> link.getAcknowledgement().stream())
         .mapToLong(Acknowledgement::oldestSendingEpoch)
         .max()
@@ -205,7 +205,7 @@ final class ReplicaGroup {
   /** Returns the shortest current round trip to a working node, or 0 if none is known. */
   long findRoundTripNanos() {
     return links.stream()
-        .filter(link -> !isSilent(link))
+        .filter(link -> !isUnresponsive(link))
         .mapToLong(StandbyLink::getRoundTripNanos)
         .filter(nanos -> nanos > 0)
         .min()
@@ -223,19 +223,19 @@ final class ReplicaGroup {
   }
 
   /**
-   * Returns an idle connection to a node that {@code lacksFrame}. The slowest node is left out, so
-   * that the other two get every frame without it. A frame that no node has waits while the
+   * Returns an idle connection to a node that {@code isMissingFrame}. The slowest node is left out,
+   * so that the other two get every frame without it. A frame that no node has waits while the
    * remaining nodes are behind with forwarding or storing.
    */
-  Optional<Route> selectRoute(int frameBytes, Predicate<StandbyLink> lacksFrame) {
+  Optional<Route> selectRoute(int frameBytes, Predicate<StandbyLink> isMissingFrame) {
     List<StandbyLink> candidates = new ArrayList<>(links);
     candidates.removeIf(
         link ->
-            isSilent(link)
+            isUnresponsive(link)
                 || !link.isWritable()
                 || link.getDataDialers().stream().noneMatch(Dialer::isConnected));
     Optional<StandbyLink> slowLink = candidates.size() > QUORUM ? findSlowLink() : Optional.empty();
-    boolean stored = candidates.removeIf(lacksFrame.negate());
+    boolean stored = candidates.removeIf(isMissingFrame.negate());
     if (candidates.size() > 1) {
       slowLink.ifPresent(candidates::remove);
     }
@@ -256,7 +256,7 @@ final class ReplicaGroup {
   List<Dialer> selectOtherConnections(int frameBytes, StandbyLink first) {
     List<Dialer> dialers = new ArrayList<>();
     for (StandbyLink link : links) {
-      if (!link.equals(first) && !isSilent(link)) {
+      if (!link.equals(first) && !isUnresponsive(link)) {
         Optional<Dialer> selected = link.selectDataConnection(frameBytes);
         if (selected.isEmpty() || !link.isWritable()) {
           return List.of();

@@ -80,7 +80,7 @@ final class SealController {
   boolean isKnownUnrequested() {
     return listRequestIds().isEmpty()
         && groups.getCurrentGroup().getLinks().stream()
-                .filter(link -> link.wasHeardWithin(MAX_ACKNOWLEDGEMENT_AGE_NANOS))
+                .filter(link -> link.hasAcknowledgedWithin(MAX_ACKNOWLEDGEMENT_AGE_NANOS))
                 .filter(link -> !link.getAcknowledgement().orElseThrow().recovering())
                 .count()
             >= QUORUM;

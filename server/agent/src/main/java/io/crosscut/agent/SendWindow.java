@@ -34,7 +34,7 @@ final class SendWindow {
   private static final int MAX_FRAME_COUNT = 2048;
   private static final long REORDERING_MARGIN_NANOS = MILLISECONDS.toNanos(200);
   private static final long FORWARDING_MARGIN_NANOS = MILLISECONDS.toNanos(80);
-  private static final long PROMPT_DELIVERY_MARGIN_NANOS = MILLISECONDS.toNanos(100);
+  private static final long LOW_LATENCY_MARGIN_NANOS = MILLISECONDS.toNanos(100);
 
   /** After this delay a frame is sent again whatever the budget. It doubles with each attempt. */
   private static final long LOSS_TIMEOUT_NANOS = SECONDS.toNanos(1);
@@ -47,7 +47,7 @@ final class SendWindow {
    */
   private static final long MAX_TAIL_BYTES = 512 << 10;
 
-  private static final long SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+  private static final long READ_IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
   private static final long MAX_BUDGET_BYTES = 28 << 20;
 
   /** The part of the budget that only a node's failure may use: one node's share of the window. */
@@ -173,7 +173,7 @@ final class SendWindow {
   void requeueLostFrames(long elapsedNanos) {
     // A congested node has the frame in its write queue, where a second one would not help.
     boolean secondCopyDue = group.hasUncongestedQuorum();
-    boolean hasPromptPair = hasPromptPair();
+    boolean hasLowLatencyQuorum = hasLowLatencyQuorum();
     group.getLinks().forEach(StandbyLink::resetForwardingDelay);
     thirdCopyTrackers.forEach(ThirdCopyTracker::recordDelays);
     for (PendingFrame pending : frames.values()) {
@@ -190,7 +190,7 @@ final class SendWindow {
                 && clock.getMonotonicNanos() - pending.sentAtNanos > LOSS_TIMEOUT_NANOS;
         pending.singleCopyNanos +=
             (pending.mayBeDropped || countCopies(pending) > 0) && secondCopyDue ? elapsedNanos : 0;
-        checkFrame(pending, pending.route, hasPromptPair);
+        checkFrame(pending, pending.route, hasLowLatencyQuorum);
       }
     }
   }
@@ -254,37 +254,39 @@ final class SendWindow {
   /**
    * Attributes the delay of {@code pending} to its node, and requeues it if it is probably lost.
    */
-  private void checkFrame(PendingFrame pending, Route route, boolean hasPromptPair) {
+  private void checkFrame(PendingFrame pending, Route route, boolean hasLowLatencyQuorum) {
     StandbyLink link = route.link();
     boolean stored = pending.isStoredBy(link);
-    long overtakenNanos = deliveredSendTimeNanos - pending.sentAtNanos;
+    long reorderingNanos = deliveredSendTimeNanos - pending.sentAtNanos;
     if (stored) {
       link.recordForwardingDelay(pending.singleCopyNanos);
-      overtakenNanos = Math.min(overtakenNanos, pending.singleCopyNanos);
+      reorderingNanos = Math.min(reorderingNanos, pending.singleCopyNanos);
     } else {
       // The frame may still be in its connection's queue.
-      overtakenNanos -= 2 * route.dialer().getRoundTripNanos();
+      reorderingNanos -= 2 * route.dialer().getRoundTripNanos();
     }
     boolean forwardingStalled =
         stored
-            && overtakenNanos > 0
-            && !group.hasSilentNode()
+            && reorderingNanos > 0
+            && !group.hasUnresponsiveNode()
             && isStalled(
-                pending, link, hasPromptPair ? FORWARDING_MARGIN_NANOS : SILENCE_TIMEOUT_NANOS);
-    link.recordDelay(overtakenNanos);
+                pending,
+                link,
+                hasLowLatencyQuorum ? FORWARDING_MARGIN_NANOS : READ_IDLE_TIMEOUT_NANOS);
+    link.recordDelay(reorderingNanos);
     if (forwardingStalled) {
       link.recordFailure();
     }
     // Without a prompt pair a stored frame is probably in a long queue, and peers can repair it.
-    boolean hasBetterRoute = hasPromptPair || !stored;
+    boolean hasBetterRoute = hasLowLatencyQuorum || !stored;
     int backoffShift = hasBetterRoute ? pending.backoffCount : pending.backoffCount + 1;
     long timeoutNanos = LOSS_TIMEOUT_NANOS << Math.min(backoffShift, MAX_BACKOFF_SHIFT);
     boolean timedOut =
-        link.isSilentFor(SILENCE_TIMEOUT_NANOS)
-            || overtakenNanos > timeoutNanos
+        link.isUnresponsiveFor(READ_IDLE_TIMEOUT_NANOS)
+            || reorderingNanos > timeoutNanos
             || isStalled(pending, link, timeoutNanos);
-    boolean nodeFailed = ReplicaGroup.isSilent(link) || forwardingStalled;
-    boolean overtaken = overtakenNanos > REORDERING_MARGIN_NANOS && hasBetterRoute;
+    boolean nodeFailed = ReplicaGroup.isUnresponsive(link) || forwardingStalled;
+    boolean overtaken = reorderingNanos > REORDERING_MARGIN_NANOS && hasBetterRoute;
     if (timedOut) {
       requeueFrame(pending);
     } else if (!progress.hasLongBacklog
@@ -292,7 +294,7 @@ final class SendWindow {
       budgetBytes -= pending.frame.payload().length;
       requeueFrame(pending);
     }
-    if (pending.route == null && !ReplicaGroup.isSilent(link)) {
+    if (pending.route == null && !ReplicaGroup.isUnresponsive(link)) {
       pending.backoffCount++;
     }
   }
@@ -302,10 +304,10 @@ final class SendWindow {
   }
 
   /** Returns whether a frame that one node cannot forward would soon reach the other two. */
-  private boolean hasPromptPair() {
-    return !group.hasSilentNode()
+  private boolean hasLowLatencyQuorum() {
+    return !group.hasUnresponsiveNode()
         && clock.getMonotonicNanos() - deliveredSendTimeNanos
-            < group.findRoundTripNanos() + PROMPT_DELIVERY_MARGIN_NANOS;
+            < group.findRoundTripNanos() + LOW_LATENCY_MARGIN_NANOS;
   }
 
   private void requeueFrame(PendingFrame pending) {

@@ -67,7 +67,7 @@ final class Shipper implements StandbyLink.Listener {
   private long oldestResumeEpoch;
   private long sinceMaintenanceNanos;
   private int resumeRequestCount;
-  private long quorumHeardNanos;
+  private long quorumRecoveredNanos;
   private long unreadableEpoch = Long.MAX_VALUE;
   private long awaitedEpoch;
   private long incompleteNanos;
@@ -131,8 +131,8 @@ final class Shipper implements StandbyLink.Listener {
     sender.runTimers();
     confirmHistory();
     context.progress().linkSaturated = sender.isLinkSaturated();
-    quorumHeardNanos =
-        group.hasRecoveredQuorum() ? quorumHeardNanos + FrameSender.INTERVAL_NANOS : 0;
+    quorumRecoveredNanos =
+        group.hasRecoveredQuorum() ? quorumRecoveredNanos + FrameSender.INTERVAL_NANOS : 0;
     sinceMaintenanceNanos += FrameSender.INTERVAL_NANOS;
     if (sinceMaintenanceNanos >= MAINTENANCE_INTERVAL_NANOS) {
       sinceMaintenanceNanos = 0;
@@ -231,8 +231,8 @@ final class Shipper implements StandbyLink.Listener {
     if (incompleteNanos < INCOMPLETE_DELTA_TIMEOUT_NANOS) {
       return;
     }
-    boolean allNodesHeard = group.listAcknowledgements().size() == group.getLinks().size();
-    if (allNodesHeard && epoch >= firstAssignedEpoch) {
+    boolean allNodesAcknowledged = group.listAcknowledgements().size() == group.getLinks().size();
+    if (allNodesAcknowledged && epoch >= firstAssignedEpoch) {
       // A delta that was skipped because one node had it may still be readable.
       oldestResumeEpoch = Math.min(oldestResumeEpoch, epoch - 1);
     }
@@ -240,7 +240,7 @@ final class Shipper implements StandbyLink.Listener {
       LOGGER.warn("no standby has all of delta {}, although it was sent; sending it again", epoch);
       sender.closeSession();
       requestResumePoint();
-    } else if (allNodesHeard) {
+    } else if (allNodesAcknowledged) {
       LOGGER.error("neither a standby nor the source has all of delta {}", epoch);
       reportFailure();
     }
@@ -248,7 +248,7 @@ final class Shipper implements StandbyLink.Listener {
 
   /** The manifest before the first delta to send supplies the hash chains to continue from. */
   private void requestResumePoint() {
-    if (!markersCompared && group.canExposeOldDisk(sequence.generation())) {
+    if (!markersCompared && group.canDetectRollback(sequence.generation())) {
       markersCompared = true;
       group.getLinks().forEach(this::verifyNewestMarker);
     }
@@ -316,7 +316,8 @@ final class Shipper implements StandbyLink.Listener {
       unreadableEpoch = Long.MAX_VALUE;
       raiseOldestResumeEpoch(findNewestCompleteEpoch());
       requestResumePoint();
-    } else if (access.getDivergence().isEmpty() && quorumHeardNanos < STALE_ACKNOWLEDGEMENT_NANOS) {
+    } else if (access.getDivergence().isEmpty()
+        && quorumRecoveredNanos < STALE_ACKNOWLEDGEMENT_NANOS) {
       unreadableEpoch = epoch;
     } else {
       reportFailure();
@@ -328,7 +329,7 @@ final class Shipper implements StandbyLink.Listener {
     return needsSession()
         && findNewestCompleteEpoch() < Math.min(oldestResumeEpoch, lastEpoch)
         && group.getLinks().stream()
-                .filter(link -> link.wasHeardWithin(MAINTENANCE_INTERVAL_NANOS))
+                .filter(link -> link.hasAcknowledgedWithin(MAINTENANCE_INTERVAL_NANOS))
                 .flatMap(link -> link.getAcknowledgement().stream())
                 .filter(acknowledgement -> !acknowledgement.recovering())
                 .count()

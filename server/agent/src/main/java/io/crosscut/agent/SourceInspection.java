@@ -8,8 +8,8 @@ import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import io.crosscut.protocol.message.WriterProtocol.LastWriter;
-import io.crosscut.protocol.message.WriterProtocol.Rival;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.io.IOException;
@@ -24,20 +24,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tail null if the source cannot be read
  * @param trimmedEpoch see {@link Candidate#trimmedEpoch}
- * @param lacksMarker the journal lacks a marker that a standby has
+ * @param isMarkerMissing the journal lacks a marker that a standby has
  * @param lostPredecessors the earlier writers of this generation whose tails the log lacks
  * @param lostWrites see {@link Source#listLostWrites}
  */
 record SourceInspection(
     @Nullable Marker tail,
     long trimmedEpoch,
-    boolean lacksMarker,
+    boolean isMarkerMissing,
     List<LastWriter> lostPredecessors,
-    List<ComparedRival> rivals,
+    List<ComparedClaim> rivals,
     List<LostWrites> lostWrites) {
 
   /** A rival, and whether the log contains its tail and its start marker. */
-  record ComparedRival(Rival rival, Marker tail, boolean containsTail, boolean containsStart) {}
+  record ComparedClaim(
+      CompetingClaim rival, Marker tail, boolean containsTail, boolean containsStart) {}
 
   /** Runs on the source thread, and records any divergence that it finds. */
   static SourceInspection inspectSource(
@@ -47,12 +48,12 @@ record SourceInspection(
       Collection<WriterVote> votes)
       throws IOException {
     Source source = context.source();
-    boolean lacksMarker = false;
+    boolean isMarkerMissing = false;
     for (NewestMarker marker : markers) {
-      lacksMarker |= !hasMarker(context, history, marker);
+      isMarkerMissing |= !hasMarker(context, history, marker);
     }
     List<LastWriter> lostPredecessors = new ArrayList<>();
-    List<ComparedRival> rivals = new ArrayList<>();
+    List<ComparedClaim> rivals = new ArrayList<>();
     for (WriterVote vote : votes) {
 
       LastWriter predecessor = vote.predecessor();
@@ -68,15 +69,15 @@ record SourceInspection(
                   "its log lacks acknowledged records; the host had an old or empty disk");
         }
       }
-      for (Rival rival : vote.rivals()) {
+      for (CompetingClaim rival : vote.rivals()) {
         Candidate candidate = rival.candidate();
         Marker tail = candidate.tail();
         // A running copy may not hear the coordinators, and so know only an older generation.
         if (tail != null
             && (isOfCurrentGeneration(candidate.sequence(), history)
-                || (rival.running() && candidate.ranBesideWriter()))) {
+                || (rival.running() && candidate.ranConcurrentlyWithWriter()))) {
           rivals.add(
-              new ComparedRival(
+              new ComparedClaim(
                   rival,
                   tail,
                   containsMarker(source, tail),
@@ -89,14 +90,14 @@ record SourceInspection(
       return new SourceInspection(
           source.readTail(),
           trimmedEpoch,
-          lacksMarker,
+          isMarkerMissing,
           lostPredecessors,
           rivals,
           source.listLostWrites());
     } catch (SourceDivergedException | SourceTrimmedException unreadable) {
       // A source that has lost records itself contains nobody's tail.
       return new SourceInspection(
-          null, trimmedEpoch, lacksMarker, lostPredecessors, List.of(), List.of());
+          null, trimmedEpoch, isMarkerMissing, lostPredecessors, List.of(), List.of());
     }
   }
 

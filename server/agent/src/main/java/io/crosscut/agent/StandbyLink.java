@@ -73,7 +73,7 @@ final class StandbyLink {
   private @Nullable AgentReport lastReport;
   private long acknowledgedAtNanos;
   private long deliveredAtNanos;
-  private long silenceNanos;
+  private long unresponsiveNanos;
   private long forwardingDelayNanos;
   private long recentDelayNanos;
   private boolean timelineSealed;
@@ -177,17 +177,17 @@ final class StandbyLink {
     controlDialer.pingIfOlderThan(ROUND_TRIP_MAX_AGE_NANOS);
   }
 
-  boolean wasHeardWithin(long nanos) {
+  boolean hasAcknowledgedWithin(long nanos) {
     return acknowledgement != null && clock.getMonotonicNanos() - acknowledgedAtNanos < nanos;
   }
 
   /** Counts time in which other nodes were heard. An outage of the whole link blames no node. */
-  void addSilence(long nanos) {
-    silenceNanos += nanos;
+  void addUnresponsiveTime(long nanos) {
+    unresponsiveNanos += nanos;
   }
 
-  boolean isSilentFor(long nanos) {
-    return acknowledgement == null || silenceNanos >= nanos;
+  boolean isUnresponsiveFor(long nanos) {
+    return acknowledgement == null || unresponsiveNanos >= nanos;
   }
 
   /** Returns the age of the oldest frame that only this node has. */
@@ -232,10 +232,10 @@ final class StandbyLink {
   /** Updates the recent delay, {@code elapsedNanos} after the last call. */
   void updateRecentDelay(long elapsedNanos, long bestRoundTripNanos) {
     recentDelayNanos = Math.max(0, recentDelayNanos - elapsedNanos / DELAY_DECAY_DIVISOR);
-    if (silenceNanos > MAX_DELAY_NANOS) {
+    if (unresponsiveNanos > MAX_DELAY_NANOS) {
       recordFailure();
     }
-    recordDelay(silenceNanos);
+    recordDelay(unresponsiveNanos);
     recordDelay(forwardingDelayNanos);
     recordDelay(getRoundTripNanos() - bestRoundTripNanos);
   }
@@ -265,10 +265,10 @@ final class StandbyLink {
         acknowledgement = received;
         hasUnconfirmedConnection = false;
         acknowledgedAtNanos = clock.getMonotonicNanos();
-        if (silenceNanos > OUTAGE_NANOS) {
+        if (unresponsiveNanos > OUTAGE_NANOS) {
           recentDelayNanos = 0;
         }
-        silenceNanos = 0;
+        unresponsiveNanos = 0;
         listener.onInventory(StandbyLink.this, first);
       } else if (message instanceof Reply reply
           && reply.answer() instanceof Deltas(List<Delta> deltas)) {

@@ -47,7 +47,7 @@ final class ThirdCopyTracker {
         frame ->
             tryRecordArrival(frame)
                 || nowNanos - frame.sentAtNanos() > MAX_AGE_NANOS
-                || ReplicaGroup.isSilent(receiver));
+                || ReplicaGroup.isUnresponsive(receiver));
     frames.forEach(
         frame ->
             frame

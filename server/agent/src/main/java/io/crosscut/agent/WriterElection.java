@@ -13,9 +13,9 @@ import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import io.crosscut.protocol.message.WriterProtocol.LastWriter;
 import io.crosscut.protocol.message.WriterProtocol.Priority;
-import io.crosscut.protocol.message.WriterProtocol.Rival;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
@@ -66,12 +66,12 @@ final class WriterElection {
   private @Nullable SourceInspection inspection;
   private Priority priority = Priority.CURRENT;
   private long savedEpoch;
-  private boolean ranBesideWriter;
+  private boolean ranConcurrentlyWithWriter;
 
   /** The end of the log when it was found to lack a writer's tail. */
   private OptionalLong forkPosition = OptionalLong.empty();
 
-  private String rivalLocation = "";
+  private String competitorLocation = "";
   private boolean hasBeenWriter;
   private long uncontestedSinceNanos;
   private OptionalLong lastIntactEpoch = OptionalLong.empty();
@@ -133,14 +133,14 @@ final class WriterElection {
       return Optional.of(
           ("the agent on %s is refused, because it ran beside the source's writer on %s and lacks"
                   + " part of its history; if the writer is gone for good, restart this agent")
-              .formatted(process.location, rivalLocation));
+              .formatted(process.location, competitorLocation));
     }
     return process.elected || priority == Priority.CURRENT || !isContested()
         ? Optional.empty()
         : Optional.of(
             ("the agent on %s gives way to the one on %s; stop the one that does not serve"
                     + " production")
-                .formatted(process.location, rivalLocation));
+                .formatted(process.location, competitorLocation));
   }
 
   /**
@@ -166,7 +166,7 @@ final class WriterElection {
 
   List<RefusedCopy> listRefusedCopies() {
     return priority == Priority.WRITER
-        ? copies.listRefusedCopies(listRunningRivals().toList())
+        ? copies.listRefusedCopies(listRunningCompetitors().toList())
         : List.of();
   }
 
@@ -227,9 +227,9 @@ final class WriterElection {
                     .map(Acknowledgement::newestMarker))
             .distinct()
             .toList();
-    boolean exposesOldDisk =
+    boolean detectsRollback =
         groups.listResponsibleGroups().stream()
-            .anyMatch(group -> group.canExposeOldDisk(source.getCurrentSequence().generation()));
+            .anyMatch(group -> group.canDetectRollback(source.getCurrentSequence().generation()));
     long knownSavedEpoch = Math.max(0, groups.findSavedEpoch());
     inspecting = true;
     context
@@ -242,32 +242,35 @@ final class WriterElection {
               savedEpoch = knownSavedEpoch;
               votes.forEach(Ballot::recordCheck);
               if (history != null) {
-                applyInspection(result, history, exposesOldDisk);
+                applyInspection(result, history, detectsRollback);
               }
             },
             () -> inspecting = false);
   }
 
   private void applyInspection(
-      SourceInspection result, SourceHistory source, boolean exposesOldDisk) {
+      SourceInspection result, SourceHistory source, boolean detectsRollback) {
     Priority previousPriority = priority;
     boolean wasElected = process.elected;
     recordLoss(result);
-    ranBesideWriter |= streamVotes().anyMatch(WriterVote::seenByWriter);
+    ranConcurrentlyWithWriter |= streamVotes().anyMatch(WriterVote::seenByWriter);
     updatePriority(
-        result.lacksMarker()
+        result.isMarkerMissing()
             || !result.lostPredecessors().isEmpty()
             || context.access().getDivergence().isPresent(),
-        exposesOldDisk);
+        detectsRollback);
     if (priority == Priority.WRITER) {
-      result.rivals().forEach(rival -> copies.recordRival(rival, source));
+      result.rivals().forEach(rival -> copies.recordCompetitor(rival, source));
     }
     copies.retainCopies(
-        streamVotes().flatMap(vote -> vote.rivals().stream()).map(Rival::candidate).toList());
+        streamVotes()
+            .flatMap(vote -> vote.rivals().stream())
+            .map(CompetingClaim::candidate)
+            .toList());
     for (Ballot ballot : listWitnesses().keySet()) {
       if (priority != Priority.WRITER
           && ballot.isGranted()
-          && (isRefused() || isOutranked(ballot))) {
+          && (isRefused() || hasHigherPriorityCompetitor(ballot))) {
         ballot.releaseVote();
         claimsDue = true;
       }
@@ -299,24 +302,26 @@ final class WriterElection {
     if (context.access().getDivergence().isEmpty()) {
       forkPosition = OptionalLong.empty();
     }
-    if (result.lacksMarker() || context.access().getDivergence().isEmpty()) {
+    if (result.isMarkerMissing() || context.access().getDivergence().isEmpty()) {
       lastIntactEpoch = OptionalLong.empty();
     }
   }
 
-  private void updatePriority(boolean outdated, boolean exposesOldDisk) {
+  private void updatePriority(boolean outdated, boolean detectsRollback) {
     hasBeenWriter &= !outdated;
-    if (isRefused() || (outdated && ranBesideWriter)) {
+    if (isRefused() || (outdated && ranConcurrentlyWithWriter)) {
       priority = Priority.REFUSED;
     } else if (outdated) {
       priority = Priority.OUTDATED;
     } else {
-      priority = ranBesideWriter || isRelocated() ? Priority.RELOCATED : Priority.CURRENT;
+      priority = ranConcurrentlyWithWriter || isRelocated() ? Priority.RELOCATED : Priority.CURRENT;
     }
-    listRunningRivals().max(Candidate.ORDER).ifPresent(rival -> rivalLocation = rival.location());
+    listRunningCompetitors()
+        .max(Candidate.ORDER)
+        .ifPresent(rival -> competitorLocation = rival.location());
     long nowNanos = clock.getMonotonicNanos();
     boolean hasQuorum =
-        !isRefused() && countVotes() >= QUORUM && (process.elected || exposesOldDisk);
+        !isRefused() && countVotes() >= QUORUM && (process.elected || detectsRollback);
     if (!hasQuorum || isContested()) {
       uncontestedSinceNanos = nowNanos;
     }
@@ -328,7 +333,7 @@ final class WriterElection {
     if (process.elected && !outdated) {
       priority = Priority.WRITER;
       hasBeenWriter = true;
-      ranBesideWriter = false;
+      ranConcurrentlyWithWriter = false;
     }
   }
 
@@ -342,11 +347,11 @@ final class WriterElection {
   }
 
   private boolean isContested() {
-    return listWitnesses().keySet().stream().anyMatch(this::isOutranked);
+    return listWitnesses().keySet().stream().anyMatch(this::hasHigherPriorityCompetitor);
   }
 
-  private boolean isOutranked(Ballot ballot) {
-    return ballot.listRunningRivals().stream()
+  private boolean hasHigherPriorityCompetitor(Ballot ballot) {
+    return ballot.listRunningCompetitors().stream()
         .anyMatch(
             rival ->
                 createCandidate()
@@ -379,7 +384,7 @@ final class WriterElection {
                 priority == Priority.WRITER ? null : startMarker,
                 inspection.trimmedEpoch(),
                 inspection.isPast(forkPosition),
-                ranBesideWriter));
+                ranConcurrentlyWithWriter));
   }
 
   private long countVotes() {
@@ -392,10 +397,10 @@ final class WriterElection {
     return listWitnesses().keySet().stream().flatMap(ballot -> ballot.getVote().stream());
   }
 
-  private Stream<Candidate> listRunningRivals() {
+  private Stream<Candidate> listRunningCompetitors() {
     return listWitnesses().keySet().stream()
-        .flatMap(ballot -> ballot.listRunningRivals().stream())
-        .map(Rival::candidate);
+        .flatMap(ballot -> ballot.listRunningCompetitors().stream())
+        .map(CompetingClaim::candidate);
   }
 
   /** Returns each witness's ballot, and the function that sends to it. */

@@ -30,7 +30,7 @@ record Envelope(
   record Report(
       int term,
       LogPosition lastPosition,
-      StateHolder.Checksum checksum,
+      StateMachineAdapter.Checksum checksum,
       long receiverWriteCount,
       long latencyNanos)
       implements Body {}

@@ -69,7 +69,7 @@ public final class GroupMember<S> implements Closeable {
   private final List<Outgoing> outbox = new ArrayList<>();
   private long incarnation;
   private RestartGate gate;
-  private StateHolder<S> stateHolder;
+  private StateMachineAdapter<S> stateMachineAdapter;
   private @Nullable RaftDriver raft;
   private boolean electedAfterRestart;
   private MemberStatus publishedStatus = MemberStatus.INITIAL;
@@ -90,7 +90,7 @@ public final class GroupMember<S> implements Closeable {
         new RaftTiming(
             clock, new SplittableRandom(platform.random().nextLong()), config.timerScale());
     startIncarnation();
-    publishedState = stateHolder.getState();
+    publishedState = stateMachineAdapter.getState();
     thread = new ConsensusThread(platform, this::finishBatch);
     transport = new PeerTransport(platform, config, new TransportListener());
     platform
@@ -138,8 +138,9 @@ public final class GroupMember<S> implements Closeable {
   private void startIncarnation() {
     incarnation = random.nextLong(1, Long.MAX_VALUE);
     gate = new RestartGate(storage, clock, config);
-    stateHolder =
-        new StateHolder<>(stateMachine, index -> gate.recordCommand(storage.getPosition(index)));
+    stateMachineAdapter =
+        new StateMachineAdapter<>(
+            stateMachine, index -> gate.recordCommand(storage.getPosition(index)));
   }
 
   /** Continues like a new process on the same disk. */
@@ -222,7 +223,7 @@ public final class GroupMember<S> implements Closeable {
     } else if (raft != null
         && raft.isFollowerOf(peer)
         && report.term() == storage.getTerm()
-        && stateHolder.contradicts(report.checksum())) {
+        && stateMachineAdapter.contradicts(report.checksum())) {
       // After a rollback, different entries can have the same term and index.
       discardContradictedLog(peer);
     } else {
@@ -270,7 +271,7 @@ public final class GroupMember<S> implements Closeable {
             new Report(
                 storage.getTerm(),
                 storage.getLastPosition(),
-                stateHolder.getChecksum(),
+                stateMachineAdapter.getChecksum(),
                 storage.getPeerWriteCount(peer),
                 thread.getLatencyNanos())));
   }
@@ -289,7 +290,9 @@ public final class GroupMember<S> implements Closeable {
   private void finishBatch() throws IOException {
     if (raft == null && gate.canJoin()) {
       gate.fenceTerm();
-      raft = new RaftDriver(config, storage, stateHolder, timing, thread, this::sendRaftMessage);
+      raft =
+          new RaftDriver(
+              config, storage, stateMachineAdapter, timing, thread, this::sendRaftMessage);
     }
     if (raft != null) {
       raft.checkRunning();
@@ -328,7 +331,7 @@ public final class GroupMember<S> implements Closeable {
 
   @SuppressWarnings("ReferenceEquality") // States are immutable, and can be large.
   private void publishChange(MemberStatus status) throws IOException {
-    S state = stateHolder.getState();
+    S state = stateMachineAdapter.getState();
     if (state != publishedState || !status.equals(publishedStatus)) {
       publishedState = state;
       publishedStatus = status;

@@ -39,7 +39,7 @@ final class RaftDriver {
   private final GroupConfig config;
   private final RaftStorage storage;
   private final RaftModels models;
-  private final StateHolder<?> stateHolder;
+  private final StateMachineAdapter<?> stateMachineAdapter;
   private final RaftTiming timing;
   private final ConsensusThread thread;
   private final BiConsumer<String, Body> sender;
@@ -51,13 +51,13 @@ final class RaftDriver {
   RaftDriver(
       GroupConfig config,
       RaftStorage storage,
-      StateHolder<?> stateHolder,
+      StateMachineAdapter<?> stateMachineAdapter,
       RaftTiming timing,
       ConsensusThread thread,
       BiConsumer<String, Body> sender) {
     this.config = config;
     this.storage = storage;
-    this.stateHolder = stateHolder;
+    this.stateMachineAdapter = stateMachineAdapter;
     this.timing = timing;
     this.thread = thread;
     this.sender = sender;
@@ -79,7 +79,7 @@ final class RaftDriver {
                         .setTransferSnapshotsFromFollowersEnabled(false)
                         .build())
                 .setStore(storage)
-                .setStateMachine(stateHolder)
+                .setStateMachine(stateMachineAdapter)
                 .setExecutor(executor)
                 .setTransport(new BodyTransport())
                 .setClock(timing)

@@ -42,7 +42,7 @@ final class EpochKeySelector {
   }
 
   /** Returns whether every service attaches MACs of {@code key} to its replies. */
-  boolean isInUseEverywhere(EpochKey key, Baseline baseline) {
+  boolean isUsedByAllServices(EpochKey key, Baseline baseline) {
     return key.isEnforced()
         || baseline.agentNames().stream()
             .allMatch(

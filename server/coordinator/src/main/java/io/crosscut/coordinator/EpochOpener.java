@@ -122,11 +122,11 @@ final class EpochOpener {
   }
 
   /** Runs directly after a commit, when other nodes cannot be ahead because of a newer leader. */
-  private void scheduleProposal(CoordinatorState committed, boolean mayLackEpochs) {
+  private void scheduleProposal(CoordinatorState committed, boolean mayMissEpochs) {
     state = committed;
     proposedEpoch = state.getLastEpoch();
     IncarnationStart start = new IncarnationStart(platform, config, agents, standbys, state);
-    startingIncarnation = mayLackEpochs || start.isRequired();
+    startingIncarnation = mayMissEpochs || start.isRequired();
     if (startingIncarnation) {
       pollEvidence(start);
     } else {
@@ -163,7 +163,7 @@ final class EpochOpener {
             state.topology().timeline() == config.getTimeline() ? state.epochKey() : null,
             baseline,
             startingIncarnation);
-    boolean canEnforceKey = keys.isInUseEverywhere(key, baseline);
+    boolean canEnforceKey = keys.isUsedByAllServices(key, baseline);
     proposedEpoch = selectEpoch(baseline, canEnforceKey);
     if (canEnforceKey && !key.isEnforced()) {
       LOGGER.info("all services refuse forged tokens from epoch {}", proposedEpoch);

@@ -24,7 +24,7 @@ import io.crosscut.protocol.session.Acceptor;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.writer.WriterRegistry;
 import io.crosscut.standby.compaction.DiskBudget;
-import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.DurableState;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -85,7 +85,7 @@ final class AgentService {
             dataDirectory,
             agent ->
                 findSourceOf(agent)
-                    .map(writer.getHoldings()::getNewestMarker)
+                    .map(writer.getDurableState()::getNewestMarker)
                     .orElse(NewestMarker.NONE));
     platform.loop().scheduleRepeatedly(ACKNOWLEDGEMENT_INTERVAL_NANOS, this::sendAcknowledgements);
   }
@@ -164,7 +164,7 @@ final class AgentService {
 
     /** Returns whether the source may have lost writes, and the topology does not flag that yet. */
     boolean mayReportBreak() {
-      return member.holdsVoteWhileOutdated()
+      return member.hasVoteWhileOutdated()
           && findSourceOf(agent).filter(source -> !source.isCurrentGenerationBroken()).isPresent();
     }
 
@@ -173,20 +173,20 @@ final class AgentService {
     }
 
     void sendAcknowledgement(SourceHistory source, LinkScheduler.Schedule schedule) {
-      Holdings holdings = writer.getHoldings();
+      DurableState durableState = writer.getDurableState();
       SequenceId sequence = requireNonNullElse(subscribedBase, source.getCurrentSequence());
       // A node that does not store the source would delete what it acknowledged.
       boolean stored =
           writer.getView().getShare(sequence.getDeltas()).lastStoredEpoch()
               >= Math.max(1, writer.getRetention().floorEpoch());
-      Watermark watermark = holdings.getWatermark();
+      Watermark watermark = durableState.getWatermark();
       connection.send(
           new Acknowledgement(
               sequence,
               reportedSets.extractChanges(
-                  stored ? holdings.getSequence(sequence).inventory() : Inventory.EMPTY),
-              holdings.getNewestMarker(source),
-              !holdings.listBaseEpochs(sequence.getDeltas()).isEmpty(),
+                  stored ? durableState.getSequence(sequence).inventory() : Inventory.EMPTY),
+              durableState.getNewestMarker(source),
+              !durableState.listBaseEpochs(sequence.getDeltas()).isEmpty(),
               watermark.timeline() == agent.timeline() ? watermark.epoch() : 0,
               schedule.getOldestEpochOfOthers(agent.name()),
               schedule.backloggedCount(),
@@ -215,7 +215,7 @@ final class AgentService {
           subscribed = true;
           spare = report.state() == AgentState.SPARE;
           seeding = report.seeding() != null;
-          if (!spare && !member.isOutvoted()) {
+          if (!spare && !member.isVoteGrantedToOther()) {
             scheduler.addReport(agent.name(), report);
           }
         }

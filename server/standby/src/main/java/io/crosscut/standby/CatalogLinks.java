@@ -24,7 +24,7 @@ import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyPatch;
 import io.crosscut.standby.compaction.Compactor;
 import io.crosscut.standby.compaction.ExpiryEstimate;
-import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.DurableState;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -92,7 +92,7 @@ final class CatalogLinks {
     Collection<CatalogUpdate> recent = updates.listRecent().values();
     long floorCandidate =
         recent.stream().mapToLong(CatalogUpdate::floorCandidate).reduce(0, Math::max);
-    retention = writer.getHoldings().getRetention();
+    retention = writer.getDurableState().getRetention();
     expiryVote =
         floorCandidate > retention.floorEpoch()
             ? ExpiryEstimate.createVote(writer, compactor, floorCandidate)
@@ -103,10 +103,10 @@ final class CatalogLinks {
   }
 
   private void sendProgress(Collection<Dialer> receivers, boolean requestsTopology) {
-    Holdings holdings = writer.getHoldings();
-    int timeline = holdings.getState().timeline();
+    DurableState durableState = writer.getDurableState();
+    int timeline = durableState.getState().timeline();
     Confirmation confirmation = writer.getConfirmation();
-    Watermark watermark = holdings.getWatermark();
+    Watermark watermark = durableState.getWatermark();
     if (watermark.timeline() == timeline) {
       // The only catalog node that has saved these cuts may lose its disk.
       confirmation =
@@ -115,12 +115,12 @@ final class CatalogLinks {
     sentCuts = confirmation.cuts();
     GroupProgress progress =
         new GroupProgress(
-            holdings.view().getGroup(),
+            durableState.view().getGroup(),
             timeline,
-            holdings.getTopology().epoch(),
+            durableState.getTopology().epoch(),
             confirmation,
-            holdings.findHighestEpoch(),
-            ClosedCutTracker.findClosedEpoch(holdings),
+            durableState.findHighestEpoch(),
+            ClosedCutTracker.findClosedEpoch(durableState),
             scheduler.findOldestBacklogEpoch(),
             retention,
             expiryVote,

@@ -6,7 +6,7 @@ import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
-import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.DurableState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,29 +23,29 @@ import java.util.function.IntFunction;
 final class ClosedCutTracker {
   private long closedEpoch;
 
-  /** Returns the bound for the sources that the group of {@code holdings} saves. */
-  static long findClosedEpoch(Holdings holdings) {
-    return holdings.view().listAssignedSources().stream()
-        .mapToLong(source -> findClosedEpoch(holdings, source))
+  /** Returns the bound for the sources that the group of {@code durableState} saves. */
+  static long findClosedEpoch(DurableState durableState) {
+    return durableState.view().listAssignedSources().stream()
+        .mapToLong(source -> findClosedEpoch(durableState, source))
         .reduce(Topology.MAX_EPOCH, Math::min);
   }
 
   /**
    * Returns the bound for all sources. It advances only while every group reports by the topology
-   * of {@code holdings}.
+   * of {@code durableState}.
    */
   long updateClosedEpoch(
-      Holdings holdings, Collection<PeerState> peers, Collection<GroupProgress> reports) {
-    Topology topology = holdings.getTopology();
+      DurableState durableState, Collection<PeerState> peers, Collection<GroupProgress> reports) {
+    Topology topology = durableState.getTopology();
     if (topology.sources().isEmpty()
-        || holdings.getWatermark().topologyVersion().isNewerThan(topology.getVersion())) {
+        || durableState.getWatermark().topologyVersion().isNewerThan(topology.getVersion())) {
       return closedEpoch;
     }
-    int ownGroup = holdings.view().getGroup();
+    int ownGroup = durableState.view().getGroup();
     Map<Integer, List<Long>> epochsByGroup = new HashMap<>();
     IntFunction<List<Long>> getEpochs =
         group -> epochsByGroup.computeIfAbsent(group, _ -> new ArrayList<>());
-    getEpochs.apply(ownGroup).add(findClosedEpoch(holdings));
+    getEpochs.apply(ownGroup).add(findClosedEpoch(durableState));
     peers.stream()
         .filter(peer -> hasVersion(topology, peer.timeline(), peer.topologyEpoch()))
         .forEach(peer -> getEpochs.apply(ownGroup).add(peer.closedEpoch()));
@@ -76,11 +76,14 @@ final class ClosedCutTracker {
   }
 
   /** Ignores a generation that the topology lacks, because a break may precede it. */
-  private static long findClosedEpoch(Holdings holdings, SourceHistory source) {
+  private static long findClosedEpoch(DurableState durableState, SourceHistory source) {
     return source.generations().stream()
         .mapToLong(
             generation ->
-                holdings.getSequence(source.getSequence(generation)).newestMarker().savedEpoch())
+                durableState
+                    .getSequence(source.getSequence(generation))
+                    .newestMarker()
+                    .savedEpoch())
         .reduce(source.getFirstEpoch() - 1, Math::max);
   }
 }

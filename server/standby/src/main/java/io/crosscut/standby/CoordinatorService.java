@@ -58,7 +58,8 @@ final class CoordinatorService {
   /** Coordinators without a log trust two beacons, so a disk that may be old sends none. */
   private void sendBeacons() {
     Topology topology = writer.getView().getTopology();
-    long highestEpoch = Math.max(writer.getHoldings().findHighestEpoch(), groups.getHighestEpoch());
+    long highestEpoch =
+        Math.max(writer.getDurableState().findHighestEpoch(), groups.getHighestEpoch());
     StandbyBeacon beacon =
         new StandbyBeacon(
             new ClockReading(nodeName, clock.getBootId(), clock.getMonotonicNanos()),

@@ -7,11 +7,11 @@ import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.protocol.message.GroupProtocol.Confirmation;
-import io.crosscut.protocol.message.ReplicationProtocol.HeldRange;
+import io.crosscut.protocol.message.ReplicationProtocol.StoredCutRange;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
-import io.crosscut.standby.store.Holdings;
 import io.crosscut.standby.store.StoreEntry.DeltaEntry;
 import io.crosscut.standby.store.StoreReader;
 import java.io.IOException;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 final class CutConfirmer {
-  private record HeldCut(long hash, @Nullable EpochRecord ageEvidence) {}
+  private record StoredCut(long hash, @Nullable EpochRecord ageEvidence) {}
 
   private static final int MAX_CACHED_EPOCHS = 64;
 
@@ -42,17 +42,17 @@ final class CutConfirmer {
   }
 
   /** Returns the cuts that can still become saved: newer ones of the node's own timeline. */
-  static IntervalSet findOpenEpochs(Holdings holdings) {
-    Watermark watermark = holdings.getWatermark();
-    Topology topology = holdings.getTopology();
-    int timeline = holdings.getState().timeline();
+  static IntervalSet findOpenEpochs(DurableState durableState) {
+    Watermark watermark = durableState.getWatermark();
+    Topology topology = durableState.getTopology();
+    int timeline = durableState.getState().timeline();
     // Between the fence and the final watermark, the end of the old timeline is undecided.
     if (topology.sources().isEmpty()
         || topology.timeline() != timeline
         || (watermark.epoch() > 0 && watermark.timeline() != timeline)) {
       return IntervalSet.EMPTY;
     }
-    long firstEpoch = Math.max(watermark.epoch() + 1, holdings.view().getFirstOpenEpoch());
+    long firstEpoch = Math.max(watermark.epoch() + 1, durableState.view().getFirstOpenEpoch());
     return IntervalSet.ofRange(firstEpoch, Topology.MAX_EPOCH);
   }
 
@@ -70,14 +70,14 @@ final class CutConfirmer {
   }
 
   /** Describes {@code candidates} to the peers. A hash covers one generation of each source. */
-  List<HeldRange> createClaims(GroupView view, IntervalSet candidates) {
-    List<HeldRange> claims = new ArrayList<>();
+  List<StoredCutRange> createClaims(GroupView view, IntervalSet candidates) {
+    List<StoredCutRange> claims = new ArrayList<>();
     for (IntervalSet.Range range : candidates.listRanges()) {
       for (long first = range.first(); first <= range.last(); ) {
         long last = Math.min(range.last(), view.findLastSimilarEpoch(first));
-        Optional<HeldCut> cut = readCut(view, last);
+        Optional<StoredCut> cut = readCut(view, last);
         if (cut.isPresent()) {
-          claims.add(new HeldRange(first, last, cut.get().hash()));
+          claims.add(new StoredCutRange(first, last, cut.get().hash()));
         }
         first = last + 1;
       }
@@ -88,11 +88,11 @@ final class CutConfirmer {
   /**
    * Of two nodes, the one that holds more compares their hashes, and the other adopts its result.
    */
-  Confirmation confirmClaims(GroupView view, IntervalSet candidates, List<HeldRange> claims) {
+  Confirmation confirmClaims(GroupView view, IntervalSet candidates, List<StoredCutRange> claims) {
     Confirmation confirmation = Confirmation.NONE;
-    for (HeldRange claim : claims) {
+    for (StoredCutRange claim : claims) {
       if (candidates.contains(claim.last())) {
-        Optional<HeldCut> cut =
+        Optional<StoredCut> cut =
             readCut(view, claim.last()).filter(held -> held.hash() == claim.hash());
         if (cut.isPresent()) {
           IntervalSet cuts = candidates.intersect(IntervalSet.ofRange(claim.first(), claim.last()));
@@ -104,7 +104,7 @@ final class CutConfirmer {
   }
 
   /** Empty if a manifest is damaged, which the scrub finds and repairs. */
-  private Optional<HeldCut> readCut(GroupView view, long epoch) {
+  private Optional<StoredCut> readCut(GroupView view, long epoch) {
     long hash = 0;
     List<MarkerEntry> markers = new ArrayList<>();
     for (SequenceId sequence : view.listSequencesAt(epoch)) {
@@ -119,6 +119,6 @@ final class CutConfirmer {
       hash = Hashes.extendChain(hash, manifest.getChain());
       markers.add(manifest.markerEntry());
     }
-    return Optional.of(new HeldCut(hash, MarkerEntry.findAgeEvidence(markers).orElse(null)));
+    return Optional.of(new StoredCut(hash, MarkerEntry.findAgeEvidence(markers).orElse(null)));
   }
 }

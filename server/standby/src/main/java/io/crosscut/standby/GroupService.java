@@ -15,7 +15,7 @@ import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyPatch;
-import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.DurableState;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -90,7 +90,7 @@ final class GroupService {
   /** See {@link ClosedCutTracker}. */
   long findClosedEpoch() {
     return closedCuts.updateClosedEpoch(
-        writer.getHoldings(), peerStates.listRecent().values(), reports.listRecent().values());
+        writer.getDurableState(), peerStates.listRecent().values(), reports.listRecent().values());
   }
 
   /** Returns the greatest epoch that another group knows to have been opened. */
@@ -141,10 +141,10 @@ final class GroupService {
 
   /** Passes on the watermark and the topology of the last batch. */
   void publishWatermark() {
-    Holdings holdings = writer.getHoldings();
+    DurableState durableState = writer.getDurableState();
     if (!groupsBySubscriber.isEmpty()
-        && (!holdings.getWatermark().equals(sentWatermark)
-            || !holdings.getTopology().equals(sentTopology))) {
+        && (!durableState.getWatermark().equals(sentWatermark)
+            || !durableState.getTopology().equals(sentTopology))) {
       sendUpdates();
     }
   }
@@ -175,15 +175,15 @@ final class GroupService {
   }
 
   private void sendUpdates() {
-    Holdings holdings = writer.getHoldings();
-    sentWatermark = holdings.getWatermark();
+    DurableState durableState = writer.getDurableState();
+    sentWatermark = durableState.getWatermark();
     sentInInterval = true;
     Optional<PatchTopology> patch =
-        holdings.getTopology().equals(sentTopology)
+        durableState.getTopology().equals(sentTopology)
             ? Optional.empty()
-            : TopologyPatch.compareTopologies(sentTopology, holdings.getTopology())
+            : TopologyPatch.compareTopologies(sentTopology, durableState.getTopology())
                 .map(PatchTopology::new);
-    sentTopology = holdings.getTopology();
+    sentTopology = durableState.getTopology();
     List<Integer> sealed = sealedTimelines.get();
     groupsBySubscriber.forEach(
         (connection, group) -> {
@@ -191,10 +191,10 @@ final class GroupService {
             patch.ifPresent(connection::send);
             connection.send(
                 new CatalogUpdate(
-                    holdings.getState().timeline(),
+                    durableState.getState().timeline(),
                     sentTopology.getVersion(),
                     sentWatermark,
-                    holdings.getRetention(),
+                    durableState.getRetention(),
                     floorCandidate,
                     findForeignBacklogEpoch(group),
                     sealed));

@@ -3,8 +3,8 @@ package io.crosscut.standby;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.GroupProtocol.Confirmation;
 import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
-import io.crosscut.protocol.message.ReplicationProtocol.HeldRange;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
+import io.crosscut.protocol.message.ReplicationProtocol.StoredCutRange;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
@@ -81,11 +81,11 @@ record KnownState(
   }
 
   /** Returns the cuts that peers on this node's timeline hold, oldest first. */
-  List<HeldRange> listPeerClaims() {
+  List<StoredCutRange> listPeerClaims() {
     return peers.values().stream()
         .filter(peer -> peer.timeline() == timeline)
         .flatMap(peer -> peer.claims().stream())
-        .sorted(Comparator.comparingLong(HeldRange::first))
+        .sorted(Comparator.comparingLong(StoredCutRange::first))
         .toList();
   }
 

@@ -12,7 +12,7 @@ import io.crosscut.protocol.message.LostCuts;
 import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.protocol.message.ShippingProtocol.BaseState;
 import io.crosscut.protocol.topology.SourceHistory;
-import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.SequenceSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -91,14 +91,15 @@ final class LossDetector {
    * 19).
    */
   long getFloorLimit() {
-    Holdings holdings = writer.getHoldings();
+    DurableState durableState = writer.getDurableState();
     IntervalSet retained =
-        holdings
+        durableState
             .getWatermark()
             .savedEpochs()
-            .subtract(IntervalSet.ofRange(0, holdings.getRetention().floorEpoch() - 1));
+            .subtract(IntervalSet.ofRange(0, durableState.getRetention().floorEpoch() - 1));
     IntervalSet intact = retained;
-    for (Map.Entry<Integer, IntervalSet> share : holdings.view().getEpochsByGroup().entrySet()) {
+    for (Map.Entry<Integer, IntervalSet> share :
+        durableState.view().getEpochsByGroup().entrySet()) {
       List<LostCuts> nodes = reportsByGroup.get(share.getKey());
       if (nodes != null) {
         intact = intact.subtract(intersectReports(nodes).getEpochs());
@@ -118,28 +119,28 @@ final class LossDetector {
   }
 
   private void runInterval() {
-    Holdings holdings = writer.getHoldings();
+    DurableState durableState = writer.getDurableState();
     // A node that lacks the watermark or its topology does not know what it lacks.
     if (gate.isOpen()
-        && !holdings
+        && !durableState
             .getWatermark()
             .topologyVersion()
-            .isNewerThan(holdings.getTopology().getVersion())) {
-      sendReport(holdings);
-      updateStalls(holdings);
+            .isNewerThan(durableState.getTopology().getVersion())) {
+      sendReport(durableState);
+      updateStalls(durableState);
     }
-    if (holdings.view().getGroup() == ClusterConfig.CATALOG_GROUP) {
+    if (durableState.view().getGroup() == ClusterConfig.CATALOG_GROUP) {
       combineReports();
     }
   }
 
   /** Omits the newest cuts, which a node lacks only for a moment. */
-  private void sendReport(Holdings holdings) {
-    LostCuts current = holdings.getMissingCutsBySource();
+  private void sendReport(DurableState durableState) {
+    LostCuts current = durableState.getMissingCutsBySource();
     MissingCuts report =
         new MissingCuts(
-            holdings.view().getGroup(),
-            previousCuts == null ? current : selectLastingRanges(current, previousCuts));
+            durableState.view().getGroup(),
+            previousCuts == null ? current : selectPersistentRanges(current, previousCuts));
     previousCuts = current;
     reports.addReport(nodeName, report);
     if (intervalCount++ % INTERVALS_PER_UNCHANGED_REPORT == 0 || !report.equals(sentReport)) {
@@ -149,7 +150,7 @@ final class LossDetector {
   }
 
   /** Keeps a whole range, because cuts may have been saved on top of the damage meanwhile. */
-  private static LostCuts selectLastingRanges(LostCuts current, LostCuts previous) {
+  private static LostCuts selectPersistentRanges(LostCuts current, LostCuts previous) {
     Map<String, IntervalSet> lasting = new TreeMap<>();
     current
         .intersect(previous)
@@ -188,13 +189,14 @@ final class LossDetector {
     return nodes.stream().reduce(LostCuts::intersect).orElseThrow();
   }
 
-  private void updateStalls(Holdings holdings) {
+  private void updateStalls(DurableState durableState) {
     Map<SequenceId, Stall> updated = new HashMap<>();
-    for (SourceHistory source : holdings.view().listAssignedSources()) {
+    for (SourceHistory source : durableState.view().listAssignedSources()) {
       SequenceId generation = source.getCurrentSequence();
       long heldEpoch =
-          Math.max(holdings.getHeldEpochs(source).getLast(), generation.generation() - 1);
-      BaseState state = computeBaseState(holdings, generation, heldEpoch);
+          Math.max(
+              durableState.getReproducibleEpochs(source).getLast(), generation.generation() - 1);
+      BaseState state = computeBaseState(durableState, generation, heldEpoch);
       if (state != BaseState.USABLE) {
         Stall previous = stalls.get(generation);
         boolean unchanged =
@@ -209,19 +211,19 @@ final class LossDetector {
   }
 
   private static BaseState computeBaseState(
-      Holdings holdings, SequenceId generation, long heldEpoch) {
-    SequenceSnapshot content = holdings.getSequence(generation);
+      DurableState durableState, SequenceId generation, long heldEpoch) {
+    SequenceSnapshot content = durableState.getSequence(generation);
     boolean hadBase =
-        holdings.getWatermark().epoch() >= generation.generation()
+        durableState.getWatermark().epoch() >= generation.generation()
             || !content.corruptEpochs().isEmpty();
     // A broken chain is a divergence, which only an operator may accept.
     if (!hadBase || !content.brokenEpochs().isEmpty()) {
       return BaseState.USABLE;
     }
-    if (heldEpoch < holdings.getCompleteThrough(generation)) {
+    if (heldEpoch < durableState.getCompleteThrough(generation)) {
       return BaseState.MISSING;
     }
-    return heldEpoch < holdings.getRetention().floorEpoch()
+    return heldEpoch < durableState.getRetention().floorEpoch()
         ? BaseState.BELOW_FLOOR
         : BaseState.USABLE;
   }

@@ -33,7 +33,7 @@ final class ProofChecker {
     this.reader = reader;
     this.sequence = sequence;
     cutMarker = cut.markerEntry().marker();
-    firstEpoch = content.findUnbrokenStart(cut.getEpoch());
+    firstEpoch = content.findChainStart(cut.getEpoch());
     cutIndex =
         firstEpoch > cut.getEpoch()
             ? CommitIndex.NONE

@@ -24,7 +24,7 @@ import io.crosscut.protocol.message.CatalogProtocol.Verdicts;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
-import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.SequenceSnapshot;
 import io.crosscut.standby.store.StoreLayout;
 import io.crosscut.standby.store.StoreReader;
@@ -146,18 +146,18 @@ public final class ReadService {
 
   /** Damaged parts and deltas do not matter here, because a restore reads each from any node. */
   StoredStart findStart(ReadStart query) {
-    Holdings holdings = writer.getHoldings();
-    Long start = holdings.listStartEpochs(query.sequence()).floor(query.epoch());
+    DurableState durableState = writer.getDurableState();
+    Long start = durableState.listStartEpochs(query.sequence()).floor(query.epoch());
     // Deltas below the floor that this node lacks may be gone from every node.
     boolean found =
         start != null
-            && holdings.getSequence(query.sequence()).findUnbrokenEnd(start)
-                >= Math.min(query.epoch(), holdings.getRetention().floorEpoch());
+            && durableState.getSequence(query.sequence()).findChainEnd(start)
+                >= Math.min(query.epoch(), durableState.getRetention().floorEpoch());
     return found
         ? new StoredStart(
             true,
             requireNonNull(start),
-            holdings.getSequence(query.sequence().getBaseAt(start)).partCount())
+            durableState.getSequence(query.sequence().getBaseAt(start)).partCount())
         : new StoredStart(false, 0, 0);
   }
 
@@ -180,17 +180,17 @@ public final class ReadService {
   }
 
   void readDeltas(ReadDeltas query, Consumer<Answer> callback) {
-    Holdings holdings = writer.getHoldings();
+    DurableState durableState = writer.getDurableState();
     SequenceId sequence = query.sequence();
-    SequenceSnapshot content = holdings.getSequence(sequence);
-    Set<Long> baseEpochs = holdings.listBaseEpochs(sequence).tailSet(sequence.generation());
+    SequenceSnapshot content = durableState.getSequence(sequence);
+    Set<Long> baseEpochs = durableState.listBaseEpochs(sequence).tailSet(sequence.generation());
     this.<Delta>submitRead(
         sequence,
         new ReplyBuilder<>(MAX_REPLY_BYTES, query.count()),
         listEpochs(query.firstEpoch(), MAX_REPLY_ITEMS)
             .takeWhile(epoch -> content.isStored(epoch) || baseEpochs.contains(epoch)),
         (reader, epoch, reply) -> {
-          Delta delta = readDelta(reader, holdings, sequence, epoch);
+          Delta delta = readDelta(reader, durableState, sequence, epoch);
           reply.addItem(
               delta, 64L * (delta.manifest().blobs().size() + delta.manifest().chains().length));
         },
@@ -199,12 +199,12 @@ public final class ReadService {
 
   /** Answers with no verdict unless this node holds the source's share of the cut. */
   void checkProofs(CheckProofs query, Consumer<Answer> callback) {
-    Holdings holdings = writer.getHoldings();
+    DurableState durableState = writer.getDurableState();
     SequenceId sequence = query.sequence();
-    SequenceSnapshot content = holdings.getSequence(sequence);
+    SequenceSnapshot content = durableState.getSequence(sequence);
     Verdicts noVerdicts = new Verdicts(0, List.of());
     if (query.epoch() < sequence.generation()
-        || holdings.findStartEpoch(sequence, query.epoch()).isEmpty()
+        || durableState.findStartEpoch(sequence, query.epoch()).isEmpty()
         || proofThread.taskCount >= MAX_QUEUED_PROOF_CHECKS) {
       callback.accept(noVerdicts);
       return;
@@ -215,7 +215,7 @@ public final class ReadService {
         new ReplyBuilder<>(MAX_REPLY_BYTES, 1),
         LongStream.of(query.epoch()),
         (reader, epoch, reply) -> {
-          Delta delta = readDelta(reader, holdings, sequence, epoch);
+          Delta delta = readDelta(reader, durableState, sequence, epoch);
           ProofChecker checker = new ProofChecker(reader, sequence, content, delta.manifest());
           reply.addItem(
               new Verdicts(delta.manifest().getChain(), checker.checkProofs(query.proofs())), 0);
@@ -224,17 +224,18 @@ public final class ReadService {
   }
 
   void readFrames(ReadFrames query, Consumer<Answer> callback) {
-    Holdings holdings = writer.getHoldings();
+    DurableState durableState = writer.getDurableState();
     SequenceId sequence = query.sequence();
     if ((sequence.isBase() ? sequence.baseEpoch() + 1 : query.epoch())
-        <= holdings.getRetention().floorEpoch()) {
+        <= durableState.getRetention().floorEpoch()) {
       graceEndNanos = clock.getMonotonicNanos() + READ_GRACE_NANOS;
     }
     int epochCount = query.set().kind() == FrameSetId.Kind.RECORDS ? MAX_REPLY_ITEMS : 1;
     this.<Frame>submitRead(
         sequence,
         new ReplyBuilder<>(MAX_REPLY_BYTES, query.count()),
-        listEpochs(query.epoch(), epochCount).takeWhile(holdings.getSequence(sequence)::isStored),
+        listEpochs(query.epoch(), epochCount)
+            .takeWhile(durableState.getSequence(sequence)::isStored),
         (reader, epoch, reply) ->
             reader.readFrames(
                 epoch == query.epoch()
@@ -272,13 +273,14 @@ public final class ReadService {
 
   /** Reads a stored delta, or the last one that the base at {@code epoch} has replaced. */
   private static Delta readDelta(
-      StoreReader reader, Holdings holdings, SequenceId sequence, long epoch) throws IOException {
-    if (holdings.getSequence(sequence).isStored(epoch)) {
+      StoreReader reader, DurableState durableState, SequenceId sequence, long epoch)
+      throws IOException {
+    if (durableState.getSequence(sequence).isStored(epoch)) {
       return reader.readDelta(sequence, epoch);
     }
     SequenceId base = sequence.getBaseAt(epoch);
     DeltaManifest lastPart =
-        reader.readDelta(base, holdings.getSequence(base).partCount()).manifest();
+        reader.readDelta(base, durableState.getSequence(base).partCount()).manifest();
     return requireNonNull(requireNonNull(lastPart.baseEnd()).delta());
   }
 
@@ -306,7 +308,7 @@ public final class ReadService {
         reply -> {
           thread.taskCount--;
           if (reply.failedEpoch > 0) {
-            scrubber.checkSoon(sequence, reply.failedEpoch);
+            scrubber.prioritizeCheck(sequence, reply.failedEpoch);
           }
           callback.accept(reply.items);
         });

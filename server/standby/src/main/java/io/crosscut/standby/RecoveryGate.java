@@ -37,8 +37,8 @@ final class RecoveryGate {
     this.loop = loop;
     this.writer = writer;
     this.peerCount = peerCount;
-    recoveredWatermark = writer.getHoldings().getState().watermark().epoch();
-    needsBothPeers = writer.getHoldings().getState().needsBothPeers();
+    recoveredWatermark = writer.getDurableState().getState().watermark().epoch();
+    needsBothPeers = writer.getDurableState().getState().needsBothPeers();
   }
 
   boolean isOpen() {
@@ -66,12 +66,12 @@ final class RecoveryGate {
           peer.recipientWatermark());
       needsBothPeers = true;
     }
-    boolean heardAllPeers = comparedPeers.size() == peerCount;
+    boolean hasAllPeerStates = comparedPeers.size() == peerCount;
     if (firstContact) {
       writer.setNeedsBothPeers(needsBothPeers);
     }
     writer.updatePeer(name, peer);
-    if (firstContact && heardAllPeers) {
+    if (firstContact && hasAllPeerStates) {
       // No batch can clear the flag without the watermarks that were adopted before.
       writer.setNeedsBothPeers(false);
       openWhenDurable();

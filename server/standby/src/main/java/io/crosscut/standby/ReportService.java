@@ -25,8 +25,8 @@ import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standby.catalog.CatalogService;
 import io.crosscut.standby.compaction.Compactor;
 import io.crosscut.standby.compaction.DiskBudget;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
-import io.crosscut.standby.store.Holdings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -120,8 +120,8 @@ final class ReportService {
 
   private boolean isSatisfied(Waiter waiter) {
     return gate.isOpen()
-        && writer.getHoldings().getWatermark().epoch() >= waiter.query().awaitedEpoch()
-        && writer.getHoldings().getWatermark().includes(waiter.query().knownWatermark());
+        && writer.getDurableState().getWatermark().epoch() >= waiter.query().awaitedEpoch()
+        && writer.getDurableState().getWatermark().includes(waiter.query().knownWatermark());
   }
 
   private void answerWaiter(Waiter waiter) {
@@ -139,27 +139,28 @@ final class ReportService {
 
   /** Answers {@link ReadLocalReport}. */
   NodeReport createLocalReport() {
-    Holdings holdings = writer.getHoldings();
-    return createReport(holdings.getWatermark(), holdings.getMissingCutsBySource(), true, 0);
+    DurableState durableState = writer.getDurableState();
+    return createReport(
+        durableState.getWatermark(), durableState.getMissingCutsBySource(), true, 0);
   }
 
   private NodeReport createReport(
       Watermark watermark, LostCuts missingCuts, boolean detailed, int historySeconds) {
-    Holdings holdings = writer.getHoldings();
-    Topology topology = holdings.getTopology();
+    DurableState durableState = writer.getDurableState();
+    Topology topology = durableState.getTopology();
     EpochRecord evidence = watermark.ageEvidence();
     long nowNanos = platform.clock().getMonotonicNanos();
     recordAge(nowNanos);
     OptionalLong ageNanos = ages.computeAgeNanos(nowNanos);
     return new NodeReport(
         !gate.isOpen(),
-        holdings.getState().timeline(),
+        durableState.getState().timeline(),
         watermark,
         new StorageReport(
             topology.timeline(),
             topology.epoch(),
-            holdings.getRetention(),
-            detailed ? holdings.getMissingCuts() : IntervalSet.EMPTY,
+            durableState.getRetention(),
+            detailed ? durableState.getMissingCuts() : IntervalSet.EMPTY,
             budget.getUsedBytes(),
             budget.getLimitBytes(),
             budget.isFull(),
@@ -172,15 +173,16 @@ final class ReportService {
             ? null
             : TimeUnit.MICROSECONDS.toNanos(
                 platform.clock().getWallMicros() - evidence.openedAtMicros()),
-        detailed ? listSourceReports(holdings, nowNanos) : List.of(),
+        detailed ? listSourceReports(durableState, nowNanos) : List.of(),
         detailed ? coordinators.getReports() : Map.of(),
         detailed ? catalog.findLatestPromotion().orElse(null) : null,
         ages.getHistory(nowNanos, historySeconds));
   }
 
-  private List<SourceReport> listSourceReports(Holdings holdings, long nowNanos) {
+  private List<SourceReport> listSourceReports(DurableState durableState, long nowNanos) {
     Map<String, AgentReport> agentReports = agents.getReports();
-    GroupView view = holdings.getTopology().sources().isEmpty() ? configuredView : holdings.view();
+    GroupView view =
+        durableState.getTopology().sources().isEmpty() ? configuredView : durableState.view();
     List<SourceReport> reports = new ArrayList<>();
     for (SourceHistory source : view.listSources()) {
       if (source.timeline() == view.getTopology().timeline()) {
@@ -188,8 +190,8 @@ final class ReportService {
         reports.add(
             new SourceReport(
                 source.getName(),
-                holdings.getHeldEpochs(source),
-                !holdings.getSequence(source.getCurrentSequence()).brokenEpochs().isEmpty(),
+                durableState.getReproducibleEpochs(source),
+                !durableState.getSequence(source.getCurrentSequence()).brokenEpochs().isEmpty(),
                 agent,
                 agent == null ? 0 : sampleSendRate(source.agent(), agent, nowNanos)));
       }
@@ -206,7 +208,7 @@ final class ReportService {
   }
 
   private Watermark getUsableWatermark() {
-    return gate.isOpen() ? writer.getHoldings().getWatermark() : Watermark.NONE;
+    return gate.isOpen() ? writer.getDurableState().getWatermark() : Watermark.NONE;
   }
 
   /** The epoch was opened after this node's clock showed the reading that its record echoes. */

@@ -12,7 +12,7 @@ import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CatalogProtocol.Verification;
 import io.crosscut.protocol.message.CatalogProtocol.Verify;
 import io.crosscut.standby.store.DeltaCheck;
-import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.StoreLayout;
 import io.crosscut.standby.store.StoreReader;
 import java.io.IOException;
@@ -84,7 +84,7 @@ public final class Scrubber {
   }
 
   /** Checks a delta that a read has failed on, ahead of the pass. */
-  public void checkSoon(SequenceId sequence, long epoch) {
+  public void prioritizeCheck(SequenceId sequence, long epoch) {
     suspectEpochs.merge(sequence, IntervalSet.ofRange(epoch, epoch), IntervalSet::unite);
     startSteps();
   }
@@ -105,17 +105,18 @@ public final class Scrubber {
         checkedBytes,
         damagedCount,
         repairedBytes,
-        writer.getHoldings().getMissingCuts(),
+        writer.getDurableState().getMissingCuts(),
         List.copyOf(corruptObjects));
   }
 
   private void startPass() {
-    Holdings holdings = writer.getHoldings();
-    holdings
+    DurableState durableState = writer.getDurableState();
+    durableState
         .listSequences()
         .forEach(
             sequence ->
-                uncheckedEpochs.put(sequence, holdings.getSequence(sequence).getStoredEpochs()));
+                uncheckedEpochs.put(
+                    sequence, durableState.getSequence(sequence).getStoredEpochs()));
   }
 
   private void startSteps() {
@@ -139,7 +140,7 @@ public final class Scrubber {
   private boolean checkNextDeltas(Map<SequenceId, IntervalSet> pending) {
     pending.replaceAll(
         (sequence, epochs) ->
-            epochs.intersect(writer.getHoldings().getSequence(sequence).getStoredEpochs()));
+            epochs.intersect(writer.getDurableState().getSequence(sequence).getStoredEpochs()));
     pending.values().removeIf(IntervalSet::isEmpty);
     Optional<Step> next =
         pending.entrySet().stream()
@@ -225,12 +226,12 @@ public final class Scrubber {
   }
 
   private void countBytes(StepResult result) {
-    Holdings holdings = writer.getHoldings();
+    DurableState durableState = writer.getDurableState();
     long byteCount = result.byteCount();
     long bytesPerSecond =
         Math.max(
             MIN_BYTES_PER_SECOND,
-            (holdings.deltas().byteCount() + holdings.getBaseBytes()) / MAX_PASS_SECONDS);
+            (durableState.deltas().byteCount() + durableState.getBaseBytes()) / MAX_PASS_SECONDS);
     dueAtNanos =
         clock.getMonotonicNanos()
             + (long)
@@ -240,7 +241,7 @@ public final class Scrubber {
 
   private void reopenDamagedDeltas(
       SequenceId sequence, List<DeltaCheck> checks, Runnable callback) {
-    IntervalSet knownEpochs = writer.getHoldings().getSequence(sequence).corruptEpochs();
+    IntervalSet knownEpochs = writer.getDurableState().getSequence(sequence).corruptEpochs();
     List<DeltaCheck> failed = new ArrayList<>();
     for (DeltaCheck check : checks) {
       if (check.corruptObject() != null && corruptObjects.size() < MAX_CORRUPT_OBJECT_COUNT) {

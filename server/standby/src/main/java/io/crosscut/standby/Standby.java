@@ -32,10 +32,10 @@ import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
 import io.crosscut.protocol.message.GroupProtocol.ListSequences;
 import io.crosscut.protocol.message.GroupProtocol.SequenceList;
 import io.crosscut.protocol.message.ReplicationProtocol.FloorProposal;
-import io.crosscut.protocol.message.ReplicationProtocol.HeldRange;
 import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
+import io.crosscut.protocol.message.ReplicationProtocol.StoredCutRange;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.message.ShippingProtocol.TimelineSealed;
@@ -89,7 +89,7 @@ public final class Standby {
   private final Optional<CatalogLinks> catalogLinks;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private Watermark sharedWatermark = Watermark.NONE;
-  private List<HeldRange> sharedClaims = List.of();
+  private List<StoredCutRange> sharedClaims = List.of();
 
   private Standby(Platform platform, ClusterConfig config, StandbyConfig self) throws IOException {
     this.config = config;
@@ -106,7 +106,7 @@ public final class Standby {
             layout,
             self,
             config.getTimeline(),
-            this::publishHoldings);
+            this::publishDurableState);
     budget = new DiskBudget(platform, self, config.getEpochInterval(), writer);
     scrubber = new Scrubber(platform, layout, writer);
     readService = new ReadService(platform, layout, writer, scrubber);
@@ -122,7 +122,7 @@ public final class Standby {
             writer,
             scheduler,
             this::listSealedTimelines,
-            floorEpoch -> budget.isFull() && compactor.isWorthCompacting(floorEpoch));
+            floorEpoch -> budget.isFull() && compactor.isCompactionCostEffective(floorEpoch));
     agents =
         new AgentService(
             platform,
@@ -196,9 +196,9 @@ public final class Standby {
     return catalog.isRecovering();
   }
 
-  private void publishHoldings() {
+  private void publishDurableState() {
     if (!writer.getClaims().equals(sharedClaims)
-        || !writer.getHoldings().getWatermark().equals(sharedWatermark)) {
+        || !writer.getDurableState().getWatermark().equals(sharedWatermark)) {
       shareState();
     }
     reportService.answerSatisfiedWaiters();
@@ -207,16 +207,16 @@ public final class Standby {
   }
 
   private void shareState() {
-    sharedWatermark = writer.getHoldings().getWatermark();
+    sharedWatermark = writer.getDurableState().getWatermark();
     sharedClaims = writer.getClaims();
-    long closedEpoch = ClosedCutTracker.findClosedEpoch(writer.getHoldings());
+    long closedEpoch = ClosedCutTracker.findClosedEpoch(writer.getDurableState());
     FloorProposal floor = groups.createFloorProposal();
     peers
         .values()
         .forEach(
             peer ->
                 peer.sendState(
-                    writer.getHoldings(),
+                    writer.getDurableState(),
                     sharedClaims,
                     closedEpoch,
                     repairer.isCatchingUp(),
@@ -265,7 +265,8 @@ public final class Standby {
     switch (request.query()) {
       case ReadReport query -> reportService.answerQuery(query, reply);
       case ReadLocalReport _ -> reply.accept(reportService.createLocalReport());
-      case ReadTopology _ -> reply.accept(new StoredTopology(writer.getHoldings().getTopology()));
+      case ReadTopology _ ->
+          reply.accept(new StoredTopology(writer.getDurableState().getTopology()));
       case CheckProofs query -> readService.checkProofs(query, reply);
       case ReadStart query -> reply.accept(readService.findStart(query));
       case ReadDeltas query ->
@@ -279,7 +280,11 @@ public final class Standby {
                   readService.readDeltas(
                       new ReadDeltas(
                           sequence,
-                          writer.getHoldings().getSequence(sequence).getStoredEpochs().getLast(),
+                          writer
+                              .getDurableState()
+                              .getSequence(sequence)
+                              .getStoredEpochs()
+                              .getLast(),
                           1),
                       sender));
       case ReadFrames query ->
@@ -368,7 +373,7 @@ public final class Standby {
         case ListSequences(List<String> sources) ->
             connection.send(
                 new SequenceList(
-                    writer.getHoldings().listSequenceEnds().stream()
+                    writer.getDurableState().listSequenceEnds().stream()
                         .filter(end -> sources.contains(end.sequence().source()))
                         .toList()));
         case Request request -> answerRequest(request, connection);

@@ -6,7 +6,7 @@ import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standby.catalog.CatalogHost;
 import io.crosscut.standby.compaction.Compactor;
 import io.crosscut.standby.compaction.ExpiryEstimate;
-import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.NodeState;
 import java.util.function.Consumer;
 
@@ -26,12 +26,12 @@ record StandbyCatalogHost(
 
   @Override
   public Watermark getWatermark() {
-    return writer.getHoldings().getWatermark();
+    return writer.getDurableState().getWatermark();
   }
 
   @Override
   public long getAnnouncedEpoch() {
-    NodeState state = writer.getHoldings().getState();
+    NodeState state = writer.getDurableState().getState();
     return Math.min(
         state.watermark().epoch(), state.peerWatermarks().values().stream().reduce(0L, Math::max));
   }
@@ -42,18 +42,18 @@ record StandbyCatalogHost(
   }
 
   @Override
-  public boolean holdsCut(long epoch) {
-    Holdings holdings = writer.getHoldings();
+  public boolean storesCut(long epoch) {
+    DurableState durableState = writer.getDurableState();
     // A fenced node adopts no watermark, but still receives the topology that precedes one.
-    return holdings.getHeldCuts().contains(epoch)
+    return durableState.getStoredCuts().contains(epoch)
         || (epoch <= writer.getReportedEpoch()
             && !writer.hasPendingTopology()
-            && !holdings.getIncompleteCuts().contains(epoch));
+            && !durableState.getIncompleteCuts().contains(epoch));
   }
 
   @Override
   public Topology getTopology() {
-    return writer.getHoldings().getTopology();
+    return writer.getDurableState().getTopology();
   }
 
   @Override
@@ -67,7 +67,7 @@ record StandbyCatalogHost(
   }
 
   @Override
-  public boolean isWorthCompacting(long floorEpoch) {
+  public boolean isCompactionCostEffective(long floorEpoch) {
     return groups.isExpiryDue(floorEpoch, ExpiryEstimate.createVote(writer, compactor, floorEpoch));
   }
 

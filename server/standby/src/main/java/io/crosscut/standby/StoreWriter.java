@@ -8,9 +8,9 @@ import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.GroupProtocol.Confirmation;
 import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
-import io.crosscut.protocol.message.ReplicationProtocol.HeldRange;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
+import io.crosscut.protocol.message.ReplicationProtocol.StoredCutRange;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.message.Watermark;
@@ -18,10 +18,10 @@ import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.store.BaseStores;
 import io.crosscut.standby.store.DeltaCheck;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.FrameStore;
 import io.crosscut.standby.store.FrameStore.DeferredWrite;
 import io.crosscut.standby.store.GroupView;
-import io.crosscut.standby.store.Holdings;
 import io.crosscut.standby.store.RepairPlan;
 import io.crosscut.standby.store.StoreLayout;
 import io.crosscut.standby.store.StoreReader;
@@ -41,9 +41,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class StoreWriter {
   private record BatchResult(
-      Holdings holdings,
+      DurableState durableState,
       IntervalSet candidates,
-      List<HeldRange> claims,
+      List<StoredCutRange> claims,
       Confirmation confirmation,
       Optional<DeferredWrite> checkpoint) {}
 
@@ -64,7 +64,7 @@ public final class StoreWriter {
   /** Covers the tasks, of either disk thread, that can write a checkpoint. */
   private final WorkerMutex checkpointMutex = new WorkerMutex();
 
-  private final Runnable holdingsListener;
+  private final Runnable durableStateListener;
   private final Map<String, PeerState> peers = new TreeMap<>();
   private final Map<String, GroupProgress> otherGroups = new TreeMap<>();
   private int timeline;
@@ -76,10 +76,10 @@ public final class StoreWriter {
   private Topology refusedTopology = Topology.NONE;
   private Retention retention;
   private BatchResult lastBatch;
-  private Holdings holdings;
+  private DurableState durableState;
 
   /**
-   * Recovers the stores, and calls {@code holdingsListener} on the event loop after each batch.
+   * Recovers the stores, and calls {@code durableStateListener} on the event loop after each batch.
    *
    * @param initialTimeline the timeline of an empty disk
    */
@@ -88,25 +88,28 @@ public final class StoreWriter {
       StoreLayout layout,
       StandbyConfig self,
       int initialTimeline,
-      Runnable holdingsListener)
+      Runnable durableStateListener)
       throws IOException {
-    this.holdingsListener = holdingsListener;
+    this.durableStateListener = durableStateListener;
     deltaStore =
         new FrameStore(platform.disk(), layout.getDeltaDirectory(), DiskBudget.MAX_SEGMENT_BYTES);
     // A whole batch in one write, so that the device's latency does not limit the rate.
     deltaStore.bypassCache(BatchQueue.MAX_BATCH_BYTES);
     baseStores = new BaseStores(platform.disk(), layout);
     confirmer = new CutConfirmer(new StoreReader(platform.disk(), layout));
-    holdings =
-        new Holdings(deltaStore.createSnapshot(), baseStores.createSnapshots(), self.getGroup());
+    durableState =
+        new DurableState(
+            deltaStore.createSnapshot(), baseStores.createSnapshots(), self.getGroup());
     lastBatch =
         new BatchResult(
-            holdings, IntervalSet.EMPTY, List.of(), Confirmation.NONE, Optional.empty());
+            durableState, IntervalSet.EMPTY, List.of(), Confirmation.NONE, Optional.empty());
     timeline =
-        holdings.getState().timeline() == 0 ? initialTimeline : holdings.getState().timeline();
-    needsBothPeers = holdings.getState().needsBothPeers();
-    view = holdings.view();
-    retention = holdings.getRetention();
+        durableState.getState().timeline() == 0
+            ? initialTimeline
+            : durableState.getState().timeline();
+    needsBothPeers = durableState.getState().needsBothPeers();
+    view = durableState.view();
+    retention = durableState.getRetention();
     deltaQueue =
         new BatchQueue<>(
             platform.loop(),
@@ -129,12 +132,12 @@ public final class StoreWriter {
   }
 
   /** Returns what is durable. */
-  public Holdings getHoldings() {
-    return holdings;
+  public DurableState getDurableState() {
+    return durableState;
   }
 
   /** Returns the held cuts that are not known to be saved. */
-  List<HeldRange> getClaims() {
+  List<StoredCutRange> getClaims() {
     return lastBatch.claims();
   }
 
@@ -168,11 +171,11 @@ public final class StoreWriter {
   }
 
   /**
-   * Returns whether a topology is known that the holdings do not have yet, and that may need more
-   * data.
+   * Returns whether a topology is known that the durableState do not have yet, and that may need
+   * more data.
    */
   public boolean hasPendingTopology() {
-    return !view.getTopology().equals(holdings.getTopology());
+    return !view.getTopology().equals(durableState.getTopology());
   }
 
   /** Returns the bytes that only the deltas up to {@code epoch} need. */
@@ -188,13 +191,14 @@ public final class StoreWriter {
   }
 
   /**
-   * Stores frames of {@code sequence}, and runs {@code callback} when the holdings include them.
+   * Stores frames of {@code sequence}, and runs {@code callback} when the durableState include
+   * them.
    */
   public void storeFrames(SequenceId sequence, List<Frame> frames, Runnable callback) {
     getQueue(sequence).storeFrames(frames, callback);
   }
 
-  /** Runs {@code callback} when the holdings include everything learned so far. */
+  /** Runs {@code callback} when the durableState include everything learned so far. */
   void runWhenDurable(Runnable callback) {
     deltaQueue.storeFrames(List.of(), callback);
   }
@@ -213,7 +217,7 @@ public final class StoreWriter {
     if (watermark.timeline() >= timeline || needsBothPeers) {
       knownWatermark = knownWatermark.getMaximum(watermark);
       timeline = Math.max(timeline, watermark.timeline());
-      if (!holdings.getWatermark().includes(watermark)) {
+      if (!durableState.getWatermark().includes(watermark)) {
         deltaQueue.requestBatch();
       }
     }
@@ -227,7 +231,7 @@ public final class StoreWriter {
     if (!committed.isNewerThan(topology) || committed.equals(refusedTopology)) {
       return;
     }
-    Watermark watermark = holdings.getWatermark();
+    Watermark watermark = durableState.getWatermark();
     long epoch = watermark.epoch();
     // A promotion can drop unannounced cuts, and the next timeline can reuse their epochs.
     if (topology.sources().isEmpty()
@@ -275,7 +279,7 @@ public final class StoreWriter {
   /** Takes the progress of node {@code name} of another group. */
   void updateProgress(String name, GroupProgress progress) {
     otherGroups.put(name, progress);
-    if (progress.confirmation().cuts().getLast() > holdings.getWatermark().epoch()) {
+    if (progress.confirmation().cuts().getLast() > durableState.getWatermark().epoch()) {
       deltaQueue.requestBatch();
     }
   }
@@ -324,7 +328,7 @@ public final class StoreWriter {
   /** Deletes {@code bases}, and the deltas that {@link FrameStore#expireDeltas} describes. */
   public void deleteData(
       List<SequenceId> bases, Map<SequenceId, Long> lastEpochs, Runnable callback) {
-    Holdings judged = holdings;
+    DurableState judged = durableState;
     deltaQueue.modifyStore(
         () -> deltaStore.expireDeltas(lastEpochs),
         expiry ->
@@ -369,7 +373,7 @@ public final class StoreWriter {
             retention,
             new TreeMap<>(peers),
             List.copyOf(otherGroups.values()));
-    Holdings previous = holdings;
+    DurableState previous = durableState;
     IntervalSet openEpochs =
         timeline == previous.getState().timeline()
             ? CutConfirmer.findOpenEpochs(previous)
@@ -394,9 +398,9 @@ public final class StoreWriter {
         deltaStore.appendFrame(frame);
       }
       confirmer.addDeltas(deltaStore.commit());
-      Holdings updated = previous.updateDeltas(deltaStore.createSnapshot());
+      DurableState updated = previous.updateDeltas(deltaStore.createSnapshot());
       IntervalSet newCandidates =
-          CutConfirmer.findOpenEpochs(updated).intersect(updated.getHeldCuts());
+          CutConfirmer.findOpenEpochs(updated).intersect(updated.getStoredCuts());
       return new BatchResult(
           updated,
           newCandidates,
@@ -420,11 +424,11 @@ public final class StoreWriter {
                       return true;
                     },
                     _ -> {}));
-    holdings = result.holdings().updateBases(holdings.bases());
+    durableState = result.durableState().updateBases(durableState.bases());
     if (hasNewCandidates && canConfirmClaim()) {
       deltaQueue.requestBatch();
     }
-    holdingsListener.run();
+    durableStateListener.run();
   }
 
   private Worker.Task<Map<SequenceId, StoreSnapshot>> createBaseTask(List<Frame> frames) {
@@ -435,12 +439,12 @@ public final class StoreWriter {
   }
 
   private void finishBaseBatch(Map<SequenceId, StoreSnapshot> bases) {
-    Holdings previous = holdings;
-    holdings = holdings.updateBases(bases);
+    DurableState previous = durableState;
+    durableState = durableState.updateBases(bases);
     if (bases.keySet().stream()
         .anyMatch(
             base ->
-                holdings.getSequence(base).isCompleteBase()
+                durableState.getSequence(base).isCompleteBase()
                     != previous.getSequence(base).isCompleteBase())) {
       deltaQueue.requestBatch();
     }

@@ -108,7 +108,7 @@ final class ProofCheckerTest {
   }
 
   private List<Verdict> checkProofs(Proof... proofs) throws IOException {
-    SequenceSnapshot stored = writer.getHoldings().getSequence(SEQUENCE);
+    SequenceSnapshot stored = writer.getDurableState().getSequence(SEQUENCE);
     SequenceSnapshot content =
         new SequenceSnapshot(
             stored.inventory(),

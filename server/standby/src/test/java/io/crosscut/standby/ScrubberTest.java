@@ -87,7 +87,7 @@ class ScrubberTest {
     frames.addAll(takeFrames(encoder));
     writer.storeFrames(sequence, frames, () -> {});
     simulation.runFor(Duration.ofSeconds(1));
-    assertThat(writer.getHoldings().getSequence(sequence).findUnbrokenEnd(0)).isEqualTo(3);
+    assertThat(writer.getDurableState().getSequence(sequence).findChainEnd(0)).isEqualTo(3);
 
     for (long id = 1; id <= 2; id++) {
       var _ = scrubber.verifyStore(new Verify(id), 0);
@@ -98,7 +98,7 @@ class ScrubberTest {
     simulation.getHost("standby-0").losePower();
     startScrubber();
 
-    assertThat(writer.getHoldings().getSequence(sequence).findUnbrokenEnd(0)).isEqualTo(1);
+    assertThat(writer.getDurableState().getSequence(sequence).findChainEnd(0)).isEqualTo(1);
   }
 
   private static void finishDelta(DeltaEncoder encoder, long epoch) {

@@ -66,13 +66,13 @@ class StoreWriterTest {
     List<Frame> frames = listFrames(encoder.takeTransfers());
     writer.offerFrame(frames.getFirst());
     finishWrites();
-    assertThat(writer.getHoldings().bases()).containsKey(base);
+    assertThat(writer.getDurableState().bases()).containsKey(base);
 
     writer.storeFrames(base, completed ? frames : List.of(), () -> {});
     writer.deleteData(List.of(base), Map.of(), () -> {});
     finishWrites();
 
-    assertThat(writer.getHoldings().bases().containsKey(base)).isEqualTo(completed);
+    assertThat(writer.getDurableState().bases().containsKey(base)).isEqualTo(completed);
   }
 
   @ParameterizedTest
@@ -97,7 +97,7 @@ class StoreWriterTest {
     writer.adoptTopology(changed);
     finishWrites();
 
-    assertThat(writer.getHoldings().getTopology()).isEqualTo(accepted ? changed : TOPOLOGY);
+    assertThat(writer.getDurableState().getTopology()).isEqualTo(accepted ? changed : TOPOLOGY);
   }
 
   private void finishWrites() {

@@ -26,7 +26,7 @@ final class FaultyCopyWriter implements CopyWriter {
 
   FaultyCopyWriter(
       ClusterConfig production, CatalogClient catalog, Fault faultBefore, Fault faultAfter) {
-    writer = new ColdCopyWriter(production, catalog, new SilentListener());
+    writer = new ColdCopyWriter(production, catalog, new NoOpListener());
     this.faultBefore = faultBefore;
     this.faultAfter = faultAfter;
   }
@@ -44,7 +44,7 @@ final class FaultyCopyWriter implements CopyWriter {
     faultAfter.applyTo(directory);
   }
 
-  private static final class SilentListener implements RecoveryListener {
+  private static final class NoOpListener implements RecoveryListener {
     @Override
     public void printProgress(String line) {}
 

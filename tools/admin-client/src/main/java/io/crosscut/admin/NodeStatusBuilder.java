@@ -43,7 +43,7 @@ final class NodeStatusBuilder {
     }
   }
 
-  boolean isAnyCoordinatorHeard() {
+  boolean isAnyCoordinatorReachable() {
     return !coordinators.isEmpty();
   }
 

@@ -28,7 +28,7 @@ final class SourceStatusBuilder {
           .thenComparingLong(AgentReport::markerEpoch);
 
   private final SourceHistory history;
-  private final Map<Integer, List<IntervalSet>> heldEpochsByGroup = new HashMap<>();
+  private final Map<Integer, List<IntervalSet>> reproducibleEpochsByGroup = new HashMap<>();
   private @Nullable AgentReport agent;
   private long sentBytesPerS;
   private boolean chainBroken;
@@ -39,7 +39,9 @@ final class SourceStatusBuilder {
 
   /** Adds the report of a node of {@code group}. */
   void addReport(int group, SourceReport report) {
-    heldEpochsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(report.heldEpochs());
+    reproducibleEpochsByGroup
+        .computeIfAbsent(group, _ -> new ArrayList<>())
+        .add(report.heldEpochs());
     chainBroken |= report.chainBroken();
     AgentReport reported = report.agent();
     if (reported != null && (agent == null || REPORT_ORDER.compare(reported, agent) > 0)) {
@@ -57,8 +59,10 @@ final class SourceStatusBuilder {
   }
 
   /** Returns how many nodes of the responsible group can reproduce the source at {@code epoch}. */
-  long countHolders(long epoch) {
-    return heldEpochsByGroup.getOrDefault(history.placement().getGroupAt(epoch), List.of()).stream()
+  long countReproducingNodes(long epoch) {
+    return reproducibleEpochsByGroup
+        .getOrDefault(history.placement().getGroupAt(epoch), List.of())
+        .stream()
         .filter(epochs -> epochs.contains(epoch))
         .count();
   }
@@ -66,7 +70,7 @@ final class SourceStatusBuilder {
   /** Returns the newest epoch that two nodes of one group have reached, or 0. */
   long findReplicatedEpoch() {
     long replicatedEpoch = 0;
-    for (List<IntervalSet> nodes : heldEpochsByGroup.values()) {
+    for (List<IntervalSet> nodes : reproducibleEpochsByGroup.values()) {
       long highestEpoch = 0;
       for (IntervalSet epochs : nodes) {
         replicatedEpoch = Math.max(replicatedEpoch, Math.min(highestEpoch, epochs.getLast()));

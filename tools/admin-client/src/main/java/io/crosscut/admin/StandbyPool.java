@@ -33,7 +33,7 @@ final class StandbyPool {
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(15);
 
   /** A node that answers no query for this long is suspected, and is asked last. */
-  private static final long SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+  private static final long READ_IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
 
   /** After this time the next node is asked even if the first one answers other queries. */
   private static final long HEDGE_DELAY_NANOS = SECONDS.toNanos(3);
@@ -80,21 +80,21 @@ final class StandbyPool {
       throw Futures.convertInterruption();
     }
     try {
-      return askNodes(query, answerType, isUsable, failureConsumer);
+      return queryNodes(query, answerType, isUsable, failureConsumer);
     } finally {
       queryPermits.release();
     }
   }
 
-  private <T extends Answer> Optional<T> askNodes(
+  private <T extends Answer> Optional<T> queryNodes(
       Query query, Class<T> answerType, Predicate<T> isUsable, Consumer<String> failureConsumer)
       throws InterruptedIOException {
     nodes.forEach(node -> node.probeIfSuspected(query));
-    List<Node> unaskedNodes = new ArrayList<>(nodes);
-    Collections.shuffle(unaskedNodes);
+    List<Node> remainingNodes = new ArrayList<>(nodes);
+    Collections.shuffle(remainingNodes);
     BlockingQueue<Attempt<T>> finishedAttempts = new LinkedBlockingQueue<>();
     List<String> failures = new ArrayList<>();
-    Attempt<T> newest = askBestNode(unaskedNodes, query, answerType, finishedAttempts);
+    Attempt<T> newest = queryBestNode(remainingNodes, query, answerType, finishedAttempts);
     while (failures.size() < nodes.size()) {
       Attempt<T> finished = pollAttempt(finishedAttempts);
       if (finished != null) {
@@ -110,29 +110,29 @@ final class StandbyPool {
       }
       boolean needsAnotherNode =
           finished != null
-              || newest.node().suspectIfSilent()
+              || newest.node().suspectIfUnresponsive()
               || System.nanoTime() - newest.sentAtNanos() > HEDGE_DELAY_NANOS;
-      if (needsAnotherNode && !unaskedNodes.isEmpty()) {
-        newest = askBestNode(unaskedNodes, query, answerType, finishedAttempts);
+      if (needsAnotherNode && !remainingNodes.isEmpty()) {
+        newest = queryBestNode(remainingNodes, query, answerType, finishedAttempts);
       }
     }
     failures.stream().sorted().forEach(failureConsumer);
     return Optional.empty();
   }
 
-  private <T extends Answer> Attempt<T> askBestNode(
-      List<Node> unaskedNodes,
+  private <T extends Answer> Attempt<T> queryBestNode(
+      List<Node> remainingNodes,
       Query query,
       Class<T> answerType,
       BlockingQueue<Attempt<T>> finishedAttempts) {
     Optional<Node> preferred = findPreferredNode(query);
     Node node =
         Collections.min(
-            unaskedNodes,
+            remainingNodes,
             Comparator.<Node, Boolean>comparing(candidate -> candidate.isSuspected)
                 .thenComparing(candidate -> !preferred.equals(Optional.of(candidate)))
                 .thenComparingInt(candidate -> candidate.pendingCount.get()));
-    unaskedNodes.remove(node);
+    remainingNodes.remove(node);
     Attempt<T> attempt = new Attempt<>(node, node.sendQuery(query, answerType), System.nanoTime());
     var _ = attempt.answer().whenComplete((_, _) -> finishedAttempts.add(attempt));
     return attempt;
@@ -154,7 +154,7 @@ final class StandbyPool {
   private static <T> @Nullable Attempt<T> pollAttempt(BlockingQueue<Attempt<T>> attempts)
       throws InterruptedIOException {
     try {
-      return attempts.poll(SILENCE_TIMEOUT_NANOS, NANOSECONDS);
+      return attempts.poll(READ_IDLE_TIMEOUT_NANOS, NANOSECONDS);
     } catch (InterruptedException _) {
       throw Futures.convertInterruption();
     }
@@ -188,8 +188,8 @@ final class StandbyPool {
               });
     }
 
-    boolean suspectIfSilent() {
-      if (System.nanoTime() - answeredAtNanos >= SILENCE_TIMEOUT_NANOS) {
+    boolean suspectIfUnresponsive() {
+      if (System.nanoTime() - answeredAtNanos >= READ_IDLE_TIMEOUT_NANOS) {
         isSuspected = true;
       }
       return isSuspected;

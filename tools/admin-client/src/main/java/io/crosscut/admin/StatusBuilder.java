@@ -304,14 +304,14 @@ final class StatusBuilder {
 
   private Map<String, String> findBlockingReasons() {
     long nextEpoch = findNextEpoch();
-    boolean primaryHeard =
-        nodeBuilder.isAnyCoordinatorHeard()
+    boolean primaryReachable =
+        nodeBuilder.isAnyCoordinatorReachable()
             || sourcesByName.values().stream()
                 .anyMatch(source -> source.findAgentReport().isPresent());
     Map<String, String> reasons = new HashMap<>();
     sourcesByName.forEach(
         (name, source) ->
-            findBlockingReason(source, nextEpoch, primaryHeard)
+            findBlockingReason(source, nextEpoch, primaryReachable)
                 .ifPresent(reason -> reasons.put(name, reason)));
     return reasons;
   }
@@ -325,7 +325,8 @@ final class StatusBuilder {
         sourcesByName.values().stream()
             .sorted(Comparator.comparingLong(getGenerationStart))
             .toList()) {
-      if (source.getHistory().generations().size() > 1 && source.countHolders(epoch) == 0) {
+      if (source.getHistory().generations().size() > 1
+          && source.countReproducingNodes(epoch) == 0) {
         epoch = Math.max(epoch, getGenerationStart.applyAsLong(source));
       }
     }
@@ -338,12 +339,12 @@ final class StatusBuilder {
   }
 
   private Optional<String> findBlockingReason(
-      SourceStatusBuilder source, long nextEpoch, boolean primaryHeard) {
-    long holderCount = source.countHolders(nextEpoch);
+      SourceStatusBuilder source, long nextEpoch, boolean primaryReachable) {
+    long reproducingNodeCount = source.countReproducingNodes(nextEpoch);
     if (source.getHistory().getFirstEpoch() > nextEpoch) {
       return Optional.empty();
     }
-    if (holderCount >= QUORUM) {
+    if (reproducingNodeCount >= QUORUM) {
       // A refused agent blocks a later cut, even if its predecessor has shipped nextEpoch.
       return source.findRefusal();
     }
@@ -352,11 +353,11 @@ final class StatusBuilder {
     if (groupProblem.isPresent()) {
       return groupProblem;
     }
-    if (holderCount > 0) {
+    if (reproducingNodeCount > 0) {
       return Optional.of("a standby is still fetching epoch " + nextEpoch + " from its peer");
     }
     return Optional.of(
-        primaryHeard || source.findDivergence().isPresent()
+        primaryReachable || source.findDivergence().isPresent()
             ? source.explainMissingDelta(nextEpoch)
             : "the primary region is not heard: the link is down, or every agent and coordinator"
                 + " is");

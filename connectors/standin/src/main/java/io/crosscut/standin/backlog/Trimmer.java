@@ -83,7 +83,7 @@ public final class Trimmer {
     // The durable position is read before retain_from and the pins. A snapshot that this call does
     // not see is therefore at or after that position.
     updateDurablePosition();
-    long position = hasAgent ? findKeptPosition(backlogLimitBytes) : durablePosition;
+    long position = hasAgent ? findRetainedPosition(backlogLimitBytes) : durablePosition;
     backlogBytes = hasAgent ? countBacklogBytes() : 0;
     long trimPosition = log.getTrimPosition();
     // Raising the trim position costs two syncs, so it waits until it can free something.
@@ -116,7 +116,7 @@ public final class Trimmer {
   }
 
   /** Returns the position of the saved cut, or else of the backlog, if the limit allows either. */
-  private long findKeptPosition(long limitBytes) throws IOException {
+  private long findRetainedPosition(long limitBytes) throws IOException {
     long trimPosition = log.getTrimPosition();
     long retainPosition =
         Math.max(Math.min(log.getRetainPosition(), durablePosition), trimPosition);
@@ -124,10 +124,11 @@ public final class Trimmer {
         Math.clamp(log.findSavedPosition().orElse(retainPosition), trimPosition, retainPosition);
     long position = durablePosition;
     if (savedPosition < retainPosition
-        && tryKeepFrom(savedPosition, limitBytes, "'crosscut stranded' cannot list these writes")) {
+        && tryRetainFrom(
+            savedPosition, limitBytes, "'crosscut stranded' cannot list these writes")) {
       position = savedPosition;
     } else if (retainPosition < durablePosition
-        && tryKeepFrom(retainPosition, limitBytes, "the agent will reseed this source")) {
+        && tryRetainFrom(retainPosition, limitBytes, "the agent will reseed this source")) {
       position = retainPosition;
     } else {
       overLimitSinceNanos = null;
@@ -143,7 +144,7 @@ public final class Trimmer {
   }
 
   /** Returns whether what the backup needs after {@code position} is within the limit. */
-  private boolean tryKeepFrom(long position, long backlogLimitBytes, String consequence)
+  private boolean tryRetainFrom(long position, long backlogLimitBytes, String consequence)
       throws IOException {
     long listedBytes = countBytesAfter(position);
     // Dropping less than a segment would cost a reseeding and free next to nothing.

@@ -30,28 +30,28 @@ final class TransactionTable {
 
   private record TransactionKey(int streamIndex, UUID id) {}
 
-  private record HeldPrepare(
+  private record PendingPrepare(
       int streamIndex,
       Prepare prepare,
       int byteCount,
       CountDownLatch released,
       RecoveryTimer timer) {}
 
-  private record HeldDecision(List<Integer> otherShards, RecoveryTimer timer) {}
+  private record PendingDecision(List<Integer> otherShards, RecoveryTimer timer) {}
 
   /** After this long the driver is presumed dead. A wrong guess only makes it try again. */
   private static final long RECOVERY_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
-  private static final long MAX_HELD_BYTES = 128 << 20;
+  private static final long MAX_PENDING_BYTES = 128 << 20;
 
   /** An estimate of the heap that a transaction or a row takes besides its encoded bytes. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   private final Clock clock;
-  private final Map<TransactionKey, HeldPrepare> prepares = new HashMap<>();
-  private final Map<TransactionKey, HeldDecision> decisions = new HashMap<>();
-  private final Map<RowKey, HeldPrepare> locks = new ConcurrentHashMap<>();
-  private final List<HeldPrepare> resolvedPrepares = new ArrayList<>();
+  private final Map<TransactionKey, PendingPrepare> prepares = new HashMap<>();
+  private final Map<TransactionKey, PendingDecision> decisions = new HashMap<>();
+  private final Map<RowKey, PendingPrepare> locks = new ConcurrentHashMap<>();
+  private final List<PendingPrepare> resolvedPrepares = new ArrayList<>();
   private long heldBytes;
 
   TransactionTable(Clock clock, StateStore store, int streamCount) throws IOException {
@@ -59,7 +59,7 @@ final class TransactionTable {
     for (int index = 0; index < streamCount; index++) {
       int streamIndex = index;
       ReservedKey.PREPARE.scanKeys(
-          store, streamIndex, (id, value) -> holdPrepare(streamIndex, UUID.fromString(id), value));
+          store, streamIndex, (id, value) -> trackPrepare(streamIndex, UUID.fromString(id), value));
       ReservedKey.DECISION.scanKeys(
           store,
           streamIndex,
@@ -70,7 +70,7 @@ final class TransactionTable {
             }
             decisions.put(
                 new TransactionKey(streamIndex, UUID.fromString(id)),
-                new HeldDecision(otherShards, new RecoveryTimer()));
+                new PendingDecision(otherShards, new RecoveryTimer()));
           });
     }
   }
@@ -87,7 +87,7 @@ final class TransactionTable {
    * Waits for a transfer that is inserting {@code row}: its rows on other shards may be visible.
    */
   void awaitUnlocked(RowKey row) throws InterruptedException {
-    HeldPrepare holder = locks.get(row);
+    PendingPrepare holder = locks.get(row);
     if (holder != null) {
       holder.released().await();
     }
@@ -95,7 +95,7 @@ final class TransactionTable {
 
   /** Waits for the transfers that are prepared on a shard now. Later ones follow the read. */
   void awaitCurrentPrepares(int streamIndex) throws InterruptedException {
-    for (HeldPrepare holder :
+    for (PendingPrepare holder :
         locks.values().stream().filter(held -> held.streamIndex() == streamIndex).toList()) {
       holder.released().await();
     }
@@ -108,14 +108,14 @@ final class TransactionTable {
       throw new IllegalArgumentException(
           "transaction " + id + " is already prepared on this shard");
     }
-    if (heldBytes + (long) ENTRY_OVERHEAD_BYTES * decisions.size() >= MAX_HELD_BYTES) {
+    if (heldBytes + (long) ENTRY_OVERHEAD_BYTES * decisions.size() >= MAX_PENDING_BYTES) {
       throw new StandinException(
           StandinException.Code.OVERLOADED,
           (prepares.size() + decisions.size()) + " transfers are unfinished; retry later");
     }
     ByteBuffer value = prepare.encode();
     mutations.put(ReservedKey.PREPARE.wrapKey(id), value);
-    holdPrepare(streamIndex, id, value);
+    trackPrepare(streamIndex, id, value);
   }
 
   /** Returns whether the transaction is committed, and decides that now if it is still prepared. */
@@ -135,14 +135,14 @@ final class TransactionTable {
       ByteWriter value = new ByteWriter();
       otherShards.forEach(value::writeInt);
       mutations.put(ReservedKey.DECISION.wrapKey(id), value.asByteBuffer());
-      decisions.put(key, new HeldDecision(otherShards, new RecoveryTimer()));
+      decisions.put(key, new PendingDecision(otherShards, new RecoveryTimer()));
     }
     return isCommitted;
   }
 
   /** Returns whether the prepare existed. Its rows stay locked until {@link #releaseLocks}. */
   boolean resolvePrepare(int streamIndex, UUID id, boolean isCommitted, MutationWriter mutations) {
-    HeldPrepare held = prepares.remove(new TransactionKey(streamIndex, id));
+    PendingPrepare held = prepares.remove(new TransactionKey(streamIndex, id));
     if (held != null) {
       held.prepare().writeResolution(id, isCommitted, mutations);
       resolvedPrepares.add(held);
@@ -158,7 +158,7 @@ final class TransactionTable {
 
   /** Unlocks the rows of resolved prepares. Call it once the store shows their resolutions. */
   void releaseLocks() {
-    for (HeldPrepare held : resolvedPrepares) {
+    for (PendingPrepare held : resolvedPrepares) {
       held.prepare()
           .rows()
           .keySet()
@@ -191,11 +191,11 @@ final class TransactionTable {
                             held.otherShards())));
   }
 
-  private void holdPrepare(int streamIndex, UUID id, ByteBuffer value) throws IOException {
+  private void trackPrepare(int streamIndex, UUID id, ByteBuffer value) throws IOException {
     Prepare prepare = Prepare.decode(value);
     int byteCount = value.remaining() + ENTRY_OVERHEAD_BYTES * (1 + prepare.rows().size());
-    HeldPrepare held =
-        new HeldPrepare(
+    PendingPrepare held =
+        new PendingPrepare(
             streamIndex, prepare, byteCount, new CountDownLatch(1), new RecoveryTimer());
     prepares.put(new TransactionKey(streamIndex, id), held);
     prepare.rows().keySet().forEach(key -> locks.put(new RowKey(streamIndex, key), held));

@@ -17,33 +17,33 @@ import tools.jackson.databind.exc.UnrecognizedPropertyException;
 
 /** Describes the errors in one TOML text, each with its line, key, cause and remedy. */
 final class TomlErrors {
-  private record SyntaxRemedy(String linePattern, String remedy) {}
+  private record SyntaxHint(String linePattern, String remedy) {}
 
   private static final int MAX_QUOTED_LENGTH = 100;
   private static final Pattern INVISIBLE_CHARACTER =
       Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}&&[^ \\t]]");
 
   /** The first entry whose pattern occurs in a line with a syntax error applies. */
-  private static final List<SyntaxRemedy> SYNTAX_REMEDIES =
+  private static final List<SyntaxHint> SYNTAX_HINTS =
       List.of(
-          new SyntaxRemedy("^[^#]*[\\u2018-\\u201F]", "replace the typographic quotes with \""),
-          new SyntaxRemedy("^```", "remove the Markdown code fence"),
-          new SyntaxRemedy("^(//|;)", "start a comment with #"),
-          new SyntaxRemedy("^[\\w.-]++\\s*+[^=\\s]", "write key = value"),
-          new SyntaxRemedy(
+          new SyntaxHint("^[^#]*[\\u2018-\\u201F]", "replace the typographic quotes with \""),
+          new SyntaxHint("^```", "remove the Markdown code fence"),
+          new SyntaxHint("^(//|;)", "start a comment with #"),
+          new SyntaxHint("^[\\w.-]++\\s*+[^=\\s]", "write key = value"),
+          new SyntaxHint(
               Stream.of(DurationKey.values())
                   .map(duration -> duration.key)
                   .collect(Collectors.joining("|", "^(", ")\\s*+=\\s*+\\d")),
               "put the duration in quotes, such as \"35d\""),
-          new SyntaxRemedy(
+          new SyntaxHint(
               "=\\s*+\\d[\\d._]*+ ?[A-Za-z%/]++\\s*+($|[,}#])",
               "write the number without a unit, converted to the unit in the key's name"),
-          new SyntaxRemedy("=\\s*+\\d++[, ]\\d", "write numbers like 1_000_000 or 0.5"),
-          new SyntaxRemedy("=\\s*+(True|TRUE|False|FALSE|yes|no|on|off)\\b", "write true or false"),
-          new SyntaxRemedy(
+          new SyntaxHint("=\\s*+\\d++[, ]\\d", "write numbers like 1_000_000 or 0.5"),
+          new SyntaxHint("=\\s*+(True|TRUE|False|FALSE|yes|no|on|off)\\b", "write true or false"),
+          new SyntaxHint(
               "=\\s*+(?!true|false)([A-Za-z/~]|\\d[\\w.]*+[:-])", "put the value in quotes"),
-          new SyntaxRemedy("=\\s*+($|#)", "add a value, or remove the key"),
-          new SyntaxRemedy("\\\\", "write / in a path, and \\\\ for a backslash"));
+          new SyntaxHint("=\\s*+($|#)", "add a value, or remove the key"),
+          new SyntaxHint("\\\\", "write / in a path, and \\\\ for a backslash"));
 
   private final List<String> lines;
   private final KeyLineIndex keyLines;
@@ -188,9 +188,9 @@ final class TomlErrors {
           .formatted(table.get());
     }
     String line = lines.get(lineNumber - 1).strip();
-    return SYNTAX_REMEDIES.stream()
+    return SYNTAX_HINTS.stream()
         .filter(entry -> Pattern.compile(entry.linePattern()).matcher(line).find())
-        .map(SyntaxRemedy::remedy)
+        .map(SyntaxHint::remedy)
         .findFirst()
         .orElse("check the quotes, commas and brackets up to this line (" + cause + ")");
   }

@@ -186,9 +186,9 @@ public final class MarkerJournal implements Closeable {
       lastReadEpoch = -1;
     }
     // Without the entry before it, a seeded generation would appear to start at an empty log.
-    boolean mayLackSnapshotEntry = entry.getEpoch() == generation && position > 0;
+    boolean mayMissSnapshotEntry = entry.getEpoch() == generation && position > 0;
     if (positionsByEpoch.isEmpty()
-        ? !mayLackSnapshotEntry
+        ? !mayMissSnapshotEntry
         : entry.getEpoch() % INDEX_INTERVAL == 0) {
       positionsByEpoch.put(entry.getEpoch(), position);
     }

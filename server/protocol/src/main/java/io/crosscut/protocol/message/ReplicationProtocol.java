@@ -23,7 +23,7 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
       int timeline,
       long topologyEpoch,
       Watermark watermark,
-      List<HeldRange> claims,
+      List<StoredCutRange> claims,
       long recipientWatermark,
       List<SequenceEnd> sequences,
       Retention retention,
@@ -46,7 +46,7 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
   record MissingCuts(int group, LostCuts cuts) implements ReplicationProtocol {}
 
   /** Consecutive held cuts of the same generations, with a hash of all chains at the last one. */
-  record HeldRange(long first, long last, long hash) {}
+  record StoredCutRange(long first, long last, long hash) {}
 
   /** The newest delta or part of which a node has seen a manifest. */
   record SequenceEnd(SequenceId sequence, long newestEpoch) {}

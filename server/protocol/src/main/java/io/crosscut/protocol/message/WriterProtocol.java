@@ -43,7 +43,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param startMarker the journal's last marker when the process became active; a writer omits it
    * @param trimmedEpoch the epoch before the journal's first marker
    * @param hasOwnWrites its log has grown since it was found to lack a writer's tail
-   * @param ranBesideWriter a writer has seen this process running
+   * @param ranConcurrentlyWithWriter a writer has seen this process running
    */
   record Candidate(
       long processId,
@@ -56,7 +56,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       @Nullable Marker startMarker,
       long trimmedEpoch,
       boolean hasOwnWrites,
-      boolean ranBesideWriter) {
+      boolean ranConcurrentlyWithWriter) {
     /** The greatest candidate gets a free vote. */
     public static final Comparator<Candidate> ORDER =
         Comparator.comparing(Candidate::priority)
@@ -109,14 +109,14 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param round raising it returns the vote, after the process has stopped counting it
    * @param replacesPredecessor the process has been the writer, and its log contains the tail of
    *     this witness's {@link WriterVote#predecessor}
-   * @param seenRivalIds from a writer, the ids of the running rivals that it has seen
+   * @param seenCompetitorIds from a writer, the ids of the running rivals that it has seen
    */
   record WriterClaim(
-      Candidate candidate, long round, boolean replacesPredecessor, List<Long> seenRivalIds)
+      Candidate candidate, long round, boolean replacesPredecessor, List<Long> seenCompetitorIds)
       implements WriterProtocol {}
 
   /** The last claim on another connection of the same agent. */
-  record Rival(long id, Candidate candidate, boolean running) {}
+  record CompetingClaim(long id, Candidate candidate, boolean running) {}
 
   /**
    * From a witness, whenever its answer to a claim changes.
@@ -131,7 +131,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       long grantId,
       NewestMarker newestMarker,
       @Nullable LastWriter predecessor,
-      List<Rival> rivals,
+      List<CompetingClaim> rivals,
       boolean seenByWriter)
       implements WriterProtocol {}
 }

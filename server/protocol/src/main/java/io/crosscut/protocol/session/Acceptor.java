@@ -49,7 +49,7 @@ public final class Acceptor {
   private static final Logger LOGGER = LoggerFactory.getLogger(Acceptor.class);
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
   private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
-  private static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+  private static final long READ_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
   private static final class ConnectionState {
     boolean identified;
@@ -80,7 +80,7 @@ public final class Acceptor {
     long nowNanos = clock.getMonotonicNanos();
     states.forEach(
         (connection, state) -> {
-          if (nowNanos - state.lastReceivedAtNanos > SILENCE_TIMEOUT_NANOS) {
+          if (nowNanos - state.lastReceivedAtNanos > READ_IDLE_TIMEOUT_NANOS) {
             connection.close();
           } else if (state.session != null) {
             connection.send(new Heartbeat());

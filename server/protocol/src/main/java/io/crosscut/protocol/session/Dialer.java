@@ -48,7 +48,7 @@ public final class Dialer {
   private static final long IDLE_PING_INTERVAL_NANOS = SECONDS.toNanos(5);
   private static final long SUSPICION_TIMEOUT_NANOS = MILLISECONDS.toNanos(700);
   private static final long REPLACEMENT_DELAY_NANOS = MILLISECONDS.toNanos(100);
-  private static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(2);
+  private static final long READ_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   private static final long MAX_MARGIN_NANOS = SECONDS.toNanos(8);
 
@@ -170,19 +170,20 @@ public final class Dialer {
     if (connection == null) {
       return;
     }
-    long silenceNanos = nowNanos - lastReceivedAtNanos;
-    if (silenceNanos > SILENCE_TIMEOUT_NANOS + marginNanos) {
+    long unresponsiveNanos = nowNanos - lastReceivedAtNanos;
+    if (unresponsiveNanos > READ_IDLE_TIMEOUT_NANOS + marginNanos) {
       if (liveness == Liveness.UNCONFIRMED) {
-        raiseMargin(silenceNanos);
+        raiseMargin(unresponsiveNanos);
       }
       connection.close();
       return;
     }
-    if (liveness == Liveness.CONFIRMED && silenceNanos > SUSPICION_TIMEOUT_NANOS + marginNanos) {
+    if (liveness == Liveness.CONFIRMED
+        && unresponsiveNanos > SUSPICION_TIMEOUT_NANOS + marginNanos) {
       liveness = Liveness.SUSPECTED;
       connector.startAttempts(0);
     }
-    if (liveness == Liveness.SUSPECTED || silenceNanos > SUSPICION_TIMEOUT_NANOS) {
+    if (liveness == Liveness.SUSPECTED || unresponsiveNanos > SUSPICION_TIMEOUT_NANOS) {
       pingIfOlderThan(0);
     } else {
       marginNanos = Math.max(0, marginNanos - CHECK_INTERVAL_NANOS / MARGIN_DECAY_DIVISOR);
@@ -267,10 +268,10 @@ public final class Dialer {
     @Override
     public void onProgress(Connection sender) {
       if (sender.equals(connection)) {
-        long silenceNanos = getMonotonicNanos() - lastReceivedAtNanos;
-        lastReceivedAtNanos += silenceNanos;
-        if (silenceNanos > SUSPICION_TIMEOUT_NANOS) {
-          raiseMargin(silenceNanos);
+        long unresponsiveNanos = getMonotonicNanos() - lastReceivedAtNanos;
+        lastReceivedAtNanos += unresponsiveNanos;
+        if (unresponsiveNanos > SUSPICION_TIMEOUT_NANOS) {
+          raiseMargin(unresponsiveNanos);
         }
       }
     }

@@ -10,10 +10,10 @@ import io.crosscut.platform.Platform;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import io.crosscut.protocol.message.WriterProtocol.IdentifyProcess;
 import io.crosscut.protocol.message.WriterProtocol.LastWriter;
 import io.crosscut.protocol.message.WriterProtocol.Priority;
-import io.crosscut.protocol.message.WriterProtocol.Rival;
 import io.crosscut.protocol.message.WriterProtocol.WriterClaim;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.session.Acceptor;
@@ -33,9 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriterRegistry {
   /** Five claims, and less than the silence after which a dialer replaces its connection. */
-  private static final long SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  private static final long READ_IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
-  private static final int MAX_RIVALS = 8;
+  private static final int MAX_COMPETING_CLAIMS = 8;
   private static final long MAX_QUEUED_BYTES = 64 << 10;
 
   private final Clock clock;
@@ -90,7 +90,7 @@ public final class WriterRegistry {
     }
 
     void addClaimant(Member member) {
-      if (claimants.size() > MAX_RIVALS) {
+      if (claimants.size() > MAX_COMPETING_CLAIMS) {
         claimants.stream()
             .filter(other -> !other.equals(holder))
             .min(Comparator.comparingLong(other -> other.claimedAtNanos))
@@ -148,12 +148,12 @@ public final class WriterRegistry {
     /**
      * Returns whether this connection has the vote although its process lacks part of the history.
      */
-    public boolean holdsVoteWhileOutdated() {
+    public boolean hasVoteWhileOutdated() {
       return equals(election.holder) && isRunning() && getPriority() == Priority.OUTDATED;
     }
 
     /** Returns whether another connection has the vote, and is heard. */
-    public boolean isOutvoted() {
+    public boolean isVoteGrantedToOther() {
       Member holder = election.holder;
       return holder != null && !holder.equals(this) && holder.isRunning();
     }
@@ -201,9 +201,11 @@ public final class WriterRegistry {
               election.claimants.stream()
                   .filter(other -> !other.equals(this))
                   .filter(other -> other.isRunning() || !other.isPredecessor)
-                  .map(other -> new Rival(other.id, other.getCandidate(), other.isRunning()))
+                  .map(
+                      other ->
+                          new CompetingClaim(other.id, other.getCandidate(), other.isRunning()))
                   .toList(),
-              holder != null && holder.getClaim().seenRivalIds().contains(id));
+              holder != null && holder.getClaim().seenCompetitorIds().contains(id));
       if (!vote.equals(sentVote) && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
         sentVote = vote;
         connection.send(vote);
@@ -211,7 +213,7 @@ public final class WriterRegistry {
     }
 
     private boolean isRunning() {
-      return !closed && clock.getMonotonicNanos() - claimedAtNanos < SILENCE_TIMEOUT_NANOS;
+      return !closed && clock.getMonotonicNanos() - claimedAtNanos < READ_IDLE_TIMEOUT_NANOS;
     }
 
     private WriterClaim getClaim() {

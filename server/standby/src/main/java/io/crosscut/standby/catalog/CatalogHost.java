@@ -19,7 +19,7 @@ public interface CatalogHost {
   /** Returns whether this node has yet to compare its disk with its peers. */
   boolean isRecovering();
 
-  boolean holdsCut(long epoch);
+  boolean storesCut(long epoch);
 
   /** Returns the highest floor that keeps an intact cut. */
   long getFloorLimit();
@@ -33,7 +33,7 @@ public interface CatalogHost {
   /**
    * Returns whether expiring the cuts below {@code floorEpoch} frees enough to pay for new bases.
    */
-  boolean isWorthCompacting(long floorEpoch);
+  boolean isCompactionCostEffective(long floorEpoch);
 
   /** Returns the newest committed state that this node has stored or received from a peer. */
   Retention getRetention();

@@ -172,7 +172,7 @@ final class CatalogProposer {
     long floorEpoch = state.retention().floorEpoch();
     if (candidateEpoch > floorEpoch
         && host.getWatermark().savedEpochs().contains(candidateEpoch)
-        && host.isWorthCompacting(candidateEpoch)) {
+        && host.isCompactionCostEffective(candidateEpoch)) {
       floorEpoch = candidateEpoch;
     }
     return new Tick(

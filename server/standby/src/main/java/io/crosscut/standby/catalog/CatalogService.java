@@ -123,7 +123,7 @@ public final class CatalogService {
       case CheckRecovered _ -> callback.accept(host.isRecovering() ? RECOVERING : new Confirmed());
       case CheckCut(long epoch) ->
           callback.accept(
-              host.holdsCut(epoch)
+              host.storesCut(epoch)
                   ? new Confirmed()
                   : new Unavailable("does not hold cut " + epoch));
       case CheckPromotion(int timeline) ->

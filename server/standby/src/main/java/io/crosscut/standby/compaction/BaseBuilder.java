@@ -11,7 +11,7 @@ import io.crosscut.protocol.frame.Transfer.BlobTransfer;
 import io.crosscut.protocol.frame.Transfer.FrameTransfer;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.topology.SourceHistory;
-import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.StoreReader;
 import java.io.Closeable;
 import java.io.IOException;
@@ -46,15 +46,16 @@ final class BaseBuilder implements Closeable {
   private @Nullable LiveStateCursor state;
   private boolean encoded;
 
-  BaseBuilder(SequenceId base, Holdings holdings, StoreReader reader, MutationSorter sorter) {
+  BaseBuilder(
+      SequenceId base, DurableState durableState, StoreReader reader, MutationSorter sorter) {
     this.base = base;
     this.reader = reader;
     this.sorter = sorter;
-    storedParts = holdings.getSequence(base).getStoredEpochs();
-    input = new CompactionInput(base, holdings, reader);
+    storedParts = durableState.getSequence(base).getStoredEpochs();
+    input = new CompactionInput(base, durableState, reader);
     inputIndex = input.getInputCount() - 1;
     SourceHistory source =
-        holdings.getTopology().findSource(base.timeline(), base.source()).orElseThrow();
+        durableState.getTopology().findSource(base.timeline(), base.source()).orElseThrow();
     encoder = new BaseEncoder(base, source.getDefinitionAt(base.baseEpoch()).streams().size());
   }
 

@@ -13,7 +13,7 @@ import io.crosscut.protocol.frame.StreamChains;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
 import io.crosscut.protocol.message.CatalogProtocol.ReadFrames;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
-import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.StoreReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -41,13 +41,13 @@ final class CompactionInput {
   private int nextFrameIndex;
   private StreamChains chains = new StreamChains(new long[0]);
 
-  /** {@code holdings} must contain everything up to the epoch of {@code target}. */
-  CompactionInput(SequenceId target, Holdings holdings, StoreReader reader) {
+  /** {@code durableState} must contain everything up to the epoch of {@code target}. */
+  CompactionInput(SequenceId target, DurableState durableState, StoreReader reader) {
     this.reader = reader;
     reader.bypassCache();
     generation = target.getDeltas();
-    startEpoch = holdings.findStartEpoch(generation, target.baseEpoch()).orElseThrow();
-    partCount = holdings.getSequence(generation.getBaseAt(startEpoch)).partCount();
+    startEpoch = durableState.findStartEpoch(generation, target.baseEpoch()).orElseThrow();
+    partCount = durableState.getSequence(generation.getBaseAt(startEpoch)).partCount();
     inputCount = partCount + target.baseEpoch() - startEpoch;
   }
 

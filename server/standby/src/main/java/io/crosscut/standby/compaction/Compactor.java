@@ -10,7 +10,7 @@ import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.standby.ReadService;
 import io.crosscut.standby.Scrubber;
 import io.crosscut.standby.StoreWriter;
-import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.StoreLayout;
 import io.crosscut.standby.store.StoreReader;
 import java.io.IOException;
@@ -73,19 +73,19 @@ public final class Compactor {
     this.budget = budget;
     IntStream.range(0, THREAD_COUNT)
         .forEach(index -> idleThreads.add(platform.loop().createWorker("compaction-" + index)));
-    pacer = new CompactionPacer(platform.clock(), writer.getHoldings().deltas().byteCount());
+    pacer = new CompactionPacer(platform.clock(), writer.getDurableState().deltas().byteCount());
     reclaimer = new SpaceReclaimer(platform.loop(), disk, budget, pacer);
     platform
         .loop()
         .scheduleRepeatedly(
             INTERVAL_NANOS,
             () -> {
-              Holdings holdings = writer.getHoldings();
+              DurableState durableState = writer.getDurableState();
               pacer.updateRate(
-                  holdings.deltas().byteCount(),
-                  writer.getDeltaBytesThrough(holdings.getRetention().floorEpoch()),
+                  durableState.deltas().byteCount(),
+                  writer.getDeltaBytesThrough(durableState.getRetention().floorEpoch()),
                   budget.getUsedBytes()
-                      - holdings.deltas().byteCount()
+                      - durableState.deltas().byteCount()
                       - reclaimer.getCountedBytes());
               startWork();
             });
@@ -105,33 +105,34 @@ public final class Compactor {
   }
 
   /** Returns whether the previous floor is done with, and {@code floorEpoch} frees enough. */
-  public boolean isWorthCompacting(long floorEpoch) {
-    if (writer.getRetention().floorEpoch() != writer.getHoldings().getRetention().floorEpoch()) {
+  public boolean isCompactionCostEffective(long floorEpoch) {
+    if (writer.getRetention().floorEpoch()
+        != writer.getDurableState().getRetention().floorEpoch()) {
       // Until the committed floor is durable, the data below it would justify a second rewrite.
       return false;
     }
-    if (budget.isFull() && !writer.getHoldings().getMissingCuts().isEmpty()) {
+    if (budget.isFull() && !writer.getDurableState().getMissingCuts().isEmpty()) {
       // The peers save cuts without this node, so its own disk must not stop their expiry.
-      return budget.hasTwiceTheRetention(floorEpoch);
+      return budget.wouldExpireHalfOfCuts(floorEpoch);
     }
-    ExpiryRules rules = new ExpiryRules(writer.getHoldings());
+    ExpiryRules rules = new ExpiryRules(writer.getDurableState());
     return !isChangingStores()
         && rules.listBuildableBases().isEmpty()
         && rules.listExpiredDeltas().isEmpty()
-        && budget.isWorthCompacting(floorEpoch);
+        && budget.isCompactionCostEffective(floorEpoch);
   }
 
   private void startWork() {
     if (!deleting) {
-      // During a deletion, the holdings still count its files.
+      // During a deletion, the durableState still count its files.
       reclaimer.reclaimSpace();
     }
     budget.setCompacting(isCompacting());
     if (deleting || writer.hasPendingTopology()) {
       return;
     }
-    Holdings holdings = writer.getHoldings();
-    ExpiryRules rules = new ExpiryRules(holdings);
+    DurableState durableState = writer.getDurableState();
+    ExpiryRules rules = new ExpiryRules(durableState);
     List<SequenceId> obsoleteBases = rules.listObsoleteBases();
     Map<SequenceId, Long> expiredDeltas = rules.listExpiredDeltas();
     if ((!obsoleteBases.isEmpty() || !expiredDeltas.isEmpty() || rules.hasUnusedLog())
@@ -151,7 +152,7 @@ public final class Compactor {
       if (busyGenerations.size() < (isShortOfSpace() ? MAX_JOBS_WHEN_SHORT_OF_SPACE : THREAD_COUNT)
           && !budget.isExhausted()
           && busyGenerations.add(base.getDeltas())) {
-        new Job(base, holdings, idleThreads.removeFirst()).runStep();
+        new Job(base, durableState, idleThreads.removeFirst()).runStep();
       }
     }
   }
@@ -164,13 +165,13 @@ public final class Compactor {
     private final Worker thread;
     private final BaseBuilder builder;
 
-    Job(SequenceId base, Holdings holdings, Worker thread) {
+    Job(SequenceId base, DurableState durableState, Worker thread) {
       this.base = base;
       this.thread = thread;
       builder =
           new BaseBuilder(
               base,
-              holdings,
+              durableState,
               new StoreReader(platform.disk(), layout),
               new MutationSorter(
                   disk,
@@ -185,7 +186,7 @@ public final class Compactor {
           this::buildFrames,
           result -> {
             if (result.failure() instanceof UnreadableDeltaException unreadable) {
-              scrubber.checkSoon(unreadable.getSequence(), unreadable.getEpoch());
+              scrubber.prioritizeCheck(unreadable.getSequence(), unreadable.getEpoch());
               endJob(RETRY_DELAY_NANOS);
             } else if (result.failure() != null || budget.isExhausted()) {
               LOGGER.error(

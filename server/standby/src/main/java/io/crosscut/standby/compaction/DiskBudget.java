@@ -11,8 +11,8 @@ import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.standby.StoreWriter;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
-import io.crosscut.standby.store.Holdings;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -63,7 +63,7 @@ public final class DiskBudget {
     epochIntervalNanos = epochInterval.toNanos();
     savedAtNanos = clock.getMonotonicNanos();
     this.writer = writer;
-    polledView = writer.getHoldings().view();
+    polledView = writer.getDurableState().view();
     configuredLimitBytes = getConfiguredLimitBytes(self);
     setLimitBytes(configuredLimitBytes);
     Worker thread = platform.loop().createWorker("disk-budget");
@@ -75,7 +75,7 @@ public final class DiskBudget {
               if (!polling) {
                 polling = true;
                 long usedBytes = getUsedBytes();
-                GroupView view = writer.getHoldings().view();
+                GroupView view = writer.getDurableState().view();
                 thread.submit(
                     () -> platform.disk().getFreeBytes(self.dataDirectory()),
                     freeBytes -> updateLimit(view, usedBytes, freeBytes));
@@ -89,8 +89,8 @@ public final class DiskBudget {
   }
 
   public long getUsedBytes() {
-    Holdings holdings = writer.getHoldings();
-    return holdings.deltas().byteCount() + holdings.getBaseBytes() + scratchBytes.get();
+    DurableState durableState = writer.getDurableState();
+    return durableState.deltas().byteCount() + durableState.getBaseBytes() + scratchBytes.get();
   }
 
   /** Returns the configured limit, or what the file system allows if that is less. */
@@ -100,11 +100,13 @@ public final class DiskBudget {
 
   /** Returns whether only compaction may write. It needs space for sorted runs and a new base. */
   public boolean isFull() {
-    Holdings holdings = writer.getHoldings();
-    long reservedBytes = Math.min(2 * (getBatchBytes() + holdings.getBaseBytes()), limitBytes / 4);
+    DurableState durableState = writer.getDurableState();
+    long reservedBytes =
+        Math.min(2 * (getBatchBytes() + durableState.getBaseBytes()), limitBytes / 4);
     long excessBytes = getUsedBytes() - scratchBytes.get() - (limitBytes - reservedBytes);
     return isExhausted()
-        || (excessBytes >= 0 && excessBytes >= new ExpiryRules(holdings).computeTransientBytes());
+        || (excessBytes >= 0
+            && excessBytes >= new ExpiryRules(durableState).computeTransientBytes());
   }
 
   /**
@@ -112,9 +114,9 @@ public final class DiskBudget {
    * faster than compaction can free space, so compaction must run during the outage.
    */
   long estimateNeededBytes() {
-    Holdings holdings = writer.getHoldings();
-    long savedEpoch = holdings.getWatermark().epoch();
-    long storedEpochCount = Math.max(1, savedEpoch - holdings.getRetention().floorEpoch());
+    DurableState durableState = writer.getDurableState();
+    long savedEpoch = durableState.getWatermark().epoch();
+    long storedEpochCount = Math.max(1, savedEpoch - durableState.getRetention().floorEpoch());
     long unsavedEpochCount =
         savedEpoch == lastSavedEpoch
             ? (clock.getMonotonicNanos() - savedAtNanos) / epochIntervalNanos
@@ -129,19 +131,19 @@ public final class DiskBudget {
    * run ahead would otherwise leave no space for the next cut.
    */
   public boolean isReservedForOthers(SourceHistory source, boolean seeding) {
-    Holdings holdings = writer.getHoldings();
-    long savedEpoch = holdings.getWatermark().epoch();
+    DurableState durableState = writer.getDurableState();
+    long savedEpoch = durableState.getWatermark().epoch();
     if (!isShortOfSpace()
-        || holdings.deltas().byteCount()
+        || durableState.deltas().byteCount()
                 - writer.getDeltaBytesThrough(savedEpoch)
-                + holdings.getBaseBytes()
+                + durableState.getBaseBytes()
             <= limitBytes / 2) {
       return false;
     }
-    long nextCutEpoch = holdings.view().findNextCutEpoch(savedEpoch);
+    long nextCutEpoch = durableState.view().findNextCutEpoch(savedEpoch);
     return seeding
-        ? holdings.getCompleteThrough(source.getCurrentSequence()) >= nextCutEpoch
-        : holdings.getHeldEpochs(source).contains(nextCutEpoch);
+        ? durableState.getCompleteThrough(source.getCurrentSequence()) >= nextCutEpoch
+        : durableState.getReproducibleEpochs(source).contains(nextCutEpoch);
   }
 
   /**
@@ -149,7 +151,7 @@ public final class DiskBudget {
    * late.
    */
   public long getWindowBytes() {
-    int sourceCount = Math.max(1, writer.getHoldings().view().listSources().size());
+    int sourceCount = Math.max(1, writer.getDurableState().view().listSources().size());
     return Math.clamp(
         (limitBytes - getUsedBytes()) / WINDOWS_PER_FREE_SPACE / sourceCount, 1, MAX_WINDOW_BYTES);
   }
@@ -163,7 +165,7 @@ public final class DiskBudget {
         && wasStoredAtLastPoll(source.getCurrentSequence())
         && isBlockedByUnsavedData()
         && (source.generations().getLast().cause() != Generation.Cause.STANDBYS_FULL
-            || writer.getHoldings().listGenerations().contains(source.getCurrentSequence()));
+            || writer.getDurableState().listGenerations().contains(source.getCurrentSequence()));
   }
 
   /**
@@ -186,20 +188,22 @@ public final class DiskBudget {
    * cut.
    */
   private boolean isBlockedByUnsavedData() {
-    Holdings holdings = writer.getHoldings();
-    long savedEpoch = holdings.getWatermark().epoch();
+    DurableState durableState = writer.getDurableState();
+    long savedEpoch = durableState.getWatermark().epoch();
     if (!isFull()
         || compacting
-        || holdings.getRetention().floorEpoch() != savedEpoch
-        || holdings.getHeldCuts().contains(holdings.view().findNextCutEpoch(savedEpoch))) {
+        || durableState.getRetention().floorEpoch() != savedEpoch
+        || durableState
+            .getStoredCuts()
+            .contains(durableState.view().findNextCutEpoch(savedEpoch))) {
       return false;
     }
-    ExpiryRules rules = new ExpiryRules(holdings);
+    ExpiryRules rules = new ExpiryRules(durableState);
     long unsavedBytes =
-        holdings.bases().entrySet().stream()
+        durableState.bases().entrySet().stream()
             .filter(base -> rules.isSupersededUnsaved(base.getKey().getDeltas()))
             .mapToLong(base -> base.getValue().byteCount())
-            .reduce(holdings.deltas().byteCount(), Long::sum);
+            .reduce(durableState.deltas().byteCount(), Long::sum);
     return unsavedBytes >= limitBytes / MIN_UNSAVED_DIVISOR
         && rules.listBuildableBases().isEmpty()
         && rules.listExpiredDeltas().isEmpty();
@@ -218,15 +222,15 @@ public final class DiskBudget {
    * Returns whether to move the floor to {@code floorEpoch}. Compaction rewrites all bases, so it
    * waits until it can free as much as it writes, unless the disk is filling.
    */
-  boolean isWorthCompacting(long floorEpoch) {
-    Holdings holdings = writer.getHoldings();
+  boolean isCompactionCostEffective(long floorEpoch) {
+    DurableState durableState = writer.getDurableState();
     ExpiryEstimate estimate = ExpiryEstimate.estimateFloor(writer, floorEpoch);
     long expiredBytes = estimate.expiredBytes();
     if (estimate.getGainBytes() >= 0
-        && (hasTwiceTheRetention(floorEpoch) || expiredBytes >= getBatchBytes())) {
+        && (wouldExpireHalfOfCuts(floorEpoch) || expiredBytes >= getBatchBytes())) {
       return true;
     }
-    if (getUsedBytes() > limitBytes / 2 && floorEpoch == holdings.getWatermark().epoch()) {
+    if (getUsedBytes() > limitBytes / 2 && floorEpoch == durableState.getWatermark().epoch()) {
       // No cut was saved for the whole retention. Unsaved deltas can be deleted only behind this
       // floor.
       return true;
@@ -237,10 +241,10 @@ public final class DiskBudget {
   }
 
   /** Returns whether {@code floorEpoch} would expire at least as many cuts as it retains. */
-  boolean hasTwiceTheRetention(long floorEpoch) {
-    Holdings holdings = writer.getHoldings();
-    return floorEpoch - holdings.getRetention().floorEpoch()
-        >= holdings.getWatermark().epoch() - floorEpoch;
+  boolean wouldExpireHalfOfCuts(long floorEpoch) {
+    DurableState durableState = writer.getDurableState();
+    return floorEpoch - durableState.getRetention().floorEpoch()
+        >= durableState.getWatermark().epoch() - floorEpoch;
   }
 
   /** Counts a change in the size of compaction's temporary files. Any thread may call it. */
@@ -256,8 +260,8 @@ public final class DiskBudget {
     polling = false;
     polledView = view;
     setLimitBytes(usedBytes + Math.min(freeBytes, configuredLimitBytes - usedBytes));
-    if (writer.getHoldings().getWatermark().epoch() != lastSavedEpoch) {
-      lastSavedEpoch = writer.getHoldings().getWatermark().epoch();
+    if (writer.getDurableState().getWatermark().epoch() != lastSavedEpoch) {
+      lastSavedEpoch = writer.getDurableState().getWatermark().epoch();
       savedAtNanos = clock.getMonotonicNanos();
     }
     if (isFull() && !wasFull) {

@@ -3,7 +3,7 @@ package io.crosscut.standby.compaction;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.GroupProtocol.ExpiryVote;
 import io.crosscut.standby.StoreWriter;
-import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.StoreSnapshot;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +14,7 @@ import java.util.Optional;
 public record ExpiryEstimate(long expiredBytes, long rewrittenBytes) {
   /** Returns the node's vote on moving the floor to {@code floorEpoch}. */
   public static ExpiryVote createVote(StoreWriter writer, Compactor compactor, long floorEpoch) {
-    boolean requested = compactor.isWorthCompacting(floorEpoch);
+    boolean requested = compactor.isCompactionCostEffective(floorEpoch);
     return new ExpiryVote(
         requested,
         requested && compactor.isShortOfSpace(),
@@ -22,18 +22,20 @@ public record ExpiryEstimate(long expiredBytes, long rewrittenBytes) {
   }
 
   static ExpiryEstimate estimateFloor(StoreWriter writer, long floorEpoch) {
-    Holdings holdings = writer.getHoldings();
+    DurableState durableState = writer.getDurableState();
     long expiredBytes = writer.getDeltaBytesThrough(floorEpoch);
     long rewrittenBytes = 0;
-    for (Map.Entry<SequenceId, StoreSnapshot> base : holdings.bases().entrySet()) {
+    for (Map.Entry<SequenceId, StoreSnapshot> base : durableState.bases().entrySet()) {
       SequenceId generation = base.getKey().getDeltas();
       long baseEpoch = base.getKey().baseEpoch();
-      if (holdings.view().getShare(generation).lastStoredEpoch() < floorEpoch) {
+      if (durableState.view().getShare(generation).lastStoredEpoch() < floorEpoch) {
         expiredBytes +=
-            holdings.getRetention().heldEpochs().contains(baseEpoch)
+            durableState.getRetention().heldEpochs().contains(baseEpoch)
                 ? 0
                 : base.getValue().byteCount();
-      } else if (holdings.findStartEpoch(generation, floorEpoch).equals(Optional.of(baseEpoch))) {
+      } else if (durableState
+          .findStartEpoch(generation, floorEpoch)
+          .equals(Optional.of(baseEpoch))) {
         rewrittenBytes += base.getValue().byteCount();
       }
     }

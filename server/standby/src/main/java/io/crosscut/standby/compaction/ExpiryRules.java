@@ -6,8 +6,8 @@ import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
-import io.crosscut.standby.store.Holdings;
 import io.crosscut.standby.store.SequenceSnapshot;
 import io.crosscut.standby.store.StoreSnapshot;
 import java.util.Comparator;
@@ -22,14 +22,14 @@ import java.util.stream.Stream;
 public final class ExpiryRules {
   private static final long MAX_UNUSED_LOG_BYTES = 256 << 10;
 
-  private final Holdings holdings;
+  private final DurableState durableState;
   private final long floorEpoch;
   private final NavigableSet<Long> baseEpochs;
 
-  public ExpiryRules(Holdings holdings) {
-    this.holdings = holdings;
-    floorEpoch = holdings.getRetention().floorEpoch();
-    baseEpochs = holdings.getRetention().listBaseEpochs();
+  public ExpiryRules(DurableState durableState) {
+    this.durableState = durableState;
+    floorEpoch = durableState.getRetention().floorEpoch();
+    baseEpochs = durableState.getRetention().listBaseEpochs();
   }
 
   /** Returns the last delta or part of {@code sequence} that is worth fetching from a peer. */
@@ -37,7 +37,7 @@ public final class ExpiryRules {
     SequenceId generation = sequence.getDeltas();
     if (sequence.isBase()) {
       return isObsolete(sequence)
-              || holdings.findStartEpoch(generation, sequence.baseEpoch()).isPresent()
+              || durableState.findStartEpoch(generation, sequence.baseEpoch()).isPresent()
           ? 0
           : Long.MAX_VALUE;
     }
@@ -54,11 +54,11 @@ public final class ExpiryRules {
    * equals the largest comes first, so that the longest job does not start last.
    */
   List<SequenceId> listBuildableBases() {
-    return holdings.listGenerations().stream()
+    return durableState.listGenerations().stream()
         .flatMap(
             generation ->
                 listMissingBaseEpochs(generation).stream()
-                    .filter(epoch -> holdings.findStartEpoch(generation, epoch).isPresent())
+                    .filter(epoch -> durableState.findStartEpoch(generation, epoch).isPresent())
                     .limit(1)
                     .map(generation::getBaseAt))
         .sorted(
@@ -71,11 +71,11 @@ public final class ExpiryRules {
 
   private SequenceId findInputBase(SequenceId base) {
     return base.getBaseAt(
-        holdings.findStartEpoch(base.getDeltas(), base.baseEpoch()).orElseThrow());
+        durableState.findStartEpoch(base.getDeltas(), base.baseEpoch()).orElseThrow());
   }
 
   private long getBaseBytes(SequenceId base) {
-    StoreSnapshot store = holdings.bases().get(base);
+    StoreSnapshot store = durableState.bases().get(base);
     return store == null ? 0 : store.byteCount();
   }
 
@@ -87,17 +87,17 @@ public final class ExpiryRules {
   }
 
   List<SequenceId> listObsoleteBases() {
-    return holdings.bases().keySet().stream().filter(this::isObsolete).toList();
+    return durableState.bases().keySet().stream().filter(this::isObsolete).toList();
   }
 
   /** Returns the argument for {@link FrameStore#expireDeltas}; empty if there is nothing to do. */
   Map<SequenceId, Long> listExpiredDeltas() {
     Map<SequenceId, Long> lastEpochs = new LinkedHashMap<>();
-    for (SequenceId generation : holdings.listGenerations()) {
+    for (SequenceId generation : durableState.listGenerations()) {
       long epoch = findExpiredEpoch(generation);
       if (epoch == Long.MAX_VALUE
-          ? holdings.deltas().sequences().containsKey(generation)
-          : epoch > holdings.getSequence(generation).expiredThrough()) {
+          ? durableState.deltas().sequences().containsKey(generation)
+          : epoch > durableState.getSequence(generation).expiredThrough()) {
         lastEpochs.put(generation, epoch);
       }
     }
@@ -109,8 +109,8 @@ public final class ExpiryRules {
    * trim it. It then contains watermarks, or a segment that an earlier expiry did not delete.
    */
   boolean hasUnusedLog() {
-    return holdings.deltas().byteCount() > MAX_UNUSED_LOG_BYTES
-        && holdings.deltas().sequences().values().stream()
+    return durableState.deltas().byteCount() > MAX_UNUSED_LOG_BYTES
+        && durableState.deltas().sequences().values().stream()
             .allMatch(
                 content ->
                     content.getStoredEpochs().isEmpty()
@@ -120,7 +120,7 @@ public final class ExpiryRules {
   private boolean isObsolete(SequenceId base) {
     SequenceId generation = base.getDeltas();
     boolean abandonedSeed =
-        isSupersededUnsaved(generation) && !holdings.getSequence(base).isCompleteBase();
+        isSupersededUnsaved(generation) && !durableState.getSequence(base).isCompleteBase();
     boolean kept = needsBase(generation, base.baseEpoch());
     return abandonedSeed || (!kept && base.baseEpoch() < findExpiredEpoch(generation));
   }
@@ -135,7 +135,7 @@ public final class ExpiryRules {
     List<Long> missing = listMissingBaseEpochs(generation);
     if (epochs.isEmpty()) {
       // A promotion drops the generations that only an unfenced node knew.
-      return generation.timeline() < holdings.getTopology().timeline() ? Long.MAX_VALUE : 0;
+      return generation.timeline() < durableState.getTopology().timeline() ? Long.MAX_VALUE : 0;
     }
     if (getShare(generation).lastStoredEpoch() < Math.max(1, floorEpoch) && missing.isEmpty()) {
       return Long.MAX_VALUE;
@@ -145,7 +145,7 @@ public final class ExpiryRules {
         && missing.isEmpty()) {
       // The floor cannot pass these deltas before a later cut is saved, for which they may leave no
       // space.
-      SequenceSnapshot content = holdings.getSequence(generation);
+      SequenceSnapshot content = durableState.getSequence(generation);
       return content.inventory().partialSets().stream()
           .mapToLong(partial -> partial.set().getEpoch())
           .reduce(
@@ -154,14 +154,14 @@ public final class ExpiryRules {
               Math::max);
     }
     // A held cut whose input has already expired can only come from a peer.
-    long expiredThrough = holdings.getSequence(generation).expiredThrough();
+    long expiredThrough = durableState.getSequence(generation).expiredThrough();
     long limit =
         missing.stream().filter(epoch -> epoch > expiredThrough).findFirst().orElse(floorEpoch);
-    return requireNonNullElse(holdings.listBaseEpochs(generation).floor(limit), 0L);
+    return requireNonNullElse(durableState.listBaseEpochs(generation).floor(limit), 0L);
   }
 
   private List<Long> listMissingBaseEpochs(SequenceId generation) {
-    Set<Long> present = holdings.listBaseEpochs(generation);
+    Set<Long> present = durableState.listBaseEpochs(generation);
     return baseEpochs.stream()
         .filter(epoch -> needsBase(generation, epoch) && !present.contains(epoch))
         .toList();
@@ -169,12 +169,12 @@ public final class ExpiryRules {
 
   /** Returns whether no further cut of {@code generation} is expected to be saved. */
   private boolean hasEnded(SequenceId generation) {
-    return isFinal(generation) || endsBefore(generation, holdings.getWatermark().epoch());
+    return isFinal(generation) || endsBefore(generation, durableState.getWatermark().epoch());
   }
 
   /** Returns whether no node can save a cut of {@code generation} that the watermark lacks. */
   private boolean isFinal(SequenceId generation) {
-    Watermark watermark = holdings.getWatermark();
+    Watermark watermark = durableState.getWatermark();
     return generation.timeline() < watermark.timeline()
         || endsBefore(generation, watermark.finalBelowEpoch());
   }
@@ -193,7 +193,7 @@ public final class ExpiryRules {
   }
 
   private IntervalSet getSavedEpochs(SequenceId generation) {
-    return getShare(generation).epochs().intersect(holdings.getWatermark().savedEpochs());
+    return getShare(generation).epochs().intersect(durableState.getWatermark().savedEpochs());
   }
 
   /**
@@ -207,6 +207,6 @@ public final class ExpiryRules {
   }
 
   private GroupView.Share getShare(SequenceId generation) {
-    return holdings.view().getShare(generation);
+    return durableState.view().getShare(generation);
   }
 }

@@ -19,8 +19,8 @@ import io.crosscut.protocol.session.Endpoint;
 import io.crosscut.protocol.topology.Placement;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.standby.StoreWriter;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
-import io.crosscut.standby.store.Holdings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,16 +76,16 @@ public final class MoveLinks {
 
   /** Returns, by other group, the sources of which both groups store unexpired cuts. */
   private Map<Integer, List<String>> findSharedSources() {
-    Holdings holdings = writer.getHoldings();
-    GroupView view = holdings.view();
+    DurableState durableState = writer.getDurableState();
+    GroupView view = durableState.view();
     Map<Integer, List<String>> sourcesByGroup = new TreeMap<>();
     for (SourceHistory source : view.listSources()) {
       Placement placement = source.placement();
-      if (placement.isMoving() || lacksCutUpToLastMove(holdings, placement)) {
+      if (placement.isMoving() || isMissingCutUpToLastMove(durableState, placement)) {
         IntervalSet unexpired =
             view.getTopology()
                 .getEpochsOf(source)
-                .subtract(IntervalSet.ofRange(0, holdings.getRetention().floorEpoch() - 1));
+                .subtract(IntervalSet.ofRange(0, durableState.getRetention().floorEpoch() - 1));
         Map<Integer, IntervalSet> groups = placement.mapGroupsToEpochs();
         groups.values().removeIf(epochs -> epochs.intersect(unexpired).isEmpty());
         if (groups.remove(view.getGroup()) != null || placement.targetGroup() == view.getGroup()) {
@@ -102,11 +102,11 @@ public final class MoveLinks {
     return sourcesByGroup;
   }
 
-  private static boolean lacksCutUpToLastMove(Holdings holdings, Placement placement) {
+  private static boolean isMissingCutUpToLastMove(DurableState durableState, Placement placement) {
     long moveEpoch = placement.assignments().getLast().firstEpoch();
     return placement.assignments().size() > 1
-        && (holdings.getWatermark().epoch() < moveEpoch
-            || holdings.getMissingCuts().findFirstPresent(0) <= moveEpoch);
+        && (durableState.getWatermark().epoch() < moveEpoch
+            || durableState.getMissingCuts().findFirstPresent(0) <= moveEpoch);
   }
 
   private final class Link implements RepairSource {

@@ -35,7 +35,7 @@ final class OverdueTracker {
       arrivedEpoch = observations.removeFirst().newestEpoch();
     }
     overdueEpoch = Math.min(overdueEpoch, arrivedEpoch);
-    long completeThrough = writer.getHoldings().getCompleteThrough(sequence);
+    long completeThrough = writer.getDurableState().getCompleteThrough(sequence);
     if (Math.max(completeThrough, overdueEpoch) < arrivedEpoch && !awaitingWrites) {
       advanceAfterQueuedWrites(arrivedEpoch);
     }

@@ -8,16 +8,16 @@ import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.message.ReplicationProtocol.FloorProposal;
-import io.crosscut.protocol.message.ReplicationProtocol.HeldRange;
 import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
+import io.crosscut.protocol.message.ReplicationProtocol.StoredCutRange;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
-import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.NodeState;
 import java.util.Collection;
 import java.util.List;
@@ -33,7 +33,7 @@ public final class Peer implements RepairSource {
   private static final int REPAIR_CONNECTION_COUNT = 3;
   private static final long SATURATION_NANOS = MILLISECONDS.toNanos(100);
 
-  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(300);
+  private static final long STATE_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
   private static final long FAILURE_EXPIRY_NANOS = SECONDS.toNanos(1);
 
   private final Clock clock;
@@ -44,7 +44,7 @@ public final class Peer implements RepairSource {
   private int repairRotation;
   private final TopologySender topologySender = new TopologySender();
   private boolean catchingUp;
-  private long heardAtNanos;
+  private long stateReceivedAtNanos;
 
   private long failedAtNanos;
   private long failedAtEpoch;
@@ -55,8 +55,8 @@ public final class Peer implements RepairSource {
       Hello hello,
       BiConsumer<Peer, RepairReply> repairListener) {
     clock = platform.clock();
-    heardAtNanos = clock.getMonotonicNanos();
-    failedAtNanos = heardAtNanos;
+    stateReceivedAtNanos = clock.getMonotonicNanos();
+    failedAtNanos = stateReceivedAtNanos;
     name = config.name();
     Endpoint endpoint = Endpoint.ofStandby(name, config.address());
 
@@ -80,26 +80,26 @@ public final class Peer implements RepairSource {
   }
 
   public void sendState(
-      Holdings holdings,
-      List<HeldRange> claims,
+      DurableState durableState,
+      List<StoredCutRange> claims,
       long closedEpoch,
       boolean selfCatchingUp,
       FloorProposal floor,
       Collection<Peer> peers) {
     if (stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES) {
-      NodeState state = holdings.getState();
-      topologySender.sendIfNewer(holdings.getTopology(), stateDialer::send);
+      NodeState state = durableState.getState();
+      topologySender.sendIfNewer(durableState.getTopology(), stateDialer::send);
       stateDialer.send(
           new PeerState(
               state.timeline(),
-              holdings.getTopology().timeline() == state.timeline()
-                  ? holdings.getTopology().epoch()
+              durableState.getTopology().timeline() == state.timeline()
+                  ? durableState.getTopology().epoch()
                   : 0,
               state.watermark(),
               claims,
               state.peerWatermarks().getOrDefault(name, 0L),
-              holdings.listSequenceEnds(),
-              holdings.getRetention(),
+              durableState.listSequenceEnds(),
+              durableState.getRetention(),
               closedEpoch,
               forwarder.getDelayNanos(),
               peers.stream()
@@ -121,11 +121,12 @@ public final class Peer implements RepairSource {
     long nowNanos = clock.getMonotonicNanos();
     catchingUp = state.catchingUp();
     // A node reports that it is catching up only while cuts are saved without it.
-    if (isSilent() || (hasFailed() && (catchingUp || state.watermark().epoch() == failedAtEpoch))) {
+    if (isUnresponsive()
+        || (hasFailed() && (catchingUp || state.watermark().epoch() == failedAtEpoch))) {
       failedAtNanos = nowNanos;
       failedAtEpoch = state.watermark().epoch();
     }
-    heardAtNanos = nowNanos;
+    stateReceivedAtNanos = nowNanos;
   }
 
   /**
@@ -142,18 +143,18 @@ public final class Peer implements RepairSource {
 
   /** Forwarding competes with repair, so a shorter queue already delays a node that has failed. */
   private boolean isDelayedByForwarding() {
-    return !isSilent()
+    return !isUnresponsive()
         && (forwarder.isOverloaded()
             || (hasFailed() && forwarder.getDelayNanos() > Repairer.TARGET_FORWARDING_DELAY_NANOS));
   }
 
   /** Returns whether the node is silent, or has not caught up since it was. */
   private boolean hasFailed() {
-    return isSilent() || clock.getMonotonicNanos() - failedAtNanos < FAILURE_EXPIRY_NANOS;
+    return isUnresponsive() || clock.getMonotonicNanos() - failedAtNanos < FAILURE_EXPIRY_NANOS;
   }
 
-  private boolean isSilent() {
-    return clock.getMonotonicNanos() - heardAtNanos > SILENCE_NANOS;
+  private boolean isUnresponsive() {
+    return clock.getMonotonicNanos() - stateReceivedAtNanos > STATE_TIMEOUT_NANOS;
   }
 
   /**
@@ -188,7 +189,7 @@ public final class Peer implements RepairSource {
   private final class StateListener implements Dialer.Listener {
     @Override
     public void onConnected() {
-      topologySender.forgetSentTopology();
+      topologySender.resetSentTopology();
     }
 
     @Override

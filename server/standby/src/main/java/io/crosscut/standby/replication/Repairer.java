@@ -17,7 +17,7 @@ import io.crosscut.protocol.message.ShippingProtocol.Inventory;
 import io.crosscut.standby.StoreWriter;
 import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.compaction.ExpiryRules;
-import io.crosscut.standby.store.Holdings;
+import io.crosscut.standby.store.DurableState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,7 +37,7 @@ public final class Repairer {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(25);
   private static final long MIN_OVERDUE_NANOS = MILLISECONDS.toNanos(50);
   private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(1);
-  private static final long PEER_SILENCE_NANOS = MILLISECONDS.toNanos(200);
+  private static final long PEER_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
   /** If no cut was saved for this long, the next one may be waiting for this node's repair. */
   private static final long STALLED_SAVING_NANOS = MILLISECONDS.toNanos(250);
@@ -125,7 +125,7 @@ public final class Repairer {
   }
 
   private boolean isAssigned(SequenceId sequence) {
-    return writer.getHoldings().view().getShare(sequence).assignedEpochs().contains(savedEpoch);
+    return writer.getDurableState().view().getShare(sequence).assignedEpochs().contains(savedEpoch);
   }
 
   private boolean isBehindBothPeers(Predicate<SequenceId> isRelevant) {
@@ -134,7 +134,7 @@ public final class Repairer {
             .anyMatch(
                 entry ->
                     isRelevant.test(entry.getKey())
-                        && writer.getHoldings().getCompleteThrough(entry.getKey())
+                        && writer.getDurableState().getCompleteThrough(entry.getKey())
                             < Math.min(entry.getValue().overdueThroughEpoch, savedEpoch));
   }
 
@@ -168,7 +168,7 @@ public final class Repairer {
       stripe.storing = true;
       storingBytes += byteCount;
       if (frames.getFirst().set().getEpoch()
-          <= writer.getHoldings().getCompleteThrough(reply.sequence()) + 1) {
+          <= writer.getDurableState().getCompleteThrough(reply.sequence()) + 1) {
         repairedBytes += byteCount;
       }
 
@@ -198,17 +198,17 @@ public final class Repairer {
 
   private void checkSequences() {
     long nowNanos = clock.getMonotonicNanos();
-    peers.values().removeIf(peer -> nowNanos - peer.receivedAtNanos() >= PEER_SILENCE_NANOS);
+    peers.values().removeIf(peer -> nowNanos - peer.receivedAtNanos() >= PEER_TIMEOUT_NANOS);
 
-    Holdings holdings = writer.getHoldings();
+    DurableState durableState = writer.getDurableState();
 
     Map<SequenceId, Long> newestEpochs = new LinkedHashMap<>();
     Stream.concat(
             peers.values().stream().flatMap(peer -> peer.sequences().stream()),
-            holdings.listSequenceEnds().stream())
+            durableState.listSequenceEnds().stream())
         .forEach(end -> newestEpochs.merge(end.sequence(), end.newestEpoch(), Math::max));
-    if (holdings.getWatermark().epoch() != savedEpoch) {
-      savedEpoch = holdings.getWatermark().epoch();
+    if (durableState.getWatermark().epoch() != savedEpoch) {
+      savedEpoch = durableState.getWatermark().epoch();
       savedAtNanos = nowNanos;
     }
     peerPairDelayNanos =
@@ -224,12 +224,12 @@ public final class Repairer {
                   sequence, _ -> new SequenceRepair(new OverdueTracker(writer, sequence)));
           repair.overdueThroughEpoch =
               repair.tracker.updateOverdueEpoch(newestEpoch, nowNanos, overdueNanos);
-          long completeThrough = holdings.getCompleteThrough(sequence);
+          long completeThrough = durableState.getCompleteThrough(sequence);
           if (completeThrough < repair.overdueThroughEpoch) {
             repair.overdueThroughEpoch =
                 Math.min(
                     repair.overdueThroughEpoch,
-                    new ExpiryRules(holdings).findLastNeededEpoch(sequence));
+                    new ExpiryRules(durableState).findLastNeededEpoch(sequence));
             startIdleStripes(sequence, repair, completeThrough);
           }
         });
@@ -258,7 +258,7 @@ public final class Repairer {
 
   private void requestFrames(
       SequenceId sequence, SequenceRepair repair, Stripe stripe, RepairSource peer) {
-    Inventory inventory = writer.getHoldings().getSequence(sequence).inventory();
+    Inventory inventory = writer.getDurableState().getSequence(sequence).inventory();
     // A node that is full and behind the floor can free space only after it has a newer base.
     boolean hasSpace = sequence.isBase() ? !budget.isExhausted() : !budget.isFull();
     RepairRequest request =

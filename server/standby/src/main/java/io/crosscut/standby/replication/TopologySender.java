@@ -17,7 +17,7 @@ final class TopologySender {
   }
 
   /** Starts over for a new connection. */
-  void forgetSentTopology() {
+  void resetSentTopology() {
     sentTopology = Topology.NONE;
   }
 }

@@ -274,7 +274,7 @@ public final class FrameStore implements Closeable {
    * watermark, so the disk then counts as old. So it does if it has neither its checkpoint nor its
    * whole log.
    */
-  private RecordLog recoverLog(long segmentBytes, long replayPosition, boolean lacksCheckpoint)
+  private RecordLog recoverLog(long segmentBytes, long replayPosition, boolean isCheckpointMissing)
       throws IOException {
     List<DamagedLogException> damage = new ArrayList<>();
     RecordLog recovered =
@@ -285,7 +285,7 @@ public final class FrameStore implements Closeable {
             replayPosition,
             stored -> {
               StoreEntry entry = StoreEntry.decode(stored.body());
-              if ((damage.isEmpty() && !lacksCheckpoint)
+              if ((damage.isEmpty() && !isCheckpointMissing)
                   || !(entry instanceof DeltaEntry delta)
                   || getAssembler(delta.sequence()).hasFramesOf(delta)) {
                 applyEntry(entry, stored.position());
@@ -297,7 +297,7 @@ public final class FrameStore implements Closeable {
           "{}; the lost part will be fetched from the peers", damage.getFirst().getMessage());
       recovered.startSegment();
     }
-    if (!damage.isEmpty() || (lacksCheckpoint && recovered.getStartPosition() > 0)) {
+    if (!damage.isEmpty() || (isCheckpointMissing && recovered.getStartPosition() > 0)) {
       state = new NodeState(state.timeline(), state.watermark(), true, state.peerWatermarks());
     }
     return recovered;

@@ -36,11 +36,11 @@ public record SequenceSnapshot(
   }
 
   public boolean isCompleteBase() {
-    return partCount > 0 && findUnbrokenEnd(0) >= partCount;
+    return partCount > 0 && findChainEnd(0) >= partCount;
   }
 
   /** Returns how far stored deltas with unbroken chains lead from the state at {@code epoch}. */
-  public long findUnbrokenEnd(long epoch) {
+  public long findChainEnd(long epoch) {
     return epoch < expiredThrough
         ? epoch
         : Math.min(
@@ -55,7 +55,7 @@ public record SequenceSnapshot(
    * Returns the first of the stored deltas with unbroken chains that lead to {@code epoch}, or
    * {@code epoch + 1} if that delta is not stored.
    */
-  public long findUnbrokenStart(long epoch) {
+  public long findChainStart(long epoch) {
     return getStoredEpochs().subtract(brokenEpochs).listRanges().stream()
         .filter(range -> range.first() <= epoch && epoch <= range.last())
         .mapToLong(IntervalSet.Range::first)

@@ -16,7 +16,7 @@ final class FakeStandby implements CatalogHost {
   Topology topology = Topology.NONE;
   boolean sealRequested;
   boolean recovering;
-  boolean worthCompacting = true;
+  boolean compactionCostEffective = true;
   Duration syncLatency = Duration.ofMillis(5);
   Retention retention = Retention.NONE;
   private final Consumer<Retention> retentionListener;
@@ -75,7 +75,7 @@ final class FakeStandby implements CatalogHost {
   }
 
   @Override
-  public boolean holdsCut(long epoch) {
+  public boolean storesCut(long epoch) {
     return epoch <= heldEpoch;
   }
 
@@ -95,8 +95,8 @@ final class FakeStandby implements CatalogHost {
   }
 
   @Override
-  public boolean isWorthCompacting(long floorEpoch) {
-    return worthCompacting;
+  public boolean isCompactionCostEffective(long floorEpoch) {
+    return compactionCostEffective;
   }
 
   @Override

@@ -51,11 +51,11 @@ class RetentionTest {
 
   @Test
   void floorWaitsUntilCompactionIsWorthwhile() {
-    catalog.standbys.values().forEach(standby -> standby.worthCompacting = false);
+    catalog.standbys.values().forEach(standby -> standby.compactionCostEffective = false);
     simulation.runFor(ofSeconds(20));
     assertThat(catalog.getRetention().floorEpoch()).isZero();
 
-    catalog.standbys.values().forEach(standby -> standby.worthCompacting = true);
+    catalog.standbys.values().forEach(standby -> standby.compactionCostEffective = true);
     catalog.runUntilFloorReaches(150, ofSeconds(1));
   }
 
@@ -140,7 +140,7 @@ class RetentionTest {
 
   @Test
   void unsavedCutCannotBeHeld() {
-    catalog.standbys.values().forEach(standby -> standby.worthCompacting = false);
+    catalog.standbys.values().forEach(standby -> standby.compactionCostEffective = false);
     Operator operator = catalog.startOperator();
     for (long epoch : new long[] {0, SimulatedCatalog.GAPS.getLast(), 1_000_000}) {
       assertThatThrownBy(() -> operator.runCall(session -> session.holdCut(epoch)))
@@ -151,7 +151,7 @@ class RetentionTest {
 
   @Test
   void holdCountAndRequestSizeAreLimited() {
-    catalog.standbys.values().forEach(standby -> standby.worthCompacting = false);
+    catalog.standbys.values().forEach(standby -> standby.compactionCostEffective = false);
     Operator operator = catalog.startOperator();
     simulation.runFor(ofSeconds(40));
     LongStream.range(100, 100 + OperationValidator.MAX_HOLD_COUNT)

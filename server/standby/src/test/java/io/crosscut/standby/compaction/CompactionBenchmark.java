@@ -21,8 +21,8 @@ import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import io.crosscut.standby.store.BaseStores;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.FrameStore;
-import io.crosscut.standby.store.Holdings;
 import io.crosscut.standby.store.StoreLayout;
 import io.crosscut.standby.store.StoreReader;
 import java.io.IOException;
@@ -141,7 +141,7 @@ final class CompactionBenchmark {
       try (BaseBuilder builder =
           new BaseBuilder(
               sequence.getBaseAt(epoch),
-              new Holdings(
+              new DurableState(
                   deltas.createSnapshot(), bases.createSnapshots(), ClusterConfig.CATALOG_GROUP),
               new StoreReader(disk, layout),
               new MutationSorter(

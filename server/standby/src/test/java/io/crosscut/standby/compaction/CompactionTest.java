@@ -34,8 +34,8 @@ import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import io.crosscut.simulation.ModelState;
 import io.crosscut.standby.store.BaseStores;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.FrameStore;
-import io.crosscut.standby.store.Holdings;
 import io.crosscut.standby.store.NodeState;
 import io.crosscut.standby.store.StoreLayout;
 import io.crosscut.standby.store.StoreReader;
@@ -96,7 +96,7 @@ class CompactionTest {
       List<Frame> frames = buildBase(epoch, runBytes);
       assertThat(readRecords(frames)).isEqualTo(expectedStates.get(epoch));
       bases.writeFrames(frames);
-      assertThat(getHoldings().listBaseEpochs(SEQUENCE)).contains(epoch);
+      assertThat(getDurableState().listBaseEpochs(SEQUENCE)).contains(epoch);
     }
 
     assertThat(readRecords(direct)).isEqualTo(expectedStates.get((long) EPOCH_COUNT));
@@ -109,10 +109,10 @@ class CompactionTest {
     writeRandomDeltas(1);
 
     compactTo(new Retention(1, 20, List.of(5L, 25L), List.of(9L)));
-    assertThat(getHoldings().getHeldCuts()).hasToString("5, 9, 20 to 30");
+    assertThat(getDurableState().getStoredCuts()).hasToString("5, 9, 20 to 30");
 
     compactTo(new Retention(2, 28, List.of(5L, 25L), List.of()));
-    assertThat(getHoldings().getHeldCuts()).hasToString("5, 25, 28 to 30");
+    assertThat(getDurableState().getStoredCuts()).hasToString("5, 25, 28 to 30");
     assertThat(new BaseStores(disk, layout).createSnapshots()).hasSize(3);
   }
 
@@ -169,13 +169,13 @@ class CompactionTest {
         retention);
     deltas.commit();
     while (true) {
-      ExpiryRules rules = new ExpiryRules(getHoldings());
+      ExpiryRules rules = new ExpiryRules(getDurableState());
       deltas.expireDeltas(rules.listExpiredDeltas()).performWrite();
       deltas.trimIndex();
       for (SequenceId base : rules.listObsoleteBases()) {
         bases.deleteBase(base);
       }
-      assertThat(getHoldings().getMissingCuts()).isEqualTo(IntervalSet.EMPTY);
+      assertThat(getDurableState().getMissingCuts()).isEqualTo(IntervalSet.EMPTY);
       if (rules.listBuildableBases().isEmpty()) {
         return;
       }
@@ -186,8 +186,8 @@ class CompactionTest {
     }
   }
 
-  private Holdings getHoldings() {
-    return new Holdings(
+  private DurableState getDurableState() {
+    return new DurableState(
         deltas.createSnapshot(), bases.createSnapshots(), ClusterConfig.CATALOG_GROUP);
   }
 
@@ -204,7 +204,7 @@ class CompactionTest {
     try (BaseBuilder builder =
         new BaseBuilder(
             SEQUENCE.getBaseAt(epoch),
-            getHoldings(),
+            getDurableState(),
             new StoreReader(disk, layout),
             new MutationSorter(disk, layout.getScratchDirectory(), runBytes, sizeListener))) {
       while (!builder.isFinished()) {

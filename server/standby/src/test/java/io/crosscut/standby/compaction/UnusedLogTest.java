@@ -7,8 +7,8 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.FrameStore;
-import io.crosscut.standby.store.Holdings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -79,7 +79,7 @@ class UnusedLogTest {
 
   private boolean hasUnusedLog() {
     return new ExpiryRules(
-            new Holdings(store.createSnapshot(), Map.of(), ClusterConfig.CATALOG_GROUP))
+            new DurableState(store.createSnapshot(), Map.of(), ClusterConfig.CATALOG_GROUP))
         .hasUnusedLog();
   }
 }

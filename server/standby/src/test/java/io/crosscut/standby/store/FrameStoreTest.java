@@ -85,7 +85,7 @@ class FrameStoreTest {
     for (List<Frame> frames : reversed ? deltas.reversed() : deltas) {
       storeFrames(store, frames);
     }
-    assertThat(getContent(store).findUnbrokenEnd(0)).isEqualTo(1);
+    assertThat(getContent(store).findChainEnd(0)).isEqualTo(1);
     assertThat(getContent(store).brokenEpochs()).isEqualTo(IntervalSet.ofRange(2, 2));
   }
 
@@ -109,7 +109,7 @@ class FrameStoreTest {
 
     FrameStore reopened = openStore("a");
     assertThat(reopened.createSnapshot().state()).isEqualTo(state);
-    assertThat(getContent(reopened).findUnbrokenEnd(0)).isEqualTo(1);
+    assertThat(getContent(reopened).findChainEnd(0)).isEqualTo(1);
     assertThat(storeFrames(reopened, second.subList(0, 1))).isEqualTo(2);
   }
 
@@ -124,7 +124,7 @@ class FrameStoreTest {
 
     assertThat(repairFrom("b", second, first)).hasSize(2);
     assertThat(repairFrom("a", first, second)).hasSize(3 + 3);
-    assertThat(getContent(second).findUnbrokenEnd(0)).isEqualTo(2);
+    assertThat(getContent(second).findChainEnd(0)).isEqualTo(2);
   }
 
   @Test
@@ -140,10 +140,10 @@ class FrameStoreTest {
 
     assertThat(scrubStore("a", first)).hasSize(1);
     assertThat(scrubStore("b", second)).hasSize(1);
-    assertThat(getContent(first).findUnbrokenEnd(0)).isZero();
+    assertThat(getContent(first).findChainEnd(0)).isZero();
     assertThat(repairFrom("b", second, first)).hasSize(1);
     assertThat(repairFrom("a", first, second)).hasSize(1);
-    assertThat(getContent(second).findUnbrokenEnd(0)).isEqualTo(1);
+    assertThat(getContent(second).findChainEnd(0)).isEqualTo(1);
     assertThat(scrubStore("b", second)).isEmpty();
   }
 
@@ -173,10 +173,10 @@ class FrameStoreTest {
 
     FrameStore reopened = openStore("a");
     scrubStore("a", reopened);
-    assertThat(getContent(reopened).findUnbrokenEnd(0)).isLessThan(40);
+    assertThat(getContent(reopened).findChainEnd(0)).isLessThan(40);
     repairFrom("peer", peer, reopened);
     assertThat(scrubStore("a", reopened)).isEmpty();
-    assertThat(getContent(openStore("a")).findUnbrokenEnd(0)).isEqualTo(40);
+    assertThat(getContent(openStore("a")).findChainEnd(0)).isEqualTo(40);
   }
 
   @Test
@@ -194,9 +194,9 @@ class FrameStoreTest {
 
     assertThat(reopened.createSnapshot().state())
         .isEqualTo(new NodeState(1, Watermark.NONE, true, Map.of("peer", 3L)));
-    assertThat(getContent(reopened).findUnbrokenEnd(0)).isLessThan(3);
+    assertThat(getContent(reopened).findChainEnd(0)).isLessThan(3);
     assertThat(repairFrom("b", createStoreWithDeltas("b", 3), reopened)).hasSize(1);
-    assertThat(getContent(reopened).findUnbrokenEnd(0)).isEqualTo(3);
+    assertThat(getContent(reopened).findChainEnd(0)).isEqualTo(3);
   }
 
   @Test
@@ -210,7 +210,7 @@ class FrameStoreTest {
     assertThat(scrubStore("b", truncated)).hasSize(1);
 
     assertThat(repairFrom("b", truncated, flipped)).hasSize(1);
-    assertThat(getContent(flipped).findUnbrokenEnd(0)).isEqualTo(1);
+    assertThat(getContent(flipped).findChainEnd(0)).isEqualTo(1);
   }
 
   @Test
@@ -297,7 +297,7 @@ class FrameStoreTest {
       store.appendFrame(frame);
     }
     store.commit();
-    return getContent(store).findUnbrokenEnd(0);
+    return getContent(store).findChainEnd(0);
   }
 
   private static SequenceSnapshot getContent(FrameStore store) {

@@ -29,7 +29,7 @@ final class BandwidthLimiter {
   /** An autotuned receive buffer would hide seconds of backlog from the sender. */
   private static final int RECEIVE_BUFFER_BYTES = 128 << 10;
 
-  private record HeldBuffer(ByteBuf bytes, ChannelPromise promise) {}
+  private record DelayedBuffer(ByteBuf bytes, ChannelPromise promise) {}
 
   private final EffectTable table;
   private final String host;
@@ -55,7 +55,7 @@ final class BandwidthLimiter {
 
   /** One direction of one socket. It reserves time on the host's link for one quantum at a time. */
   private final class Direction {
-    final Queue<HeldBuffer> buffers = new ArrayDeque<>();
+    final Queue<DelayedBuffer> buffers = new ArrayDeque<>();
     private final Channel channel;
     private final AtomicLong freeAtNanos;
     private final BiConsumer<ByteBuf, ChannelPromise> destination;
@@ -69,18 +69,18 @@ final class BandwidthLimiter {
     }
 
     /** Returns false if {@code bytes} need not wait. */
-    boolean tryHoldBuffer(ByteBuf bytes, ChannelPromise promise) {
+    boolean tryDelayBuffer(ByteBuf bytes, ChannelPromise promise) {
       if (!channel.isActive() || (buffers.isEmpty() && Double.isInfinite(getBytesPerSecond()))) {
         return false;
       }
-      buffers.add(new HeldBuffer(bytes, promise));
+      buffers.add(new DelayedBuffer(bytes, promise));
       scheduleQuantum();
       return true;
     }
 
     void discardBuffers() {
       while (!buffers.isEmpty()) {
-        HeldBuffer held = buffers.remove();
+        DelayedBuffer held = buffers.remove();
         held.bytes().release();
         held.promise().tryFailure(new ClosedChannelException());
       }
@@ -104,7 +104,7 @@ final class BandwidthLimiter {
 
     private void releaseQuantum(int byteCount) {
       scheduled = false;
-      HeldBuffer held = buffers.peek();
+      DelayedBuffer held = buffers.peek();
       if (held != null && held.bytes().readableBytes() > byteCount) {
         destination.accept(held.bytes().readRetainedSlice(byteCount), channel.newPromise());
       } else if (held != null) {
@@ -132,7 +132,7 @@ final class BandwidthLimiter {
 
     @Override
     public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
-      if (!outbound.tryHoldBuffer((ByteBuf) bytes, promise)) {
+      if (!outbound.tryDelayBuffer((ByteBuf) bytes, promise)) {
         context.write(bytes, promise);
       }
     }
@@ -146,7 +146,7 @@ final class BandwidthLimiter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-      if (!inbound.tryHoldBuffer((ByteBuf) bytes, context.newPromise())) {
+      if (!inbound.tryDelayBuffer((ByteBuf) bytes, context.newPromise())) {
         context.fireChannelRead(bytes);
         return;
       }

@@ -46,7 +46,7 @@ final class EmulatedConnection implements Connection, ConnectionHandler {
   @Override
   public long getQueuedBytes() {
     long acceptedBytes = outgoing.isBlocked() ? SEND_BUFFER_BYTES : WINDOW_BYTES;
-    return Math.max(0, outgoing.getHeldBytes() - acceptedBytes)
+    return Math.max(0, outgoing.getDelayedBytes() - acceptedBytes)
         + (socket == null ? 0 : socket.getQueuedBytes());
   }
 
@@ -74,7 +74,7 @@ final class EmulatedConnection implements Connection, ConnectionHandler {
 
   @Override
   public void onMessage(Connection sender, Message message) {
-    if (incoming.getHeldBytes() > 2 * WINDOW_BYTES) {
+    if (incoming.getDelayedBytes() > 2 * WINDOW_BYTES) {
       close();
     }
     if (!closed) {

@@ -41,18 +41,18 @@ final class EventQueue {
       return;
     }
     byte[] encoded = Cbor.encode(message);
-    holdEvent(encoded.length, () -> destination.accept(decodeMessage(encoded)));
+    delayEvent(encoded.length, () -> destination.accept(decodeMessage(encoded)));
   }
 
   void submitAction(Runnable action) {
     if (isIdle()) {
       action.run();
     } else {
-      holdEvent(0, action);
+      delayEvent(0, action);
     }
   }
 
-  long getHeldBytes() {
+  long getDelayedBytes() {
     return heldBytes;
   }
 
@@ -71,7 +71,7 @@ final class EventQueue {
         .sum();
   }
 
-  private void holdEvent(int byteCount, Runnable action) {
+  private void delayEvent(int byteCount, Runnable action) {
     events.add(
         new Event(platform.clock().getMonotonicNanos() + getDelayNanos(), byteCount, action));
     heldBytes += byteCount;

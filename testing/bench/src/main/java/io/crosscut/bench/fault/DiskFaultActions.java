@@ -128,7 +128,7 @@ final class DiskFaultActions {
     return () -> {
       List<LocalNode> exitedNodes = new ArrayList<>();
       while (clock.getElapsedS() < endS) {
-        exitedNodes.addAll(holdExitedNodes(applied));
+        exitedNodes.addAll(suspendExitedNodeRestarts(applied));
         Thread.sleep(EXIT_POLL_INTERVAL);
       }
       if (fault.forS() != null) {
@@ -137,7 +137,7 @@ final class DiskFaultActions {
         nodeFaults.restartNodes(exitedNodes);
       }
       while (clock.getElapsedS() < endS + EXIT_TIMEOUT_S) {
-        List<LocalNode> lateNodes = holdExitedNodes(applied);
+        List<LocalNode> lateNodes = suspendExitedNodeRestarts(applied);
         if (fault.forS() != null) {
           nodeFaults.restartNodes(lateNodes);
         }
@@ -248,7 +248,7 @@ final class DiskFaultActions {
   }
 
   /** An exit with any other error remains an entry of the report's {@code errors}. */
-  private List<LocalNode> holdExitedNodes(AppliedFault applied)
+  private List<LocalNode> suspendExitedNodeRestarts(AppliedFault applied)
       throws IOException, InterruptedException {
     List<LocalNode> exitedNodes = new ArrayList<>();
     for (LocalNode node : context.cluster().listCrashedNodes()) {

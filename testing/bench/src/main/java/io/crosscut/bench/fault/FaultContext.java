@@ -44,7 +44,7 @@ public record FaultContext(
         .map(
             group ->
                 group.stream()
-                    .filter(this::hearsPeer)
+                    .filter(this::canReachPeer)
                     .map(StandbyConfig::name)
                     .filter(running::contains)
                     .toList())
@@ -68,7 +68,7 @@ public record FaultContext(
         .toList();
   }
 
-  private boolean hearsPeer(StandbyConfig standby) {
+  private boolean canReachPeer(StandbyConfig standby) {
     return cluster.getConfig().listPeers(standby).stream()
         .anyMatch(peer -> !effects.isBlocked(peer.name(), standby.name()));
   }

@@ -75,7 +75,7 @@ public final class LocalClusterControl {
         cluster.deleteControlBlocks();
         throw e;
       }
-      rememberDirectory(directory);
+      recordDirectory(directory);
       return listProcesses(cluster);
     }
   }
@@ -147,7 +147,7 @@ public final class LocalClusterControl {
         : HttpAddresses.listAddresses(config, config.getNode(node.name())).getFirst().toString();
   }
 
-  private static void rememberDirectory(Path directory) {
+  private static void recordDirectory(Path directory) {
     try {
       Files.createDirectories(getLastDirectoryFile().getParent());
       Files.writeString(getLastDirectoryFile(), directory.toAbsolutePath().normalize().toString());

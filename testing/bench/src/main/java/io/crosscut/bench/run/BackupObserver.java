@@ -203,7 +203,7 @@ public final class BackupObserver implements AutoCloseable {
       findLatestStatus()
           .ifPresent(
               status ->
-                  statuses.addHeldEpochs(
+                  statuses.addReproducibleEpochs(
                       System.nanoTime(),
                       status.sources().stream()
                           .collect(

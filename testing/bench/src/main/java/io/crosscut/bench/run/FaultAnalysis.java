@@ -56,12 +56,12 @@ final class FaultAnalysis {
     }
     List<Requirement> requirements = new ArrayList<>();
     if (isIsolated(applied, period)) {
-      boolean holdsCut = maxWindowMs > 2 * freshness.getNormalLimitMs();
-      if (holdsCut && blocksSourceHosts(applied)) {
+      boolean storesCut = maxWindowMs > 2 * freshness.getNormalLimitMs();
+      if (storesCut && blocksSourceHosts(applied)) {
         requirements.addAll(checkBlockedHosts(applied, period));
       }
       if (period.contains(applied.getUndoneNanos())) {
-        if (holdsCut
+        if (storesCut
             && !hasGap(period)
             && (blocksSourceHosts(applied)
                 || applied.getFault().action() == Schedule.Action.SET_LINK)) {

@@ -47,7 +47,7 @@ final class RunRequirements {
                 applied -> applied.getFault().action() == Schedule.Action.RESET_LINK_CONNECTIONS)) {
       return;
     }
-    double excusedBytes =
+    double exemptBytes =
         run.context().generator().getUnfinishedUploadBytes()
             + faults.stream()
                 .mapToDouble(
@@ -64,7 +64,7 @@ final class RunRequirements {
         Requirement.requireAtMost(
             "link_bytes_per_payload_byte",
             link.bytes() / payloadBytes,
-            1 + FaultAnalysis.MAX_LINK_OVERHEAD + excusedBytes / payloadBytes));
+            1 + FaultAnalysis.MAX_LINK_OVERHEAD + exemptBytes / payloadBytes));
     requirements.add(
         Requirement.requireAtMost(
             "max_loss_window_ms",

@@ -32,7 +32,7 @@ final class StatusLog {
       boolean isSeeding) {}
 
   private final NavigableMap<Long, Entry> entries = new TreeMap<>();
-  private final NavigableMap<Long, Map<String, Long>> heldEpochsByTime = new TreeMap<>();
+  private final NavigableMap<Long, Map<String, Long>> reproducibleEpochsByTime = new TreeMap<>();
   private Set<String> reportedLeaders = Set.of();
   private @Nullable String leader;
   private final Set<Long> leaderTerms = new HashSet<>();
@@ -64,8 +64,8 @@ final class StatusLog {
   }
 
   /** Records the newest epoch that a standby has of each source. */
-  synchronized void addHeldEpochs(long nanos, Map<String, Long> epochsBySource) {
-    heldEpochsByTime.put(nanos, epochsBySource);
+  synchronized void addReproducibleEpochs(long nanos, Map<String, Long> epochsBySource) {
+    reproducibleEpochsByTime.put(nanos, epochsBySource);
   }
 
   synchronized Optional<String> findLeader() {
@@ -101,7 +101,7 @@ final class StatusLog {
   synchronized @Nullable Double measureShippingLagS(
       Interval interval, List<String> sources, Duration epochInterval) {
     NavigableMap<Long, Map<String, Long>> samples =
-        heldEpochsByTime.subMap(interval.fromNanos(), true, interval.toNanos(), true);
+        reproducibleEpochsByTime.subMap(interval.fromNanos(), true, interval.toNanos(), true);
     if (samples.size() < 2) {
       return null;
     }

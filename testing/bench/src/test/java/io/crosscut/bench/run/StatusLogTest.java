@@ -29,8 +29,8 @@ class StatusLogTest {
 
   @Test
   void shippingLagIsThatOfTheSlowestSource() {
-    log.addHeldEpochs(0, Map.of("fast", 10L, "slow", 10L, "blocked", 10L));
-    log.addHeldEpochs(3 * SECOND, Map.of("fast", 40L, "slow", 25L, "blocked", 10L));
+    log.addReproducibleEpochs(0, Map.of("fast", 10L, "slow", 10L, "blocked", 10L));
+    log.addReproducibleEpochs(3 * SECOND, Map.of("fast", 40L, "slow", 25L, "blocked", 10L));
 
     assertThat(
             log.measureShippingLagS(

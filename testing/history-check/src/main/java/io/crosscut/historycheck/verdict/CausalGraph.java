@@ -93,13 +93,13 @@ final class CausalGraph {
    *
    * @param firstContainingCut by operation, the index of the first cut that certainly contains it,
    *     or {@link Integer#MAX_VALUE}
-   * @param lackingCutCount by operation, how many cuts from index 0 on certainly lack it
+   * @param excludingCutCount by operation, how many cuts from index 0 on certainly lack it
    */
   void checkClosure(
       Check check,
       List<Long> epochs,
       int[] firstContainingCut,
-      int[] lackingCutCount,
+      int[] excludingCutCount,
       Findings findings) {
     List<Operation> roots =
         operations.stream()
@@ -115,7 +115,7 @@ final class CausalGraph {
         for (Operation predecessor : stack.pop().predecessors) {
           findings.addCase(
               check,
-              lackingCutCount[predecessor.index] <= cutIndex,
+              excludingCutCount[predecessor.index] <= cutIndex,
               () ->
                   "cut %d contains %s, but lacks its predecessor %s"
                       .formatted(epochs.get(cutIndex), root, predecessor));

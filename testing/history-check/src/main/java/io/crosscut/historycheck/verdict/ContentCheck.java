@@ -67,10 +67,10 @@ final class ContentCheck {
     int[] firstContainingCut = new int[graph.getOperations().size()];
     Arrays.fill(firstContainingCut, Integer.MAX_VALUE);
     visibleWrites.values().forEach(write -> firstContainingCut[write.index] = 0);
-    int[] lackingCutCount =
+    int[] excludingCutCount =
         graph.getOperations().stream().mapToInt(operation -> isAbsent(operation) ? 1 : 0).toArray();
     graph.checkClosure(
-        Check.CONTENT_NOT_CLOSED, List.of(epoch), firstContainingCut, lackingCutCount, findings);
+        Check.CONTENT_NOT_CLOSED, List.of(epoch), firstContainingCut, excludingCutCount, findings);
   }
 
   /**

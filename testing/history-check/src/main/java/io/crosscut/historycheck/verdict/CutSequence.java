@@ -38,7 +38,7 @@ final class CutSequence {
     }
     firstContainingCut = new int[graph.getOperations().size()];
     Arrays.fill(firstContainingCut, Integer.MAX_VALUE);
-    int[] lackingCutCount = new int[firstContainingCut.length];
+    int[] excludingCutCount = new int[firstContainingCut.length];
     earliestLossStartUs = createTimeArray(Long.MAX_VALUE);
     latestLossStartUs = createTimeArray(Long.MAX_VALUE);
     newestRequestUs = createTimeArray(Long.MIN_VALUE);
@@ -53,7 +53,7 @@ final class CutSequence {
                   cutIndex++;
                 }
                 firstContainingCut[write.index] = cutIndex;
-                lackingCutCount[write.index] = cutIndex;
+                excludingCutCount[write.index] = cutIndex;
                 addWriteTimes(write, cutIndex);
               }
             });
@@ -67,7 +67,7 @@ final class CutSequence {
         Check.MARKERS_NOT_CLOSED,
         List.copyOf(indexesByEpoch.keySet()),
         firstContainingCut,
-        lackingCutCount,
+        excludingCutCount,
         findings);
   }
 

@@ -20,7 +20,7 @@ final class Findings {
 
     public final List<String> examples = new ArrayList<>();
 
-    boolean hasEnoughCases() {
+    boolean hasMinimumCaseCount() {
       return checked > 0 && undecided <= MAX_UNDECIDED_FRACTION * (checked + undecided);
     }
   }

@@ -52,7 +52,7 @@ record Verdict(
       Distribution writeLatencyMs,
       @JsonIgnore List<FreshnessSample> samples) {}
 
-  static Verdict judgeHistory(HistoryDirectory history) throws IOException {
+  static Verdict checkHistory(HistoryDirectory history) throws IOException {
     List<Event> events = history.readObservations();
     List<List<Event>> recorderLogs =
         history.readLogs(HistoryDirectory.RECORDER_PREFIX, HistoryDirectory.getRunId(events));
@@ -126,7 +126,7 @@ record Verdict(
         (promise, checks) -> {
           long violations = checks.values().stream().mapToLong(counts -> counts.violations).sum();
           Outcome outcome =
-              checks.values().stream().allMatch(Findings.Counts::hasEnoughCases)
+              checks.values().stream().allMatch(Findings.Counts::hasMinimumCaseCount)
                   ? Outcome.HELD
                   : Outcome.INCOMPLETE;
           promises.put(

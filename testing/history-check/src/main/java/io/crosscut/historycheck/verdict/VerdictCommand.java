@@ -42,7 +42,7 @@ public final class VerdictCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Verdict verdict = Verdict.judgeHistory(history);
+    Verdict verdict = Verdict.checkHistory(history);
     if (seriesFile != null) {
       writeSeries(verdict, seriesFile);
     }

@@ -42,7 +42,7 @@ class VerdictTest {
 
   @Test
   void passesCorrectHistoryWithExactAgesDespiteClockOffset() throws IOException {
-    assertThat(judgeHistory().promises().values())
+    assertThat(checkHistory().promises().values())
         .extracting(Verdict.PromiseResult::outcome)
         .hasSize(5)
         .containsOnly(Verdict.Outcome.HELD);
@@ -54,7 +54,7 @@ class VerdictTest {
     createViolation(check).run();
 
     assertThat(findViolatedChecks()).contains(check);
-    assertThat(judgeHistory().promises().get(check.getPromise()).outcome())
+    assertThat(checkHistory().promises().get(check.getPromise()).outcome())
         .isEqualTo(Verdict.Outcome.BROKEN);
   }
 
@@ -237,14 +237,14 @@ class VerdictTest {
     history.observer.removeIf(
         event -> event instanceof CutMarkers cut && cut.epoch() > 1 && cut.epoch() < LAST_EPOCH);
 
-    assertThat(judgeHistory().promises().get("P4").outcome()).isEqualTo(Verdict.Outcome.INCOMPLETE);
+    assertThat(checkHistory().promises().get("P4").outcome()).isEqualTo(Verdict.Outcome.INCOMPLETE);
   }
 
   @Test
   void doesNotPassWithoutRestores() throws IOException {
     history.observer.removeIf(Restore.class::isInstance);
 
-    Verdict verdict = judgeHistory();
+    Verdict verdict = checkHistory();
 
     assertThat(verdict.passed()).isFalse();
     assertThat(verdict.promises().get("P1").outcome()).isEqualTo(Verdict.Outcome.INCOMPLETE);
@@ -254,7 +254,7 @@ class VerdictTest {
   void refusesHistoryWithoutSenderOfHandoff() {
     addUnansweredTransfer("other-recorder#1");
 
-    assertThatThrownBy(this::judgeHistory)
+    assertThatThrownBy(this::checkHistory)
         .isInstanceOf(InputException.class)
         .hasMessageContaining("other-recorder#1");
   }
@@ -265,7 +265,7 @@ class VerdictTest {
         new ClockProbe(
             SampleHistory.toRecorderUs(9000), 20_000_000, SampleHistory.toRecorderUs(9080)));
 
-    assertThatThrownBy(this::judgeHistory)
+    assertThatThrownBy(this::checkHistory)
         .isInstanceOf(InputException.class)
         .hasMessageContaining("contradict");
   }
@@ -303,13 +303,13 @@ class VerdictTest {
     history.dump.set(history.dump.indexOf(original), replacement);
   }
 
-  private Verdict judgeHistory() throws IOException {
-    return Verdict.judgeHistory(
+  private Verdict checkHistory() throws IOException {
+    return Verdict.checkHistory(
         history.writeFiles(Files.createTempDirectory(directory, "history")));
   }
 
   private List<Check> findViolatedChecks() throws IOException {
-    return judgeHistory().promises().values().stream()
+    return checkHistory().promises().values().stream()
         .flatMap(promise -> promise.checks().entrySet().stream())
         .filter(entry -> entry.getValue().violations > 0)
         .map(Map.Entry::getKey)

@@ -26,7 +26,7 @@ import java.util.random.RandomGenerator;
  * the file or deletes the object, and does so again whenever an old disk brings the damage back.
  */
 final class BlobDamageFaults {
-  private static final long REMEDY_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+  private static final long REPAIR_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
   /** For systems whose disk limit has no space for large blobs. */
   private static final int MAX_SMALL_BLOB_BYTES = 2000;
@@ -43,7 +43,7 @@ final class BlobDamageFaults {
     }
 
     Fault createFault(String target) {
-      return new Fault(source.name + " " + target, this::repeatRemedy);
+      return new Fault(source.name + " " + target, this::repeatRepair);
     }
 
     Disk openDisk() {
@@ -112,10 +112,10 @@ final class BlobDamageFaults {
       }
     }
 
-    private void repeatRemedy() {
+    private void repeatRepair() {
       ended = true;
       runStep(remedy);
-      system.simulation.schedule(REMEDY_INTERVAL_NANOS, this::repeatRemedy);
+      system.simulation.schedule(REPAIR_INTERVAL_NANOS, this::repeatRepair);
     }
 
     private byte[] readFile(Path path) throws IOException {
@@ -201,7 +201,7 @@ final class BlobDamageFaults {
 
   /** Returns false for a file that already has a remedy. */
   private boolean markDamaged(ExpectedSource source, Path path) {
-    source.justifyCause(Generation.Cause.DAMAGED_DATA);
+    source.allowCause(Generation.Cause.DAMAGED_DATA);
     return damagedPaths.add(path);
   }
 

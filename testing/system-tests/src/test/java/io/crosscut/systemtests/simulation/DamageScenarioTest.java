@@ -80,7 +80,7 @@ final class DamageScenarioTest extends Scenario {
     commitBlob();
     requireBlockedBackup();
 
-    getSource(0).justifyCause(Generation.Cause.DAMAGED_DATA);
+    getSource(0).allowCause(Generation.Cause.DAMAGED_DATA);
     submitWrite(writer -> writer.delete(UTF_8.encode("receipt")));
 
     awaitFreshCut();
@@ -185,7 +185,7 @@ final class DamageScenarioTest extends Scenario {
 
     release.run();
     system.runUntil(
-        "the damaged frame is deleted", () -> !image.getHeldCuts().contains(epoch), TIMEOUT);
+        "the damaged frame is deleted", () -> !image.getStoredCuts().contains(epoch), TIMEOUT);
 
     assertThat(system.checker.getGroupOf(victim.name).isRepaired()).isFalse();
     system.getNode("standby-4").startIfStopped();

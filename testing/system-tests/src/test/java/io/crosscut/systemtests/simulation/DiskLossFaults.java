@@ -60,11 +60,11 @@ final class DiskLossFaults {
   boolean tryAdmitStandbyLoss(SimulatedHost host) {
     // Retention must survive even a second loss of the catalog log. A promotion has no other copy.
     catalogRepairChecks.values().removeIf(BooleanSupplier::getAsBoolean);
-    boolean isPromotionEndangered =
+    boolean isPromotionAtRisk =
         !catalogRepairChecks.keySet().stream().allMatch(host.getName()::equals)
             && SimulatedClusters.STANDBYS.stream()
                 .anyMatch(name -> system.checker.getImage(name).getState().timeline() > 1);
-    if (!system.checker.getGroupOf(host.getName()).isRepaired() || isPromotionEndangered) {
+    if (!system.checker.getGroupOf(host.getName()).isRepaired() || isPromotionAtRisk) {
       return false;
     }
     if (SimulatedClusters.STANDBYS.contains(host.getName())) {

@@ -39,8 +39,8 @@ final class DurableImage implements LogImage.Listener {
   private NodeState state = new NodeState(0, Watermark.NONE, true, Map.of());
   private TopologyVersion topologyVersion = Topology.NONE.getVersion();
   private long scannedSyncCount = -1;
-  private Topology heldCutsTopology;
-  private IntervalSet heldCuts;
+  private Topology storedCutsTopology;
+  private IntervalSet storedCuts;
 
   DurableImage(SimulatedDisk disk, StandbyConfig standby, ExpectedBackup expected) {
     Path dataDirectory = standby.dataDirectory();
@@ -81,16 +81,17 @@ final class DurableImage implements LogImage.Listener {
    * after it.
    */
   @SuppressWarnings("ReferenceEquality") // A topology is replaced whenever it changes.
-  IntervalSet getHeldCuts() {
+  IntervalSet getStoredCuts() {
     Topology topology = expected.getTopology();
-    if (heldCuts == null || topology != heldCutsTopology) {
-      heldCutsTopology = topology;
-      heldCuts = IntervalSet.ofRange(1, topology.sources().isEmpty() ? 0 : Topology.MAX_EPOCH);
+    if (storedCuts == null || topology != storedCutsTopology) {
+      storedCutsTopology = topology;
+      storedCuts = IntervalSet.ofRange(1, topology.sources().isEmpty() ? 0 : Topology.MAX_EPOCH);
       for (ExpectedBackup.Share share : expected.listShares(group)) {
-        heldCuts = heldCuts.subtract(share.epochs().subtract(findHeldEpochs(share.sequence())));
+        storedCuts =
+            storedCuts.subtract(share.epochs().subtract(findReproducibleEpochs(share.sequence())));
       }
     }
-    return heldCuts;
+    return storedCuts;
   }
 
   /**
@@ -101,7 +102,7 @@ final class DurableImage implements LogImage.Listener {
     if (state.watermark().topologyVersion().isNewerThan(topologyVersion)) {
       return IntervalSet.EMPTY;
     }
-    return getHeldCuts()
+    return getStoredCuts()
         .intersect(state.watermark().savedEpochs())
         .subtract(
             deltas
@@ -126,7 +127,7 @@ final class DurableImage implements LogImage.Listener {
     List<String> baseNames = durableView.listNames(basesDirectory);
     boolean lostDeltas = deltas.scanLog(disk.mayHaveInvalidBytes());
     if (bases.keySet().retainAll(baseNames) || lostDeltas) {
-      heldCuts = null;
+      storedCuts = null;
     }
     for (String name : baseNames) {
       bases.computeIfAbsent(name, BaseImage::new).log.scanLog(disk.mayHaveInvalidBytes());
@@ -134,10 +135,10 @@ final class DurableImage implements LogImage.Listener {
     if (!deltas.hasTrimmedDamagedFrame()) {
       return IntervalSet.EMPTY;
     }
-    IntervalSet cutsWithDamagedFrame = getHeldCuts();
+    IntervalSet cutsWithDamagedFrame = getStoredCuts();
     deltas.removeDamagedFrame();
-    heldCuts = null;
-    return cutsWithDamagedFrame.subtract(getHeldCuts());
+    storedCuts = null;
+    return cutsWithDamagedFrame.subtract(getStoredCuts());
   }
 
   @Override
@@ -158,17 +159,17 @@ final class DurableImage implements LogImage.Listener {
 
   @Override
   public void acceptDelta(SequenceId sequence, StoredDelta delta) throws IOException {
-    heldCuts = null;
+    storedCuts = null;
     expected.checkDelta(sequence, delta);
   }
 
   @Override
   public String toString() {
     return "{watermark %d, cuts %s, deltas %s, bases %s}"
-        .formatted(state.watermark().epoch(), getHeldCuts(), deltas, bases.keySet());
+        .formatted(state.watermark().epoch(), getStoredCuts(), deltas, bases.keySet());
   }
 
-  private IntervalSet findHeldEpochs(SequenceId sequence) {
+  private IntervalSet findReproducibleEpochs(SequenceId sequence) {
     Stream<Long> baseEpochs =
         bases.values().stream()
             .filter(base -> base.id.getDeltas().equals(sequence) && base.isComplete())
@@ -204,7 +205,7 @@ final class DurableImage implements LogImage.Listener {
 
     @Override
     public void acceptDelta(SequenceId sequence, StoredDelta part) throws IOException {
-      heldCuts = null;
+      storedCuts = null;
       parts.put(part.manifest().getEpoch(), part);
       if (isComplete()) {
         expected.checkBase(id, List.copyOf(parts.values()));

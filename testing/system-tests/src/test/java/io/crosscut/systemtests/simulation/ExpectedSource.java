@@ -30,7 +30,7 @@ final class ExpectedSource {
   boolean journalDamaged;
 
   private final List<Lineage.Prefix> snapshots = new ArrayList<>();
-  private final Set<Generation.Cause> justifiedCauses = EnumSet.of(Generation.Cause.ADDED);
+  private final Set<Generation.Cause> allowedCauses = EnumSet.of(Generation.Cause.ADDED);
 
   /** The generations during which a group that stored this source was full. */
   private final Set<Long> fullGenerations = new HashSet<>();
@@ -109,12 +109,12 @@ final class ExpectedSource {
 
   void recordJournalLoss(long lastEpoch) {
     lostJournalEpoch = Math.max(lostJournalEpoch, lastEpoch);
-    justifyCause(Generation.Cause.EXISTING_DATA);
-    justifyCause(Generation.Cause.BACKLOG_DROPPED);
+    allowCause(Generation.Cause.EXISTING_DATA);
+    allowCause(Generation.Cause.BACKLOG_DROPPED);
   }
 
-  void justifyCause(Generation.Cause cause) {
-    justifiedCauses.add(cause);
+  void allowCause(Generation.Cause cause) {
+    allowedCauses.add(cause);
   }
 
   void recordFullGroup() {
@@ -125,7 +125,7 @@ final class ExpectedSource {
   void recordReseedRequest(SourceHistory history) {
     acceptedBreakCount =
         Math.max(acceptedBreakCount, Math.min(breakCount, listOwnBreaks(history.breaks()).size()));
-    justifyCause(Generation.Cause.OPERATOR_REQUEST);
+    allowCause(Generation.Cause.OPERATOR_REQUEST);
     long generation = history.generations().getLast().firstEpoch();
     if (history.isCurrentGenerationBroken() && generation >= newestGeneration) {
       acceptedGeneration = generation;
@@ -150,7 +150,7 @@ final class ExpectedSource {
           switch (generation.cause()) {
             case SEEDING_INTERRUPTED -> !previous.startsEmpty();
             case STANDBYS_FULL -> fullGenerations.contains(previous.firstEpoch());
-            default -> justifiedCauses.contains(generation.cause());
+            default -> allowedCauses.contains(generation.cause());
           },
           "rule 13: nothing justifies %s of %s",
           generation,

@@ -28,7 +28,7 @@ final class GroupImage {
 
     @Override
     public String toString() {
-      return "cuts " + image.getHeldCuts();
+      return "cuts " + image.getStoredCuts();
     }
   }
 
@@ -56,7 +56,7 @@ final class GroupImage {
 
   void recordDiskLoss(String standby) {
     Replica replica = replicas.get(standby);
-    replica.lostCuts = replica.lostCuts.unite(replica.image.getHeldCuts());
+    replica.lostCuts = replica.lostCuts.unite(replica.image.getStoredCuts());
     replica.lostWatermark = replica.lostWatermark.getMaximum(replica.image.getState().watermark());
     replica.image = new DurableImage(getDisk(replica), replica.config, expected);
   }
@@ -82,8 +82,8 @@ final class GroupImage {
     IntervalSet onOneDisk = IntervalSet.EMPTY;
     IntervalSet onTwoDisks = IntervalSet.EMPTY;
     for (Replica replica : replicas.values()) {
-      replica.lostCuts = replica.lostCuts.intersect(needed).subtract(replica.image.getHeldCuts());
-      IntervalSet held = replica.image.getHeldCuts().unite(replica.lostCuts);
+      replica.lostCuts = replica.lostCuts.intersect(needed).subtract(replica.image.getStoredCuts());
+      IntervalSet held = replica.image.getStoredCuts().unite(replica.lostCuts);
       onTwoDisks = onTwoDisks.unite(onOneDisk.intersect(held));
       onOneDisk = onOneDisk.unite(held);
     }

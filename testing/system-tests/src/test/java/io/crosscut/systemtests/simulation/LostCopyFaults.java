@@ -74,8 +74,8 @@ final class LostCopyFaults {
       destroyedFrames.add(frame);
       ExpectedSource source =
           system.checker.expected.getSource(frame.sequence().timeline(), frame.sequence().source());
-      source.justifyCause(Generation.Cause.BACKLOG_DROPPED);
-      source.justifyCause(Generation.Cause.DAMAGED_DATA);
+      source.allowCause(Generation.Cause.BACKLOG_DROPPED);
+      source.allowCause(Generation.Cause.DAMAGED_DATA);
       return true;
     } catch (CorruptDataException checkpointIsDamaged) {
       return false;

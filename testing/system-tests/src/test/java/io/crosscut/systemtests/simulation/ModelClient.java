@@ -37,7 +37,7 @@ final class ModelClient {
   private final CausalContext context;
   private final Map<Lineage, Write> newestSeenWrites = new LinkedHashMap<>();
   private long requestCount;
-  private boolean sawBreak;
+  private boolean observedBreak;
 
   /** {@code services} returns the latest run of the service with a name. */
   ModelClient(
@@ -144,7 +144,7 @@ final class ModelClient {
                 createCallback(
                     () -> {
                       write.clientToken = context.exportToken();
-                      write.clientSawBreak = sawBreak;
+                      write.clientObservedBreak = observedBreak;
                       continuation.run();
                     })));
   }
@@ -156,7 +156,7 @@ final class ModelClient {
             () -> {
               context.observeRuns(response.proof().source(), response.runs());
               context.observeReply(response.clock(), response.proof());
-              sawBreak |= response.followsBreak();
+              observedBreak |= response.followsBreak();
               if (response.write() != null) {
                 newestSeenWrites.merge(
                     response.write().lineage, response.write(), ModelClient::selectNewerWrite);

@@ -50,13 +50,13 @@ final class ModelService {
   private final Worker commitThread;
   private final BlobFiles blobs;
   private final Map<Integer, Write> newestWrites = new HashMap<>();
-  private final Map<Long, PendingWrite> unrevealedWrites = new HashMap<>();
+  private final Map<Long, PendingWrite> unpublishedWrites = new HashMap<>();
   private final List<PendingWrite> queuedWrites = new ArrayList<>();
   private final StandinConfig standin;
   private final Set<Long> unprovenEpochs;
   private CommitLog log;
   private ControlBlock control;
-  private FlushedState revealedState;
+  private FlushedState visibleState;
   private boolean committing;
   private boolean startedEmpty;
 
@@ -84,7 +84,7 @@ final class ModelService {
                 recovered -> {
                   log = recovered;
                   new ServiceMaintenance(
-                          platform, standin, log, flushed, () -> revealedState, hasAgent, history)
+                          platform, standin, log, flushed, () -> visibleState, hasAgent, history)
                       .runRepeatedly();
                 }));
   }
@@ -189,10 +189,10 @@ final class ModelService {
   }
 
   private HybridTimestamp readClock() {
-    boolean lacksKey =
+    boolean isKeyMissing =
         history.isBroken() && control.load(ControlBlock.Field.FIRST_ENFORCED_EPOCH) == 0;
     HybridTimestamp clock = log.readClock();
-    if (lacksKey) {
+    if (isKeyMissing) {
       unprovenEpochs.add(clock.epoch());
     }
     return clock;
@@ -230,14 +230,14 @@ final class ModelService {
             controlBlocks,
             flushed.checkpoint(),
             records::add);
-    revealedState =
+    visibleState =
         new FlushedState(flushed.writeCount() + records.size(), recovered.getCheckpoint());
     control =
         controlBlocks.openOrCreateBlock(
             ControlBlockDirectory.getBlockName(config, history.name, platform.clock()));
     startedEmpty = recovered.getServedStreamCount() == 0;
-    history.truncateWrites(revealedState.writeCount());
-    history.getLineage().writes.forEach(this::revealWrite);
+    history.truncateWrites(visibleState.writeCount());
+    history.getLineage().writes.forEach(this::publishWrite);
     List<UUID> committedBlobs =
         history.getLineage().getContent().listBlobs().stream().map(BlobReference::id).toList();
     blobs.createDirectories();
@@ -257,7 +257,7 @@ final class ModelService {
             write.streamIndex, token, RequestIdentity.NONE, 0, ByteBuffer.wrap(write.mutations));
 
     history.appendWrite(write);
-    unrevealedWrites.put(write.position, pending);
+    unpublishedWrites.put(write.position, pending);
     return true;
   }
 
@@ -271,8 +271,8 @@ final class ModelService {
     commitThread.submit(
         () -> {
           log.commitRecords(
-              record -> revealWrite(unrevealedWrites.remove(record.position()).write()));
-          revealedState = new FlushedState(history.getLineage().writes.size(), log.getCheckpoint());
+              record -> publishWrite(unpublishedWrites.remove(record.position()).write()));
+          visibleState = new FlushedState(history.getLineage().writes.size(), log.getCheckpoint());
           return group;
         },
         committed -> {
@@ -307,7 +307,7 @@ final class ModelService {
         history.mayHaveBreak());
   }
 
-  private void revealWrite(Write write) {
+  private void publishWrite(Write write) {
     write.revealed = true;
     newestWrites.put(write.streamIndex, write);
   }

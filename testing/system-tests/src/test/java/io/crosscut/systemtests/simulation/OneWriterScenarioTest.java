@@ -57,7 +57,7 @@ final class OneWriterScenarioTest extends Scenario {
     image.startAgent(keepsHostName ? host.getName() : CLONE);
     simulation.runFor(LONG_RUN);
 
-    assertSourceIsUndisturbed();
+    assertSourceIsUnaffected();
     assertThat(getMaxLossWindow()).isLessThan(MAX_LOSS_WINDOW);
     assertThat(image.isRefused()).isTrue();
     assertThat(listRefusedCopies()).singleElement().matches(copy -> !copy.hasOwnWrites());
@@ -73,7 +73,7 @@ final class OneWriterScenarioTest extends Scenario {
     region.nodes.forEach(SimulatedNode::startIfStopped);
     awaitFreshCut();
 
-    assertSourceIsUndisturbed();
+    assertSourceIsUnaffected();
   }
 
   /** Until the source returns, the image looks like a rollback of its host. */
@@ -90,7 +90,7 @@ final class OneWriterScenarioTest extends Scenario {
     simulation.runFor(FAULT_DURATION);
     awaitFreshCut();
 
-    assertSourceIsUndisturbed();
+    assertSourceIsUnaffected();
     assertThat(image.isRefused()).isTrue();
   }
 
@@ -105,7 +105,7 @@ final class OneWriterScenarioTest extends Scenario {
     simulation.getNetwork().healAll();
     awaitFreshCut();
 
-    assertSourceIsUndisturbed();
+    assertSourceIsUnaffected();
   }
 
   @Test
@@ -244,7 +244,7 @@ final class OneWriterScenarioTest extends Scenario {
     agent.startIfStopped();
     awaitFreshCut();
 
-    assertSourceIsUndisturbed();
+    assertSourceIsUnaffected();
     assertThat(second.isRefused()).isTrue();
   }
 
@@ -416,7 +416,7 @@ final class OneWriterScenarioTest extends Scenario {
     system.checker.savedCuts.checkBreaksAreFlagged();
   }
 
-  private void assertSourceIsUndisturbed() {
+  private void assertSourceIsUnaffected() {
     SourceHistory history = getHistory(source);
     assertThat(history.generations()).hasSize(1);
     assertThat(history.breaks()).isEmpty();

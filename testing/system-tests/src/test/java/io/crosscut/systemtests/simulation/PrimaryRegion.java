@@ -221,7 +221,7 @@ final class PrimaryRegion {
     sources.add(source);
 
     if (parameters.hasExistingData() || source.timeline > 1) {
-      source.justifyCause(Generation.Cause.EXISTING_DATA);
+      source.allowCause(Generation.Cause.EXISTING_DATA);
     }
     simulation
         .getNetwork()

@@ -12,8 +12,8 @@ import io.crosscut.protocol.message.CatalogProtocol.ReadFrames;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.standby.store.BaseStores;
+import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.FrameStore;
-import io.crosscut.standby.store.Holdings;
 import io.crosscut.standby.store.StoreLayout;
 import io.crosscut.standby.store.StoreReader;
 import java.io.IOException;
@@ -36,39 +36,40 @@ final class RestoreCheck {
     system.lostCopies.awaitCurrentReports();
     IntervalSet lostCuts =
         system.lostCopies.getReportedCuts().intersect(system.checker.getRestorableCuts());
-    Map<Integer, IntervalSet> lackingByGroup = new TreeMap<>();
+    Map<Integer, IntervalSet> missingCutsByGroup = new TreeMap<>();
     for (NodeConfig.StandbyConfig standby : system.getPrimary().config.standbys()) {
       SimulatedHost copy = system.simulation.getHost("restore");
       copy.rollBackDisk(system.simulation.getHost(standby.name()).getDisk().takeSnapshot());
       Disk disk = copy.getDisk().openDirectly();
       StoreLayout layout = new StoreLayout(standby.dataDirectory());
-      Holdings holdings =
-          new Holdings(
+      DurableState durableState =
+          new DurableState(
               new FrameStore(disk, layout.getDeltaDirectory(), Long.MAX_VALUE).createSnapshot(),
               new BaseStores(disk, layout).createSnapshots(),
               standby.getGroup());
-      lackingByGroup.merge(standby.getGroup(), holdings.getLackingCuts(), IntervalSet::intersect);
+      missingCutsByGroup.merge(
+          standby.getGroup(), durableState.getIncompleteOrUnknownCuts(), IntervalSet::intersect);
       long missingEpoch =
           system
               .checker
               .getRestorableCuts()
               .subtract(lostCuts)
-              .intersect(holdings.getLackingCuts())
+              .intersect(durableState.getIncompleteOrUnknownCuts())
               .findFirstPresent(0);
       requireTrue(
           missingEpoch > lastEpoch
-              && holdings.getWatermark().epoch() >= lastEpoch
-              && !holdings.getTopology().sources().isEmpty(),
+              && durableState.getWatermark().epoch() >= lastEpoch
+              && !durableState.getTopology().sources().isEmpty(),
           "P3: the recovered store of %s lacks cut %d: %s, bases %s",
           standby.name(),
           missingEpoch,
-          holdings.deltas().sequences(),
-          holdings.bases().keySet());
+          durableState.deltas().sequences(),
+          durableState.bases().keySet());
       StoreReader reader = new StoreReader(disk, layout);
-      for (SequenceId sequence : holdings.listSequences()) {
+      for (SequenceId sequence : durableState.listSequences()) {
         List<StoredDelta> deltas =
-            readDeltas(reader, sequence, holdings.getSequence(sequence).getStoredEpochs());
-        if (holdings.getSequence(sequence).isCompleteBase()) {
+            readDeltas(reader, sequence, durableState.getSequence(sequence).getStoredEpochs());
+        if (durableState.getSequence(sequence).isCompleteBase()) {
           system.checker.expected.checkBase(sequence, deltas);
         }
         for (StoredDelta delta : sequence.isBase() ? List.<StoredDelta>of() : deltas) {
@@ -77,7 +78,7 @@ final class RestoreCheck {
       }
     }
     IntervalSet intactCuts =
-        lackingByGroup.values().stream().reduce(lostCuts, IntervalSet::subtract);
+        missingCutsByGroup.values().stream().reduce(lostCuts, IntervalSet::subtract);
     requireTrue(
         intactCuts.isEmpty(), "P3: cuts %s are reported as lost, but are intact", intactCuts);
   }

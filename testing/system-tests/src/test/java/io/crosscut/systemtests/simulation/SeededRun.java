@@ -279,7 +279,7 @@ final class SeededRun {
   private void awaitPendingWrites() {
     long nowNanos = simulation.getNowNanos();
     system.runUntil(
-        "the standbys' holdings include the writes that the checker has seen",
+        "the standbys' durableState include the writes that the checker has seen",
         () ->
             system.getLayout().listStandbys().stream()
                 .noneMatch(

@@ -23,7 +23,7 @@ final class ServiceMaintenance implements TrimmableState {
   private final Platform platform;
   private final StandinConfig standin;
   private final CommitLog log;
-  private final Supplier<FlushedState> revealedState;
+  private final Supplier<FlushedState> visibleState;
   private final BooleanSupplier hasAgent;
   private final ExpectedSource source;
   private final Trimmer trimmer;
@@ -35,7 +35,7 @@ final class ServiceMaintenance implements TrimmableState {
       StandinConfig standin,
       CommitLog log,
       FlushedState flushedState,
-      Supplier<FlushedState> revealedState,
+      Supplier<FlushedState> visibleState,
       BooleanSupplier hasAgent,
       ExpectedSource source) {
     this.source = source;
@@ -43,7 +43,7 @@ final class ServiceMaintenance implements TrimmableState {
     this.standin = standin;
     this.log = log;
     this.flushedState = flushedState;
-    this.revealedState = revealedState;
+    this.visibleState = visibleState;
     this.hasAgent = hasAgent;
     trimmer = new Trimmer(platform.clock(), platform.disk(), standin.dataDirectory(), log, this);
     thread = platform.loop().createWorker("maintenance");
@@ -69,7 +69,7 @@ final class ServiceMaintenance implements TrimmableState {
 
   @Override
   public void flushState() throws IOException {
-    FlushedState state = revealedState.get();
+    FlushedState state = visibleState.get();
     state.write(platform.disk(), standin.dataDirectory());
     flushedState = state;
   }
@@ -78,9 +78,9 @@ final class ServiceMaintenance implements TrimmableState {
   @Override
   public long readObsoleteBytes(long position) {
     if (log.getCheckpoint().position() - position > standin.getBacklogLimitBytes()) {
-      source.justifyCause(Generation.Cause.BACKLOG_DROPPED);
+      source.allowCause(Generation.Cause.BACKLOG_DROPPED);
       // A log that is trimmed before the first marker looks like existing data.
-      source.justifyCause(Generation.Cause.EXISTING_DATA);
+      source.allowCause(Generation.Cause.EXISTING_DATA);
     }
     return 0;
   }

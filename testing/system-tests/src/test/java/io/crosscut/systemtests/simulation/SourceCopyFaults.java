@@ -10,7 +10,7 @@ import io.crosscut.simulation.SimulatedDisk;
  */
 final class SourceCopyFaults {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
-  private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(1900);
+  private static final long MAX_UNREACHABLE_NANOS = MILLISECONDS.toNanos(1900);
 
   private final SimulatedSystem system;
   private int copyCount;
@@ -80,9 +80,9 @@ final class SourceCopyFaults {
     boolean ended;
 
     /** A witness has heard the source's own agent since then, or the copy is younger. */
-    long heardSinceNanos = system.simulation.getNowNanos();
+    long reachableSinceNanos = system.simulation.getNowNanos();
 
-    long probeStartNanos = heardSinceNanos;
+    long probeStartNanos = reachableSinceNanos;
     long probeEpoch = findProbeEpoch();
 
     RunningCopy(ExpectedSource source, SourceCopy copy, boolean takesRequests) {
@@ -95,7 +95,7 @@ final class SourceCopyFaults {
     void pollCopy() {
       long nowNanos = system.simulation.getNowNanos();
       if (system.checker.getAnnouncedEpoch() > probeEpoch) {
-        heardSinceNanos = probeStartNanos;
+        reachableSinceNanos = probeStartNanos;
         probeStartNanos = nowNanos;
         probeEpoch = findProbeEpoch();
       }
@@ -104,7 +104,7 @@ final class SourceCopyFaults {
       if (isPromoted
           || (copy.isRefused()
               ? ended && !awaitsReport
-              : ended || nowNanos - heardSinceNanos > MAX_SILENCE_NANOS)) {
+              : ended || nowNanos - reachableSinceNanos > MAX_UNREACHABLE_NANOS)) {
         copy.stop();
         running = null;
       } else {

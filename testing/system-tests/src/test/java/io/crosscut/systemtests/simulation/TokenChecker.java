@@ -34,9 +34,9 @@ final class TokenChecker {
   /**
    * A token, and the writes that it names.
    *
-   * @param isTwin the token also names a write that a memory snapshot made in the same run
+   * @param isDuplicate the token also names a write that a memory snapshot made in the same run
    */
-  private record Sample(CausalToken token, List<Write> writes, boolean isTwin) {}
+  private record Sample(CausalToken token, List<Write> writes, boolean isDuplicate) {}
 
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
@@ -166,7 +166,8 @@ final class TokenChecker {
   private void checkResult(Sample sample, WaitResult result) {
     int timeline = sample.token().timeline();
     if (result.state() == State.SAVED) {
-      requireTrue(!sample.isTwin(), "wait: cut %d confirms another fingerprint", result.epoch());
+      requireTrue(
+          !sample.isDuplicate(), "wait: cut %d confirms another fingerprint", result.epoch());
       for (Write write : sample.writes()) {
         requireTrue(
             checker
@@ -179,13 +180,13 @@ final class TokenChecker {
             write,
             sample.token().timestamp().epoch());
       }
-    } else if (!sample.isTwin()
-        && !sample.writes().getFirst().clientSawBreak
+    } else if (!sample.isDuplicate()
+        && !sample.writes().getFirst().clientObservedBreak
         && sample.writes().getFirst().lineage.breakCount == 0
         && checker.expected.getSources().stream().noneMatch(ExpectedSource::mayHaveBreak)) {
       requireTrue(
           result.state() != State.HISTORY_BREAK
-              && (result.state() != State.UNPROVEN || mayLackEvidence(sample, result.epoch())),
+              && (result.state() != State.UNPROVEN || mayMissEvidence(sample, result.epoch())),
           "wait: no write is lost, but the token of %s is refused: %s",
           sample.writes().getFirst(),
           result.detail());
@@ -193,7 +194,7 @@ final class TokenChecker {
   }
 
   /** Returns whether a token can be unproven although its writes are in cut {@code cutEpoch}. */
-  private boolean mayLackEvidence(Sample sample, long cutEpoch) {
+  private boolean mayMissEvidence(Sample sample, long cutEpoch) {
     return (sample.token().coverage() == Coverage.EXACT && mayHaveBase())
         || checker.expected.getRetention().floorEpoch() >= cutEpoch
         || checker.expected.getTopology().sources().stream()

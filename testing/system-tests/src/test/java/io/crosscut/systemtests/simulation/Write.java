@@ -36,7 +36,7 @@ final class Write {
   String clientToken;
 
   /** Whether that context had a reply of a clone, or of a service that had lost writes. */
-  boolean clientSawBreak;
+  boolean clientObservedBreak;
 
   Write(String source, int streamIndex, byte[] mutations, List<Write> dependencies) {
     this.source = source;

@@ -51,11 +51,11 @@ public final class ClusterReadiness {
     long startNanos = System.nanoTime();
     boolean hasBackup = nodes.stream().anyMatch(LocalNode::isPartOfBackup);
     try (CatalogClient catalog = hasBackup ? new CatalogClient(cluster.getConfig()) : null) {
-      List<LocalNode> silentNodes = new ArrayList<>(nodes);
+      List<LocalNode> unresponsiveNodes = new ArrayList<>(nodes);
       while (true) {
-        silentNodes.removeIf(node -> node.address() == null || isListening(node.address()));
+        unresponsiveNodes.removeIf(node -> node.address() == null || isListening(node.address()));
         Optional<String> problem =
-            silentNodes.stream()
+            unresponsiveNodes.stream()
                 .findFirst()
                 .map(
                     node ->

@@ -95,7 +95,7 @@ public record FinalCut(
   }
 
   /** Returns whether the cut is known to hold nothing of the log of {@code source}. */
-  boolean lacksSource(String source) {
+  boolean excludesSource(String source) {
     return topology != null
         && topology.listSourcesAt(epoch).stream()
             .noneMatch(stored -> stored.getName().equals(source));
@@ -137,7 +137,7 @@ public record FinalCut(
                 history.breaks().stream()
                     .filter(
                         historyBreak ->
-                            lacksSource(source)
+                            excludesSource(source)
                                 || historyBreak.generation()
                                     >= history.getGenerationAt(epoch).firstEpoch()))
         .toList();

@@ -82,7 +82,7 @@ record LogRange(
         problems.add(describeMissingRecords(lastMarker));
       }
       Long markerPosition = null;
-      if (cut.lacksSource(standin.name())) {
+      if (cut.excludesSource(standin.name())) {
         markerPosition = 0L;
       } else if (marker != null && !log.contradictsMarker(marker)) {
         markerPosition = PublishedLog.getPosition(marker);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
   /** A cut that precedes the requested time by more than this and its resolution gets a warning. */
-  private static final Duration MAX_SILENT_DISTANCE = Duration.ofSeconds(1);
+  private static final Duration WARNING_DISTANCE = Duration.ofSeconds(1);
 
   /** Returns the epoch of the cut, or throws a {@link UsageException} if it is not restorable. */
   public long resolveEpoch(ClusterConfig config, CatalogClient catalog, RecoveryListener listener)
@@ -47,7 +47,7 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
             .minus(config.getMaxClockError())
             .minus(config.getEpochInterval());
     if (epoch < epochs.getLast()
-        && (!epochs.contains(epoch + 1) || distance.compareTo(MAX_SILENT_DISTANCE) > 0)) {
+        && (!epochs.contains(epoch + 1) || distance.compareTo(WARNING_DISTANCE) > 0)) {
       listener.printWarning(
           "no cut is restorable between "
               + epoch

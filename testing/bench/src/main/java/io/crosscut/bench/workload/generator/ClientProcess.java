@@ -23,7 +23,7 @@ public final class ClientProcess {
 
   private final Supplier<StandinClient> libraryFactory;
   private final List<Route> blockedRoutes = new ArrayList<>();
-  private final List<Runnable> heldTasks = new ArrayList<>();
+  private final List<Runnable> deferredTasks = new ArrayList<>();
   private volatile Incarnation incarnation;
   private volatile boolean hasFault;
   private volatile boolean isDown;
@@ -61,7 +61,7 @@ public final class ClientProcess {
         synchronized (ClientProcess.this) {
           if (!isKilled()
               && (isDown || isPaused || blockedRoutes.contains(new Route(direction, stream)))) {
-            heldTasks.add(() -> runWhenUnblocked(direction, stream, task));
+            deferredTasks.add(() -> runWhenUnblocked(direction, stream, task));
             return;
           }
         }
@@ -142,8 +142,8 @@ public final class ClientProcess {
     synchronized (this) {
       change.run();
       hasFault = isDown || isPaused || !blockedRoutes.isEmpty();
-      tasks = List.copyOf(heldTasks);
-      heldTasks.clear();
+      tasks = List.copyOf(deferredTasks);
+      deferredTasks.clear();
     }
     tasks.forEach(Runnable::run);
   }

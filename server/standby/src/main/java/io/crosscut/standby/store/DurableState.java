@@ -19,17 +19,18 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Everything that a standby has durably at one instant, and the cuts that it holds (rule 9). */
-public record Holdings(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> bases, GroupView view) {
-  public Holdings(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> bases, int group) {
+public record DurableState(
+    StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> bases, GroupView view) {
+  public DurableState(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> bases, int group) {
     this(deltas, bases, new GroupView(deltas.topology(), group));
   }
 
-  public Holdings updateDeltas(StoreSnapshot newDeltas) {
-    return new Holdings(newDeltas, bases, view.updateTopology(newDeltas.topology()));
+  public DurableState updateDeltas(StoreSnapshot newDeltas) {
+    return new DurableState(newDeltas, bases, view.updateTopology(newDeltas.topology()));
   }
 
-  public Holdings updateBases(Map<SequenceId, StoreSnapshot> newBases) {
-    return new Holdings(deltas, newBases, view);
+  public DurableState updateBases(Map<SequenceId, StoreSnapshot> newBases) {
+    return new DurableState(deltas, newBases, view);
   }
 
   public NodeState getState() {
@@ -90,29 +91,29 @@ public record Holdings(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> base
   /** Returns the newest start from which the stored deltas lead to {@code epoch}. */
   public Optional<Long> findStartEpoch(SequenceId generation, long epoch) {
     return Optional.ofNullable(listStartEpochs(generation).floor(epoch))
-        .filter(start -> getSequence(generation).findUnbrokenEnd(start) >= epoch);
+        .filter(start -> getSequence(generation).findChainEnd(start) >= epoch);
   }
 
   /** Returns the epochs at which this node can reproduce {@code source}. */
-  public IntervalSet getHeldEpochs(SourceHistory source) {
+  public IntervalSet getReproducibleEpochs(SourceHistory source) {
     IntervalSet held = IntervalSet.EMPTY;
     for (Generation generation : source.generations()) {
-      held = held.unite(getHeldEpochs(source.getSequence(generation)));
+      held = held.unite(getReproducibleEpochs(source.getSequence(generation)));
     }
     return held;
   }
 
-  private IntervalSet getHeldEpochs(SequenceId generation) {
+  private IntervalSet getReproducibleEpochs(SequenceId generation) {
     IntervalSet held = IntervalSet.EMPTY;
     for (long start : listStartEpochs(generation)) {
-      held = held.unite(IntervalSet.ofRange(start, getSequence(generation).findUnbrokenEnd(start)));
+      held = held.unite(IntervalSet.ofRange(start, getSequence(generation).findChainEnd(start)));
     }
     return held.intersect(view.getShare(generation).epochs());
   }
 
   /** Returns the cuts of which the node's group has a share, and this node holds all of that. */
-  public IntervalSet getHeldCuts() {
-    return getAssignedCuts().subtract(getLackingCuts());
+  public IntervalSet getStoredCuts() {
+    return getAssignedCuts().subtract(getIncompleteOrUnknownCuts());
   }
 
   /**
@@ -133,13 +134,13 @@ public record Holdings(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> base
       SequenceId sequence = source.getSequence(generation);
       incomplete =
           incomplete.unite(
-              view.getShare(sequence).assignedEpochs().subtract(getHeldEpochs(sequence)));
+              view.getShare(sequence).assignedEpochs().subtract(getReproducibleEpochs(sequence)));
     }
     return incomplete;
   }
 
   /** Returns the incomplete cuts, and those whose topology this node may lack. */
-  public IntervalSet getLackingCuts() {
+  public IntervalSet getIncompleteOrUnknownCuts() {
     Topology topology = getTopology();
     IntervalSet lacking = getIncompleteCuts();
     for (SourceHistory source : view.listSources()) {
@@ -186,7 +187,7 @@ public record Holdings(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> base
   public IntervalSet getMissingCuts() {
     return getRetention()
         .selectRestorable(getWatermark().savedEpochs())
-        .intersect(getLackingCuts());
+        .intersect(getIncompleteOrUnknownCuts());
   }
 
   /** Returns the restorable cuts that this node should hold and does not, of each source. */

@@ -13,7 +13,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Adapts a {@link StateMachine} to MicroRaft, and holds its current state. */
-final class StateHolder<S> implements io.microraft.statemachine.StateMachine {
+final class StateMachineAdapter<S> implements io.microraft.statemachine.StateMachine {
   /** The hash chain of all commands up to log index {@code index}. */
   record Checksum(long index, long chain) {}
 
@@ -26,7 +26,7 @@ final class StateHolder<S> implements io.microraft.statemachine.StateMachine {
   private S state;
   private @Nullable Throwable failure;
 
-  StateHolder(StateMachine<S> stateMachine, LongConsumer commandIndexListener) {
+  StateMachineAdapter(StateMachine<S> stateMachine, LongConsumer commandIndexListener) {
     this.stateMachine = stateMachine;
     this.commandIndexListener = commandIndexListener;
     state = stateMachine.createInitialState();
