@@ -46,9 +46,7 @@ public final class Agent {
   private final ReplicaGroups groups;
   private final ClusterProgress progress = new ClusterProgress();
   private @Nullable Ownership ownership;
-  private @Nullable GenerationController generations;
-
-  private List<Long> sealRequestIds = List.of();
+  private @Nullable ActiveAgent active;
 
   private Agent(
       Platform platform, ClusterConfig config, AgentConfig self, String hostName, Source source) {
@@ -163,15 +161,14 @@ public final class Agent {
   private void startWorking(MarkerJournal journal) {
     SourceContext context =
         new SourceContext(platform, config, hello, source, journal, access, progress);
-    generations = new GenerationController(context, self, groups);
-
+    active = new ActiveAgent(context, self, groups);
     sendReport();
   }
 
   /** Returns what this process tells the standbys about itself. Call it on the event loop. */
   public AgentReport createReport() {
     long roundTripNanos = groups.getCurrentGroup().findRoundTripNanos();
-    return generations == null
+    return active == null
         ? new AgentReport(
             isActive() ? AgentState.SOURCE_NOT_READY : AgentState.SPARE,
             "",
@@ -183,26 +180,12 @@ public final class Agent {
             null,
             List.of(),
             List.of())
-        : new AgentReport(
-            generations.getState(),
-            generations
-                .findRefusal()
-                .or(generations::findDivergence)
-                .or(generations::findDamage)
-                .orElse(""),
-            generations.getMarkerEpoch(),
-            generations.getSendingEpoch(),
-            generations.getUnopenedEpoch(),
-            roundTripNanos,
-            progress.sentBytes,
-            generations.getSeedProgress(),
-            sealRequestIds,
-            generations.listRefusedCopies());
+        : active.createReport(roundTripNanos);
   }
 
   private void sendReport() {
-    if (generations != null) {
-      sealRequestIds = generations.updateSeal();
+    if (active != null) {
+      active.updateSeal();
     }
     AgentReport report = createReport();
     for (ReplicaGroup group : groups.listConnectedGroups()) {

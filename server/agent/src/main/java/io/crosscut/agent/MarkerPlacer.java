@@ -1,5 +1,6 @@
 package io.crosscut.agent;
 
+import static io.crosscut.platform.Invariants.checkInvariant;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.connector.source.Marker;
@@ -10,6 +11,7 @@ import io.crosscut.protocol.marker.MarkerJournal;
 import io.crosscut.protocol.message.EpochRecord;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ final class MarkerPlacer {
   private final SourceAccess access;
   private final Source source;
   private final MarkerJournal journal;
+  private final ClusterProgress progress;
   private final LongConsumer sourceEpochListener;
   private final Runnable pollListener;
   private final Runnable failureListener;
@@ -64,6 +67,7 @@ final class MarkerPlacer {
     access = context.access();
     source = context.source();
     journal = context.journal();
+    progress = context.progress();
     this.sourceEpochListener = sourceEpochListener;
     this.pollListener = pollListener;
     this.failureListener = failureListener;
@@ -161,6 +165,7 @@ final class MarkerPlacer {
       busy = true;
       long lastEpoch = Math.min(observedAtEpoch - 1, markerEpoch + MAX_MARKERS_PER_SYNC);
       Map<Long, EpochRecord> records = new TreeMap<>(pendingRecords.headMap(lastEpoch + 1, true));
+      checkPlacement(lastEpoch, records.values());
       Map<Long, Long> ageMargins = new HashMap<>();
       records.forEach(
           (epoch, record) ->
@@ -177,6 +182,22 @@ final class MarkerPlacer {
             access.submit(this::prepareJournal, _ -> {}, () -> {});
           },
           this::reportFailure);
+    }
+  }
+
+  /** A marker ends an epoch whose successor is announced, and whose topology is known (rule 1). */
+  private void checkPlacement(long lastEpoch, Collection<EpochRecord> records) {
+    checkInvariant(
+        lastEpoch < announcedEpoch,
+        "marker %s would precede the announcement of the next epoch",
+        lastEpoch);
+    for (EpochRecord record : records) {
+      checkInvariant(
+          record.topologyEpoch() <= progress.topologyEpoch,
+          "epoch %s needs topology %s, but the agent has topology %s",
+          record.epoch(),
+          record.topologyEpoch(),
+          progress.topologyEpoch);
     }
   }
 
@@ -197,6 +218,12 @@ final class MarkerPlacer {
               platform.clock().getWallMicros(),
               ageMargins.get(epoch + 1)));
     }
+    checkInvariant(
+        journal.getLastEpoch() + entries.size() == lastEpoch,
+        "the source returned %s markers for epochs %s to %s",
+        entries.size(),
+        journal.getLastEpoch() + 1,
+        lastEpoch);
     journal.append(entries);
     if (previous == null) {
       // The empty range records at the source that the journal is no longer empty.

@@ -1,0 +1,241 @@
+package io.crosscut.agent;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.connector.source.EpochKey;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.epoch.EpochFeed;
+import io.crosscut.protocol.message.EpochRecord;
+import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The parts of an agent that run only in its active process, once the source is ready. It passes
+ * the coordinators' messages to them, and reports their state.
+ */
+final class ActiveAgent implements EpochFeed.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ActiveAgent.class);
+  private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final SourceContext context;
+  private final SourceAccess access;
+  private final String sourceName;
+  private final ReplicaGroups groups;
+  private final SealController seal;
+  private final WriterElection election;
+  private final EpochFeed feed;
+  private final MarkerPlacer placer;
+  private final GenerationController generations;
+  private @Nullable String sourceMismatch;
+  private @Nullable Topology deferredTopology;
+  private List<Long> sealRequestIds = List.of();
+
+  ActiveAgent(SourceContext context, AgentConfig self, ReplicaGroups groups) {
+    this.context = context;
+    this.groups = groups;
+    access = context.access();
+    sourceName = self.source();
+    seal = new SealController(context, groups);
+    election = new WriterElection(context, groups, this::advanceState);
+    feed =
+        new EpochFeed(
+            context.platform(), context.config(), self, context.journal().getLastEpoch(), this);
+    placer =
+        new MarkerPlacer(context, feed::checkSourceEpoch, this::pollSource, this::handleFailure);
+    generations =
+        new GenerationController(context, groups, election, seal, placer, feed::sendChange);
+    context.platform().loop().scheduleRepeatedly(FrameSender.INTERVAL_NANOS, this::runTimers);
+    context.platform().loop().scheduleRepeatedly(RETRY_INTERVAL_NANOS, this::advanceState);
+  }
+
+  /**
+   * Calls {@link SealController#updateSeal}. The next report confirms a seal request only if the
+   * source has the standbys' markers, because an old disk lacks the seal and may have taken writes.
+   */
+  void updateSeal() {
+    List<Long> requestIds = election.isRefused() ? List.of() : seal.updateSeal();
+    sealRequestIds =
+        election.isElected() && getSendingEpoch() > 0 && findDivergence().isEmpty()
+            ? requestIds
+            : List.of();
+  }
+
+  AgentReport createReport(long roundTripNanos) {
+    return new AgentReport(
+        getState(),
+        findRefusal().or(this::findDivergence).or(this::findDamage).orElse(""),
+        placer.getMarkerEpoch(),
+        getSendingEpoch(),
+        feed.getUnopenedEpoch(),
+        roundTripNanos,
+        context.progress().sentBytes,
+        generations.findRunningGeneration().map(RunningGeneration::getSeedProgress).orElse(null),
+        sealRequestIds,
+        election.listRefusedCopies());
+  }
+
+  @Override
+  public void readSourceEpoch(LongConsumer callback) {
+    access.submit(context.source()::getHighestEpoch, callback::accept, () -> callback.accept(0));
+  }
+
+  @Override
+  public void readKey(Consumer<EpochKey> callback) {
+    access.submitDespiteDivergence(
+        context.source()::findEpochKey, key -> key.ifPresent(callback), () -> {});
+  }
+
+  @Override
+  public void installKey(EpochKey key, Consumer<Boolean> callback) {
+    access.submitDespiteDivergence(
+        () -> context.source().installEpochKey(key), callback, () -> callback.accept(false));
+  }
+
+  @Override
+  public void onTopology(Topology topology) {
+    topology
+        .findSourceOfAgent(context.hello().timeline(), context.hello().name())
+        .ifPresent(source -> followSource(topology, source));
+  }
+
+  @Override
+  public boolean mayPromise() {
+    return !election.isRefused();
+  }
+
+  @Override
+  public void onRecords(List<EpochRecord> records) {
+    placer.acceptRecords(records);
+  }
+
+  private void followSource(Topology topology, SourceHistory source) {
+    if (!source.getName().equals(sourceName)) {
+      refuseSource(source);
+      return;
+    }
+    sourceMismatch = null;
+    if (generations.getHistory() == null && !groups.isConfigured(source.placement().getGroup())) {
+      deferTopology(topology, source);
+      return;
+    }
+    deferredTopology = null;
+    context.progress().topologyEpoch = topology.epoch();
+    context.progress().streamCount = source.streamFirstEpochs().size();
+    groups.followSource(source);
+    election.followSource(source);
+    generations.followSource(source);
+  }
+
+  /** Keeps the records and snapshots of {@code sourceName} from being stored as another source. */
+  private void refuseSource(SourceHistory assigned) {
+    sourceMismatch =
+        ("[[agent]] '%s' has source '%s', but the topology assigns it '%s'; set source = \"%3$s\""
+             + " and restart it, or reassign it with an empty data_directory and 'crosscut topology"
+             + " apply'")
+            .formatted(assigned.agent(), sourceName, assigned.getName());
+    LOGGER.error("{}", sourceMismatch);
+    election.followSource(null);
+    generations.followSource(null);
+  }
+
+  /** The edited configuration can reach this host after the topology that adds its source. */
+  private void deferTopology(Topology topology, SourceHistory source) {
+    if (deferredTopology == null) {
+      LOGGER.warn(
+          "the topology assigns {} to group {}, which the configuration lacks; no cut is saved"
+              + " until its [[standby]] tables are added",
+          source.getName(),
+          source.placement().getGroup());
+    }
+    deferredTopology = topology;
+  }
+
+  private void runTimers() {
+    if (deferredTopology != null) {
+      onTopology(deferredTopology);
+    }
+    generations.runTimers();
+  }
+
+  private void advanceState() {
+    generations.advanceState();
+  }
+
+  private void pollSource() {
+    generations.findRunningGeneration().ifPresent(RunningGeneration::pollSource);
+  }
+
+  private void handleFailure() {
+    generations.handleFailure();
+  }
+
+  private AgentState getState() {
+    if (findRefusal().isPresent()) {
+      return sourceMismatch != null || election.isRefused()
+          ? AgentState.REFUSED
+          : AgentState.OUTVOTED;
+    }
+    if (findDivergence().isPresent()) {
+      return AgentState.DIVERGED;
+    }
+    if (generations.getHistory() == null) {
+      return AgentState.NOT_IN_TOPOLOGY;
+    }
+    if (findDamage().isPresent()) {
+      return AgentState.SOURCE_DAMAGED;
+    }
+    if (access.isStalled()) {
+      return AgentState.DISK_STALLED;
+    }
+    if (!election.isElected()) {
+      return AgentState.RESUMING;
+    }
+    if (generations.isStartingGeneration()) {
+      return AgentState.STARTING_GENERATION;
+    }
+    if (placer.isAwaitingAnnouncement()) {
+      return AgentState.EPOCH_NOT_ANNOUNCED;
+    }
+    return getSendingEpoch() > 0 ? AgentState.SHIPPING : AgentState.RESUMING;
+  }
+
+  private long getSendingEpoch() {
+    return generations.findRunningGeneration().map(RunningGeneration::getSendingEpoch).orElse(0L);
+  }
+
+  private Optional<String> findRefusal() {
+    return Optional.ofNullable(sourceMismatch).or(election::findRefusal);
+  }
+
+  /** Only an elected process reports its own divergence: any other may be an old image. */
+  private Optional<String> findDivergence() {
+    SourceHistory history = generations.getHistory();
+    return history != null && history.state() == SourceHistory.State.DIVERGED
+        ? history.findCurrentBreak().map(HistoryBreak::detail)
+        : access.getDivergence().filter(_ -> election.isElected());
+  }
+
+  private Optional<String> findDamage() {
+    SourceHistory history = generations.getHistory();
+    Set<DamagedBlobs> blobs = context.progress().damagedBlobs;
+    return history != null && !blobs.isEmpty()
+        ? Optional.of(DamagedBlobs.describeDamage(blobs, history.definition().streams()))
+        : access
+            .getDamage()
+            .map(
+                cause ->
+                    cause
+                        + "; repair the service's files or restore it, and run 'crosscut reseed'");
+  }
+}

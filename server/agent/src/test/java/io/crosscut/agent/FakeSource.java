@@ -1,0 +1,179 @@
+package io.crosscut.agent;
+
+import io.crosscut.connector.source.BlobObject;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.RecordSink;
+import io.crosscut.connector.source.Source;
+import io.crosscut.connector.source.Source.MarkerProgress;
+import io.crosscut.connector.source.Source.Upload;
+import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.connector.source.SourceRun;
+import io.crosscut.connector.source.SourceSnapshot;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** A source of one stream whose log stays empty. It records what the agent does to it. */
+final class FakeSource implements Source {
+  /** The calls that change the service, in order. */
+  final List<String> calls = new ArrayList<>();
+
+  /** The {@code previous} argument of each {@link #placeMarkers} that placed a marker. */
+  final List<@Nullable Marker> previousMarkers = new ArrayList<>();
+
+  long highestEpoch;
+  boolean needsSnapshot;
+  int openSnapshotCount;
+  MarkerProgress markerProgress = MarkerProgress.NONE;
+
+  /** If set, {@link #placeMarkers} throws it once. */
+  @Nullable IOException placementFailure;
+
+  /** Makes {@link #placeMarkers} break its contract, by omitting the last marker. */
+  boolean omitsLastMarker;
+
+  static Marker createMarker(long epoch) {
+    return new Marker(epoch, new long[1], new long[1]);
+  }
+
+  @Override
+  public List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
+      throws IOException {
+    IOException failure = placementFailure;
+    if (failure != null) {
+      placementFailure = null;
+      throw failure;
+    }
+    if (firstEpoch <= lastEpoch) {
+      previousMarkers.add(previous);
+    }
+    highestEpoch = Math.max(highestEpoch, lastEpoch + 1);
+    markerProgress = new MarkerProgress(previous == null ? 0 : previous.epoch(), lastEpoch);
+    return LongStream.rangeClosed(firstEpoch, omitsLastMarker ? lastEpoch - 1 : lastEpoch)
+        .mapToObj(FakeSource::createMarker)
+        .toList();
+  }
+
+  @Override
+  public SourceSnapshot openSnapshot() {
+    calls.add("openSnapshot");
+    openSnapshotCount++;
+    return new SourceSnapshot() {
+      @Override
+      public Marker getMarker(long epoch) {
+        return createMarker(epoch);
+      }
+
+      @Override
+      public long getEstimatedBytes() {
+        return 0;
+      }
+
+      @Override
+      public boolean readRecords(int maxBytes, RecordSink sink) {
+        return true;
+      }
+
+      @Override
+      public void close() {
+        openSnapshotCount--;
+      }
+    };
+  }
+
+  @Override
+  public SourceCursor openCursor(@Nullable Marker marker) {
+    return new SourceCursor() {
+      @Override
+      public void readOpenEpoch(long epoch, int maxBytes, RecordSink sink) {}
+
+      @Override
+      public boolean readToMarker(Marker end, int maxBytes, RecordSink sink) {
+        return true;
+      }
+    };
+  }
+
+  @Override
+  public void admitStreams(int streamCount, long firstEpoch) {
+    calls.add("admitStreams");
+  }
+
+  @Override
+  public void setSealed(boolean sealed) {
+    calls.add(sealed ? "seal" : "unseal");
+  }
+
+  @Override
+  public void retainFrom(Marker marker) {
+    calls.add("retainFrom " + marker.epoch());
+  }
+
+  @Override
+  public boolean isReady() {
+    return true;
+  }
+
+  @Override
+  public MarkerProgress readMarkerProgress() {
+    return markerProgress;
+  }
+
+  @Override
+  public void confirmHistory() {}
+
+  @Override
+  public boolean needsSnapshot() {
+    return needsSnapshot;
+  }
+
+  @Override
+  public Marker readTail() {
+    return createMarker(0);
+  }
+
+  @Override
+  public long getHighestEpoch() {
+    return highestEpoch;
+  }
+
+  @Override
+  public void verifyMarker(Marker marker) {}
+
+  @Override
+  public List<SourceRun> listRuns(Marker marker) {
+    return List.of();
+  }
+
+  @Override
+  public boolean isSealedAt(Marker marker) {
+    return false;
+  }
+
+  @Override
+  public List<Upload> listUploads() {
+    return List.of();
+  }
+
+  @Override
+  public boolean readBlob(UUID blobId, long offset, ByteBuffer destination) {
+    return false;
+  }
+
+  @Override
+  public boolean verifiesChunks(UUID blobId) {
+    return true;
+  }
+
+  @Override
+  public List<UUID> listObsoleteBlobs(List<BlobObject> objects) {
+    return List.of();
+  }
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,19 @@
+package io.crosscut.platform;
+
+/**
+ * Checks that run in production, before a backup node persists, deletes or announces anything. A
+ * violation is a bug, and stops the node like any exception on its {@link EventLoop}. Never use
+ * them on a peer's input, for each record, or inside a production service.
+ */
+public final class Invariants {
+  private Invariants() {}
+
+  /** Throws {@link IllegalStateException} with the formatted message unless {@code condition}. */
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a new dependency.
+  public static void checkInvariant(boolean condition, String format, Object... arguments) {
+    if (!condition) {
+      throw new IllegalStateException(
+          "invariant violated, which is a bug in Crosscut: " + format.formatted(arguments));
+    }
+  }
+}
