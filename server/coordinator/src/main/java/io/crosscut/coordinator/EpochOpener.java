@@ -176,6 +176,7 @@ final class EpochOpener {
     if (proposedEpoch - baseline.lastEpoch() > MAX_SKIPPED_MARKERS) {
       topology = requestReseeds(topology);
     }
+    ProposalInvariants.checkProposal(state, baseline, proposedEpoch, topology);
     OpenEpoch command =
         new OpenEpoch(
             state.incarnation(),

@@ -328,7 +328,8 @@ public final class StoreWriter {
   /** Deletes {@code bases}, and the deltas that {@link FrameStore#expireDeltas} describes. */
   public void deleteData(
       List<SequenceId> bases, Map<SequenceId, Long> lastEpochs, Runnable callback) {
-    DurableState judged = durableState;
+    StoreInvariants.checkDeletion(durableState, bases, lastEpochs);
+    DurableState atRequest = durableState;
     deltaQueue.modifyStore(
         () -> deltaStore.expireDeltas(lastEpochs),
         expiry ->
@@ -338,7 +339,8 @@ public final class StoreWriter {
                   expiry.performWrite();
                   for (SequenceId base : bases) {
                     // A base that has become complete meanwhile may already be part of a saved cut.
-                    if (judged.getSequence(base).isCompleteBase() || !baseStores.isComplete(base)) {
+                    if (atRequest.getSequence(base).isCompleteBase()
+                        || !baseStores.isComplete(base)) {
                       baseStores.deleteBase(base);
                     }
                   }
@@ -388,10 +390,13 @@ public final class StoreWriter {
         Map<Integer, Confirmation> confirmations =
             known.collectConfirmations(previous.getTopology());
         confirmations.put(ClusterConfig.CATALOG_GROUP, confirmation);
-        saved =
-            known.finalizeAbandonedCuts(
-                combiner.saveCuts(previous.view(), openEpochs, confirmations, saved));
+        Watermark combined = combiner.saveCuts(previous.view(), openEpochs, confirmations, saved);
+        StoreInvariants.checkSavedCuts(
+            previous.view(), known.timeline(), confirmations, saved, combined);
+        saved = known.finalizeAbandonedCuts(combined);
       }
+      StoreInvariants.checkMetadata(
+          previous, known.timeline(), saved, known.topology(), known.retention());
       deltaStore.appendMetadata(
           known.createNodeState(previous.getState(), saved), known.topology(), known.retention());
       for (Frame frame : frames) {
