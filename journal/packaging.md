@@ -24,6 +24,28 @@ runs of `config check`:
 
 One launcher serves the checkout and the archive, so both run with the same JVM options.
 
+## Keeping the test rig out of production nodes
+
+The CLI depended on the rig for five commands and two hidden options. The start-up cache preloads every class of the class path that
+its training run used, so `-Xlog:class+load` showed 223 classes of the rig in `standby --help`. Now the rig depends on the CLI, and it shows none.
+
+| Option | Verdict |
+|---|---|
+| `ServiceLoader` on one class path | Not built: the training run uses the rig, so the cache would still preload it |
+| Append the rig to the class path of some commands | Not built: the launcher would have to know those commands and options, and the training would need one JVM for the nodes and one for the rig |
+| **A class loader for `lib/bench`, created on first use** | Chosen. The cache preloads nothing of a custom loader, and the training stays in one JVM |
+
+Median wall time in ms of 11 alternating runs, at a load average of 7. The ranges overlap in every row.
+
+| Command | Before | After |
+|---|---|---|
+| `--version` | 549 | 535 |
+| `--help` | 516 | 540 |
+| `standby --help` | 624 | 638 |
+| `config check` | 585 | 603 |
+| `local ps` | 594 | 549 |
+| `bench --help` | 2,485 | 2,539 |
+
 ## The units
 
 The usual hardening breaks three mechanisms. `RemoveIPC`, `DynamicUser` and `RuntimeDirectory` delete control blocks within a boot.

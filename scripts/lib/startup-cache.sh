@@ -34,7 +34,8 @@ create_startup_cache() {
       # The relative output path keeps spaces out of the options that the JVM passes to its child.
       env --chdir="$cache_directory" timeout --foreground --kill-after=5 300 "$JAVA_HOME/bin/java" \
         "${jvm_options[@]}" "-Djava.library.path=$build/native/$HOSTTYPE" -XX:AOTCacheOutput=startup.partial \
-        -cp "$build/lib/*" io.crosscut.cli.StartupTraining "$cache_directory/training" \
+        "-Dcrosscut.extension=$build/lib/bench" -cp "$build/lib/*" io.crosscut.cli.Main \
+        startup-training "$cache_directory/training" \
         </dev/null &>"$cache_directory/training.log" || exit_code=$?
       # 75 is StartupTraining.EXIT_NODE_FAILURE. Each attempt has new ports.
       ((exit_code == 75)) || break

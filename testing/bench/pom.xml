@@ -15,17 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.crosscut</groupId>
-      <artifactId>crosscut-admin-client</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.crosscut</groupId>
-      <artifactId>crosscut-agent</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.crosscut</groupId>
-      <artifactId>crosscut-standin</artifactId>
+      <artifactId>crosscut-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -43,4 +33,61 @@
       <version>1.7</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <finalName>crosscut-bench</finalName>
+  </build>
+
+  <profiles>
+    <profile>
+      <!-- Collects the run-time jars in target/lib. Those that the CLI lacks go to lib/bench. -->
+      <id>distribution</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeScope>runtime</includeScope>
+                  <excludeGroupIds>io.netty</excludeGroupIds>
+                  <excludeArtifactIds>crosscut-cli</excludeArtifactIds>
+                  <outputDirectory>${project.build.directory}/lib</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <!-- Lists the third-party libraries and their licences in THIRD-PARTY.txt. -->
+      <id>release</id>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>license-maven-plugin</artifactId>
+            <version>2.7.1</version>
+            <configuration>
+              <outputDirectory>${project.build.directory}</outputDirectory>
+              <excludedGroups>io.crosscut</excludedGroups>
+              <excludedScopes>test</excludedScopes>
+              <failOnMissing>true</failOnMissing>
+            </configuration>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals><goal>add-third-party</goal></goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -20,7 +20,7 @@
   <dependencies>
     <dependency>
       <groupId>io.crosscut</groupId>
-      <artifactId>crosscut-cli</artifactId>
+      <artifactId>crosscut-bench</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -39,11 +39,6 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>io.crosscut</groupId>
-      <artifactId>crosscut-bench</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -81,31 +76,6 @@
                   <excludeClassifiers>osx-aarch_64,osx-x86_64,windows-x86_64</excludeClassifiers>
                   <outputDirectory>${project.build.directory}/lib</outputDirectory>
                 </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-    <profile>
-      <!-- Lists the third-party libraries and their licences in THIRD-PARTY.txt. -->
-      <id>release</id>
-      <build>
-        <plugins>
-          <plugin>
-            <groupId>org.codehaus.mojo</groupId>
-            <artifactId>license-maven-plugin</artifactId>
-            <version>2.7.1</version>
-            <configuration>
-              <outputDirectory>${project.build.directory}</outputDirectory>
-              <excludedGroups>io.crosscut</excludedGroups>
-              <excludedScopes>test</excludedScopes>
-              <failOnMissing>true</failOnMissing>
-            </configuration>
-            <executions>
-              <execution>
-                <phase>package</phase>
-                <goals><goal>add-third-party</goal></goals>
               </execution>
             </executions>
           </plugin>

@@ -3,13 +3,18 @@ package io.crosscut.systemtests;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
+import java.io.File;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.xpath.XPathFactory;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -60,6 +65,23 @@ class ArchitectureTest {
                   "protocol",
                   "admin",
                   "agent",
+                  "cli",
+                  "client",
+                  "standinclient",
+                  "standin")),
+          Map.entry(
+              "cli",
+              List.of(
+                  "platform",
+                  "connector",
+                  "protocol",
+                  "coordinator",
+                  "agent",
+                  "standby",
+                  "monitor",
+                  "admin",
+                  "restore",
+                  "audit",
                   "client",
                   "standinclient",
                   "standin")),
@@ -81,6 +103,27 @@ class ArchitectureTest {
                   .mayOnlyAccessLayers(module.getValue().toArray(String[]::new));
     }
     architecture.check(CLASSES);
+  }
+
+  /** A declared dependency would put the rig on a node's class path even if no class used it. */
+  @Test
+  void productModulesDependOnTheRigOnlyInTests() throws Exception {
+    for (String group : List.of("server", "tools", "connectors")) {
+      for (File module : requireNonNull(new File("../..", group).listFiles(File::isDirectory))) {
+        assertThat(
+                XPathFactory.newInstance()
+                    .newXPath()
+                    .evaluate(
+                        "//dependency[not(scope='test')]/artifactId[.='crosscut-bench' or"
+                            + " .='crosscut-simulation' or .='crosscut-history-check' or"
+                            + " .='crosscut-system-tests']",
+                        DocumentBuilderFactory.newInstance()
+                            .newDocumentBuilder()
+                            .parse(new File(module, "pom.xml"))))
+            .as("the dependency of %s on testing/", module)
+            .isEmpty();
+      }
+    }
   }
 
   @Test

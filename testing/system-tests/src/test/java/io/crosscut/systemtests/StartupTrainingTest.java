@@ -2,8 +2,9 @@ package io.crosscut.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.bench.command.StartupTraining;
 import io.crosscut.bench.local.LocalCluster;
-import io.crosscut.cli.StartupTraining;
+import io.crosscut.cli.Main;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import java.net.ServerSocket;
@@ -27,7 +28,8 @@ class StartupTrainingTest {
                 "-Djava.io.tmpdir=" + directory,
                 "-cp",
                 System.getProperty("java.class.path"),
-                StartupTraining.class.getName(),
+                Main.class.getName(),
+                "startup-training",
                 directory.toString())
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile())

@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
     description = "Runs the agent of one source host, or its warm spare if it is already running.")
 final class AgentCommand extends NodeCommand {
   @Override
-  Throwable runNode(ClusterConfig config, Clock clock, Disk disk) throws IOException {
+  protected Throwable runNode(ClusterConfig config, Clock clock, Disk disk) throws IOException {
     NodeMonitor monitor = new NodeMonitor(config, name);
     StandinSource source = StandinSource.open(config, config.getAgent(name).source(), clock, disk);
     // InetAddress would wait for DNS.

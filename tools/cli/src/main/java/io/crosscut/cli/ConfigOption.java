@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The {@code --config} option. */
-final class ConfigOption {
+public final class ConfigOption {
   @Option(
       names = "--config",
       required = true,
       paramLabel = "FILE",
       description = "The cluster's crosscut.toml.")
-  Path file;
+  public Path file;
 
   private @Nullable ClusterConfig initialConfig;
 
@@ -24,7 +24,7 @@ final class ConfigOption {
    * Returns the validated configuration, which is read once. The process follows later edits of its
    * addresses.
    */
-  ClusterConfig readConfig() {
+  public ClusterConfig readConfig() {
     return readConfig(null);
   }
 

@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
     description = "Runs one of the three coordinators, whose leader opens epochs.")
 final class CoordinatorCommand extends NodeCommand {
   @Override
-  Throwable runNode(ClusterConfig config, Clock clock, Disk disk) {
+  protected Throwable runNode(ClusterConfig config, Clock clock, Disk disk) {
     NodeMonitor monitor = new NodeMonitor(config, name);
     return runEventLoop(
         clock,

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,9 +38,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
     footer = "  crosscut demo",
     usageHelpAutoWidth = true)
 public final class Main {
-  static final int EXIT_SUCCESS = 0;
-  static final int EXIT_FAILURE = 1;
-  static final int EXIT_USAGE = 2;
+  public static final int EXIT_SUCCESS = 0;
+  public static final int EXIT_FAILURE = 1;
+  public static final int EXIT_USAGE = 2;
 
   /** The commands that connect at once, and whose start-up time matters. */
   private static final Set<String> EARLY_TLS_COMMANDS =
@@ -47,10 +48,6 @@ public final class Main {
 
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
-          DemoCommand.class,
-          LocalCommand.class,
-          LoadCommand.class,
-          BenchCommand.class,
           StatusCommand.class,
           EndpointsCommand.class,
           CutsCommand.class,
@@ -73,8 +70,7 @@ public final class Main {
           CoordinatorCommand.class,
           AgentCommand.class,
           StandinCommand.class,
-          StandbyCommand.class,
-          LinkCommand.class);
+          StandbyCommand.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -90,18 +86,12 @@ public final class Main {
       Credentials.initializeInBackground();
       ConfigFiles.initializeInBackground();
     }
-    // Building the models of all subcommands would add a quarter to the startup time.
-    List<Class<?>> selected =
-        SUBCOMMANDS.stream()
-            .filter(
-                type ->
-                    arguments.length > 0
-                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
-            .toList();
+
     StandardOutput output = new StandardOutput();
     System.setOut(new PrintStream(new BufferedOutputStream(output), true, System.out.charset()));
     int exitCode =
-        createCommandLine(selected.isEmpty() ? SUBCOMMANDS : selected).execute(arguments);
+        createCommandLine(selectCommands(arguments.length == 0 ? "" : arguments[0]))
+            .execute(arguments);
     Optional<IOException> failure = output.findFailure();
     failure.ifPresent(
         cause ->
@@ -109,8 +99,38 @@ public final class Main {
     System.exit(failure.isPresent() && exitCode == EXIT_SUCCESS ? EXIT_FAILURE : exitCode);
   }
 
-  static CommandLine createCommandLine() {
-    return createCommandLine(SUBCOMMANDS);
+  /** Returns the parser of all commands that the help lists. */
+  public static CommandLine createCommandLine() {
+    return createCommandLine(listVisibleCommands());
+  }
+
+  /**
+   * Building the models of all commands would add a quarter to the start-up time. A built-in
+   * command does not load the extension.
+   */
+  private static List<Class<?>> selectCommands(String name) {
+    return findCommand(SUBCOMMANDS, name)
+        .or(() -> findCommand(Extensions.listCommands(), name))
+        .<List<Class<?>>>map(List::of)
+        .orElseGet(Main::listVisibleCommands);
+  }
+
+  private static Optional<Class<?>> findCommand(List<Class<?>> commands, String name) {
+    return commands.stream()
+        .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+        .findFirst();
+  }
+
+  /** The extension's commands come first, except for those that run a node. */
+  private static List<Class<?>> listVisibleCommands() {
+    List<Class<?>> added = Extensions.listCommands();
+    return Stream.of(
+            added.stream().filter(type -> !NodeCommand.class.isAssignableFrom(type)).toList(),
+            SUBCOMMANDS,
+            added.stream().filter(NodeCommand.class::isAssignableFrom).toList())
+        .flatMap(List::stream)
+        .filter(type -> !type.getAnnotation(Command.class).hidden())
+        .toList();
   }
 
   private static CommandLine createCommandLine(List<Class<?>> subcommands) {

@@ -1,6 +1,5 @@
 package io.crosscut.cli;
 
-import io.crosscut.bench.emulation.EmulatedHost;
 import io.crosscut.monitor.NodeMonitor;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
@@ -10,13 +9,10 @@ import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.tls.Credentials;
 import io.crosscut.protocol.transport.SystemEventLoop;
-import io.netty.channel.Channel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,46 +22,42 @@ import picocli.CommandLine.Option;
 @Command(
     footerHeading = "%nExample:%n",
     footer = "  ${COMMAND-FULL-NAME} --config crosscut.toml --name NAME")
-abstract class NodeCommand implements Callable<Integer> {
+public abstract class NodeCommand implements Callable<Integer> {
   /** Starts a node on the event loop. */
   @FunctionalInterface
   interface NodeStarter {
     void start(Platform platform) throws IOException;
   }
 
-  @Mixin ConfigOption configOption;
+  @Mixin protected ConfigOption configOption;
 
   @Option(
       names = "--name",
       required = true,
       paramLabel = "NAME",
       description = "The node's name in the configuration.")
-  String name;
+  protected String name;
 
   /** Set by {@code bench} for a workload with network, clock or disk faults. */
-  @Option(names = EmulatedHost.OPTION, hidden = true)
+  @Option(names = CliExtension.EMULATION_OPTION, hidden = true)
   @Nullable Path emulationDirectory;
 
-  private UnaryOperator<Platform> networkDecorator = UnaryOperator.identity();
-  private Consumer<Channel> socketDecorator = _ -> {};
+  private HostDecorator host = new HostDecorator() {};
 
   /** Runs the node, and returns the failure that ended it. */
-  abstract Throwable runNode(ClusterConfig config, Clock clock, Disk disk)
+  protected abstract Throwable runNode(ClusterConfig config, Clock clock, Disk disk)
       throws IOException, InterruptedException;
 
   @Override
   public final Integer call() throws Exception {
     ClusterConfig config = configOption.readConfig(name);
-    Clock clock = new SystemClock();
-    Disk disk = new SystemDisk();
     if (emulationDirectory != null) {
-      EmulatedHost host = new EmulatedHost(emulationDirectory, config, name);
-      clock = host.decorateClock(clock);
-      disk = host.decorateDisk(disk);
-      networkDecorator = host::decorateNetwork;
-      socketDecorator = host.createSocketDecorator();
+      host =
+          Extensions.requireExtension(CliExtension.EMULATION_OPTION)
+              .emulateHost(emulationDirectory, config, name);
     }
-    Throwable failure = runNode(config, clock, disk);
+    Throwable failure =
+        runNode(config, host.decorateClock(new SystemClock()), host.decorateDisk(new SystemDisk()));
     throw failure instanceof Exception exception ? exception : new IllegalStateException(failure);
   }
 
@@ -78,11 +70,11 @@ abstract class NodeCommand implements Callable<Integer> {
   final Throwable runEventLoop(Clock clock, Disk disk, NodeMonitor monitor, NodeStarter starter) {
     Credentials credentials = Credentials.loadNode(configOption.readConfig(), name);
     monitor.observeCredentials(credentials);
-    SystemEventLoop loop = new SystemEventLoop(getIoThreadCount(), socketDecorator);
+    SystemEventLoop loop = new SystemEventLoop(getIoThreadCount(), host.createSocketDecorator());
     loop.execute(
         () -> {
           try {
-            starter.start(networkDecorator.apply(loop.createPlatform(clock, disk, credentials)));
+            starter.start(host.decorateNetwork(loop.createPlatform(clock, disk, credentials)));
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code --json} option, and the output of a command that reports. */
-final class ReportOption implements RecoveryListener {
+public final class ReportOption implements RecoveryListener {
   @Option(names = "--json", description = "Prints JSON instead of text.")
   boolean json;
 
@@ -19,7 +19,7 @@ final class ReportOption implements RecoveryListener {
   CommandSpec command;
 
   /** Prints {@code report} as JSON, or as the text that {@code formatter} makes of it. */
-  <T> void printReport(T report, Function<T, String> formatter) {
+  public <T> void printReport(T report, Function<T, String> formatter) {
     command
         .commandLine()
         .getOut()

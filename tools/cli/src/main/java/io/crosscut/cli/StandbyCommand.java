@@ -25,7 +25,7 @@ final class StandbyCommand extends NodeCommand {
   }
 
   @Override
-  Throwable runNode(ClusterConfig config, Clock clock, Disk disk) {
+  protected Throwable runNode(ClusterConfig config, Clock clock, Disk disk) {
     NodeMonitor monitor = new NodeMonitor(config, name);
     return runEventLoop(
         clock,

@@ -1,6 +1,5 @@
 package io.crosscut.cli;
 
-import io.crosscut.bench.stall.TimedControlBlocks;
 import io.crosscut.monitor.NodeMonitor;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
@@ -30,15 +29,17 @@ final class StandinCommand extends NodeCommand {
   @Nullable Long discardedPosition;
 
   /** Set by {@code bench}, which measures how long writes wait on backup. */
-  @Option(names = TimedControlBlocks.OPTION, hidden = true)
+  @Option(names = CliExtension.ACCESS_TIMES_OPTION, hidden = true)
   @Nullable Path accessTimesDirectory;
 
   @Override
-  Throwable runNode(ClusterConfig config, Clock clock, Disk disk) throws IOException {
+  protected Throwable runNode(ClusterConfig config, Clock clock, Disk disk) throws IOException {
     NodeMonitor monitor = new NodeMonitor(config, name);
     ControlBlockDirectory blocks = new MappedControlBlockDirectory(config.getControlDirectory());
     if (accessTimesDirectory != null) {
-      blocks = new TimedControlBlocks(blocks, accessTimesDirectory);
+      blocks =
+          Extensions.requireExtension(CliExtension.ACCESS_TIMES_OPTION)
+              .timeAccesses(blocks, accessTimesDirectory);
     }
     StandinServer server =
         DamagedLogStart.startServer(config, name, clock, disk, blocks, discardedPosition);

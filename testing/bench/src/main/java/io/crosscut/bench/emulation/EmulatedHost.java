@@ -1,6 +1,7 @@
 package io.crosscut.bench.emulation;
 
 import io.crosscut.bench.local.LocalCluster;
+import io.crosscut.cli.HostDecorator;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
@@ -16,9 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Decorates the clock, disk and network of one node process with the effects on its host. */
-public final class EmulatedHost {
-  /** The option of a node command that names the {@link EffectTable}'s directory. */
-  public static final String OPTION = "--emulation-dir";
+public final class EmulatedHost implements HostDecorator {
 
   private final EffectTable table;
   private ClusterConfig config;
@@ -32,10 +31,12 @@ public final class EmulatedHost {
     host = HostEffect.getHost(config, nodeName);
   }
 
+  @Override
   public Clock decorateClock(Clock clock) {
     return new EmulatedClock(clock, table, host);
   }
 
+  @Override
   public Disk decorateDisk(Disk disk) throws IOException {
     boolean isJournaled = !table.listEffects(host, HostEffect.Journaling.class).isEmpty();
     return new LimitedDisk(
@@ -47,11 +48,12 @@ public final class EmulatedHost {
   }
 
   /** Returns the action that subjects a socket to this host's bandwidth limit. */
+  @Override
   public Consumer<Channel> createSocketDecorator() {
     return new BandwidthLimiter(table, host)::attachTo;
   }
 
-  /** Returns {@code platform} with its network decorated. */
+  @Override
   public Platform decorateNetwork(Platform platform) {
     return new Platform(
         platform.clock(),

@@ -4,8 +4,7 @@ import io.crosscut.admin.process.Launcher;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.admin.process.NodeSupervisor;
 import io.crosscut.agent.AgentWatchdog;
-import io.crosscut.bench.emulation.EmulatedHost;
-import io.crosscut.bench.stall.TimedControlBlocks;
+import io.crosscut.cli.CliExtension;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemClock;
@@ -214,10 +213,11 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
             super.listArguments(
                 node, node.role() == Role.STANDIN ? standinConfigFile : configFile));
     if (isEmulated && node.role() != Role.LINK) {
-      arguments.addAll(List.of(EmulatedHost.OPTION, getEmulationDirectory().toString()));
+      arguments.addAll(List.of(CliExtension.EMULATION_OPTION, getEmulationDirectory().toString()));
     }
     if (timesAccesses && node.role() == Role.STANDIN) {
-      arguments.addAll(List.of(TimedControlBlocks.OPTION, getAccessTimesDirectory().toString()));
+      arguments.addAll(
+          List.of(CliExtension.ACCESS_TIMES_OPTION, getAccessTimesDirectory().toString()));
     }
     return arguments;
   }

@@ -3,6 +3,7 @@ package io.crosscut.bench.stall;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.standin.log.ControlBlock;
+import io.crosscut.standin.log.ControlBlock.Field;
 import io.crosscut.standin.log.ControlBlockDirectory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -21,8 +22,6 @@ import java.util.concurrent.ScheduledExecutorService;
 
 /** Times every load and store of a stand-in's control block, and keeps the result in a file. */
 public final class TimedControlBlocks implements ControlBlockDirectory, Closeable {
-  /** The option of {@code crosscut standin} that names the directory of the results. */
-  public static final String OPTION = "--access-times-dir";
 
   /** This and the observations of an access take less than the 5 ms of a stall. */
   private static final long INSPECTION_INTERVAL_MS = 3;

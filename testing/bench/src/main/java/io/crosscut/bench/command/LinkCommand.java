@@ -1,6 +1,7 @@
-package io.crosscut.cli;
+package io.crosscut.bench.command;
 
 import io.crosscut.bench.link.LinkEmulator;
+import io.crosscut.cli.NodeCommand;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.UsageException;
@@ -13,7 +14,8 @@ import picocli.CommandLine.Command;
 @Command(name = "link", description = "Runs the emulator of the link between the regions.")
 final class LinkCommand extends NodeCommand {
   @Override
-  Throwable runNode(ClusterConfig config, Clock clock, Disk disk) throws InterruptedException {
+  protected Throwable runNode(ClusterConfig config, Clock clock, Disk disk)
+      throws InterruptedException {
     LinkConfig link = config.link();
     if (link != null && !link.name().equals(name)) {
       throw new UsageException(

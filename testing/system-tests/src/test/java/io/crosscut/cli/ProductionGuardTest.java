@@ -60,7 +60,7 @@ class ProductionGuardTest {
           "--queue-hosts=" + ports.allocateAddress(),
           "--object-hosts=" + ports.allocateAddress());
 
-      Result load = runCommand("load", getConfigOption(), "--workload=../workloads/peak.toml");
+      Result load = runCommand("load", getConfigOption(), "--workload=../../workloads/peak.toml");
 
       assertThat(load.exitCode()).isEqualTo(Main.EXIT_USAGE);
       assertThat(load.errorOutput()).contains("--allow-production").doesNotContain("Connecting");

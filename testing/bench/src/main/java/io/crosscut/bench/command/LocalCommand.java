@@ -1,4 +1,4 @@
-package io.crosscut.cli;
+package io.crosscut.bench.command;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -6,6 +6,8 @@ import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.local.LocalClusterControl;
 import io.crosscut.bench.local.LocalClusterControl.NodeProcess;
 import io.crosscut.bench.workload.Workload;
+import io.crosscut.cli.Main;
+import io.crosscut.cli.ReportOption;
 import io.crosscut.platform.Role;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package io.crosscut.cli;
+package io.crosscut.bench.command;
 
 import io.crosscut.admin.ClusterStatus;
 import io.crosscut.bench.fault.AppliedFault;
@@ -9,6 +9,8 @@ import io.crosscut.bench.run.BenchReport;
 import io.crosscut.bench.run.ReportFormatter;
 import io.crosscut.bench.workload.Workload;
 import io.crosscut.bench.workload.generator.LoadCounters;
+import io.crosscut.cli.Main;
+import io.crosscut.cli.ReportOption;
 import io.crosscut.platform.OutputPaths;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.Json;

@@ -1,4 +1,4 @@
-package io.crosscut.cli;
+package io.crosscut.bench.command;
 
 import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.Launcher;
@@ -9,28 +9,33 @@ import io.crosscut.bench.local.Directories;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.workload.Workload;
 import io.crosscut.bench.workload.generator.LoadGenerator;
+import io.crosscut.cli.Main;
 import io.crosscut.standin.ServiceDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 
 /**
  * Runs a whole cluster inside one JVM for a moment, in the directory that is its argument. The
  * launcher records which classes this loads, so that every command and node starts faster.
  */
-public final class StartupTraining {
+@Command(name = "startup-training", hidden = true)
+public final class StartupTraining implements Callable<Integer> {
   /** A node has ended, usually because its port was taken. The launcher repeats the training. */
   public static final int EXIT_NODE_FAILURE = 75;
 
   private static final Duration LOAD_DURATION = Duration.ofSeconds(1);
 
-  private StartupTraining() {}
+  @Parameters Path directory;
 
-  public static void main(String[] arguments) throws IOException, InterruptedException {
-    Path directory = Path.of(arguments[0]);
+  @Override
+  public Integer call() throws IOException, InterruptedException {
     Workload workload = Demo.readWorkload();
     try (Launcher launcher = new Launcher(Launcher.Lifetime.ATTACHED);
         LocalCluster cluster =
@@ -47,8 +52,7 @@ public final class StartupTraining {
         Directories.deleteRecursively(cluster.getConfig().getControlDirectory());
       }
     }
-    // The nodes have no way to stop other than the end of their process.
-    System.exit(Main.EXIT_SUCCESS);
+    return Main.EXIT_SUCCESS;
   }
 
   /**

@@ -1,6 +1,7 @@
-package io.crosscut.cli;
+package io.crosscut.bench.command;
 
 import io.crosscut.bench.demo.Demo;
+import io.crosscut.cli.Main;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

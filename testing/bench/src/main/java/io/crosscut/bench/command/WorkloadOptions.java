@@ -1,4 +1,4 @@
-package io.crosscut.cli;
+package io.crosscut.bench.command;
 
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,10 +1,13 @@
-package io.crosscut.cli;
+package io.crosscut.bench.command;
 
 import io.crosscut.bench.ScheduleClock;
 import io.crosscut.bench.run.ReportFormatter;
 import io.crosscut.bench.workload.Workload;
 import io.crosscut.bench.workload.generator.LoadGenerator;
 import io.crosscut.bench.workload.generator.LoadReport;
+import io.crosscut.cli.ConfigOption;
+import io.crosscut.cli.Main;
+import io.crosscut.cli.ReportOption;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.TestClusters;
