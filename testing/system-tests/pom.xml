@@ -26,6 +26,12 @@
     </dependency>
     <dependency>
       <groupId>io.crosscut</groupId>
+      <artifactId>crosscut-history-check</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.crosscut</groupId>
       <artifactId>crosscut-simulation</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
