@@ -57,7 +57,10 @@ final class Shipper implements StandbyLink.Listener {
   private final long firstAssignedEpoch;
   private long lastEpoch = Topology.MAX_EPOCH;
 
-  /** The group has the deltas before its first one, which only the previous group may supply. */
+  /**
+   * The group has received the deltas before {@code firstAssignedEpoch}, which only the previous
+   * group may supply. A saved cut of this group proves that, even if one was damaged since.
+   */
   private boolean hasEarlierDeltas;
 
   private boolean markersCompared;
@@ -252,7 +255,9 @@ final class Shipper implements StandbyLink.Listener {
       markersCompared = true;
       group.getLinks().forEach(this::verifyNewestMarker);
     }
-    hasEarlierDeltas |= findNewestCompleteEpoch() >= firstAssignedEpoch - 1;
+    hasEarlierDeltas |=
+        findNewestCompleteEpoch() >= firstAssignedEpoch - 1
+            || context.progress().getSavedEpoch() >= firstAssignedEpoch;
     if (!needsSession() || group.findReplicatedEpoch().orElse(lastEpoch) >= lastEpoch) {
       return;
     }

@@ -118,6 +118,40 @@ final class DamageScenarioTest extends Scenario {
     awaitIntactBackup();
   }
 
+  /** The restarted agent finds no standby with all deltas from before the move. */
+  @Test
+  void reseedsWhenTheNewGroupLosesADeltaFromBeforeTheMove() {
+    startSystem(ClusterLayout.ONE_GROUP.addGroup());
+    Runnable release = operator.getOperator().leaseCut(system.checker.getAnnouncedEpoch());
+    simulation.runFor(FAULT_DURATION);
+    long epoch = system.checker.getSavedEpoch() - 5;
+    moveSource(getSource(0), 2);
+    simulation.runFor(FAULT_DURATION);
+    system.getNode("agent-0").getProcess().kill();
+    // A restart writes a checkpoint.
+    for (String standby : system.getLayout().listStandbys()) {
+      system.getNode(standby).getProcess().kill();
+      system.getNode(standby).startIfStopped();
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(
+            system.lostCopies.tryDestroyFrame(
+                system.getLayout().listStandbys(),
+                frame ->
+                    frame.sequence().equals(getHistory(getSource(0)).getCurrentSequence())
+                        && frame.set().getEpoch() == epoch))
+        .isTrue();
+    operator.getOperator().verifyStandbys();
+    system.runUntil(
+        "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
+    release.run();
+
+    system.getNode("agent-0").startIfStopped();
+
+    awaitIntactBackup();
+    assertThat(getHistory(getSource(0)).generations()).hasSize(2);
+  }
+
   @Test
   void reseedsWhenEveryCopyOfACompactedBaseIsDamaged() {
     startSystem(ClusterLayout.ONE_GROUP);
