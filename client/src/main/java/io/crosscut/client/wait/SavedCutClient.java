@@ -38,7 +38,7 @@ public final class SavedCutClient {
    * @param clusterId the {@code cluster_id} of production
    * @param waitAddresses the {@code wait_address} of each standby, as {@code host:port}
    * @param trustFile a copy of the cluster's {@code tls/trust.pem}
-   * @throws IOException if {@code trustFile} is unreadable or holds no certificate
+   * @throws IOException if {@code trustFile} is unreadable or contains no certificate
    * @throws IllegalArgumentException if {@code waitAddresses} is empty or has an invalid element
    */
   public SavedCutClient(UUID clusterId, List<String> waitAddresses, Path trustFile)

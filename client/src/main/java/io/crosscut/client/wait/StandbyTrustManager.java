@@ -61,7 +61,7 @@ final class StandbyTrustManager extends X509ExtendedTrustManager {
       }
     }
     if (certificates.size() == 0) {
-      throw new CertificateException("it holds no certificate");
+      throw new CertificateException("it contains no certificate");
     }
     TrustManagerFactory validators = TrustManagerFactory.getInstance("PKIX");
     validators.init(certificates);

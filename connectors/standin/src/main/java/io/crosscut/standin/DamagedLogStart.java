@@ -42,7 +42,7 @@ public final class DamagedLogStart {
       if (acceptedPosition == null || acceptedPosition != position) {
         throw new IOException(
             ("%s, so '%s' has lost acknowledged writes. Restore the services from the backup, or"
-                    + " copy its data_directory and start it with '%s %d' to give up every write"
+                    + " copy its data_directory and start it with '%s %d' to discard every write"
                     + " from there on")
                 .formatted(damage.getMessage(), name, OPTION, position),
             damage);

@@ -38,7 +38,7 @@ public final class DataDump {
     if (layouts.isEmpty()) {
       throw new UsageException(
           dataDirectory
-              + " holds no stand-in data; name a stand-in's data_directory or the output of a"
+              + " contains no stand-in data; name a stand-in's data_directory or the output of a"
               + " restore");
     }
     try (ResourceStack locks = new ResourceStack()) {
@@ -52,7 +52,7 @@ public final class DataDump {
         if (DataDirectory.readIdentity(disk, directory).isEmpty()) {
           throw new UsageException(
               directory
-                  + " holds an unfinished restore or a warm copy; rerun the restore, or promote"
+                  + " contains an unfinished restore or a warm copy; rerun the restore, or promote"
                   + " it");
         }
       }

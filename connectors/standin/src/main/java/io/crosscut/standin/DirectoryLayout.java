@@ -15,10 +15,10 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What a data directory holds. Records and stored keys name a stream by its index in {@code
+ * The content of a data directory. Records and stored keys name a stream by its index in {@code
  * streams}.
  *
- * @param isRestored whether the state store holds data that the log does not
+ * @param isRestored whether the state store has data that the log does not
  */
 record DirectoryLayout(String service, List<String> streams, boolean isRestored) {
   private static final FileFormat FORMAT = new FileFormat("XLAY", 1);
@@ -43,7 +43,7 @@ record DirectoryLayout(String service, List<String> streams, boolean isRestored)
       throw new UsageException(
           "data_directory "
               + directory
-              + " holds the streams "
+              + " contains the streams "
               + stored.streams()
               + "; list them first and in this order in [[standin]] '"
               + standin.name()

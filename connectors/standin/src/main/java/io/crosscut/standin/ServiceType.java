@@ -12,7 +12,7 @@ public enum ServiceType {
   QUEUE("queue/"),
   OBJECTS("objects/");
 
-  /** Keys of the state store hold a stream's index in two bytes. */
+  /** Keys of the state store encode a stream's index in two bytes. */
   private static final int MAX_STREAM_COUNT = 65_000;
 
   private final String streamPrefix;

@@ -101,8 +101,8 @@ public final class StandinRestoreTarget implements RestoreTarget, Closeable {
 
   /**
    * Resolves in-doubt transactions, and only then gives each directory the identity that makes it
-   * startable with {@code config}. Every source must hold the cut durably. After a crash, call this
-   * again without applying anything.
+   * startable with {@code config}. Every source must have durably applied the cut. After a crash,
+   * call this again without applying anything.
    */
   public void completeRestore(ClusterConfig config) throws IOException {
     Map<String, InDoubtResolver.Shard> shardsByStream = new HashMap<>();

@@ -73,7 +73,7 @@ final class BackgroundLimit {
       double grownBytes =
           (limitBytes + Frames.TARGET_BYTES) * Math.exp(growthPerSecond * elapsedSeconds)
               - Frames.TARGET_BYTES;
-      // Capacity that was never used is not known to exist.
+      // Raise limitBytes only while inFlightBytes reaches it, as TCP does when application-limited.
       limitBytes =
           Math.min(
               Math.min(grownBytes, 2.0 * inFlightBytes + 4.0 * Frames.TARGET_BYTES),

@@ -9,7 +9,10 @@ final class ClusterProgress {
   volatile long topologyEpoch;
   volatile int streamCount;
 
-  /** The newest cut that any standby has acknowledged as saved; negative until one is heard. */
+  /**
+   * The newest cut that any standby has acknowledged as saved; negative before the first
+   * acknowledgement.
+   */
   private final AtomicLong savedEpoch = new AtomicLong(-1);
 
   /**

@@ -21,8 +21,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Follows the logs of the writer's rivals. A copy of the source that has accepted writes of its own
- * does not stop the backup, but later cuts may depend on those writes, so they are flagged.
+ * Tracks the logs of the processes that compete with the writer. A copy of the source that has
+ * accepted writes of its own does not stop the backup, but later cuts may depend on those writes,
+ * so they are flagged.
  */
 final class CopyTracker {
   /** Each report makes the break unacknowledged again, and costs a change of the topology. */
@@ -88,7 +89,7 @@ final class CopyTracker {
     }
   }
 
-  /** Forgets the copies that no witness lists any more, unless a report is outstanding. */
+  /** Removes the copies that no witness lists any more, unless a report is outstanding. */
   void retainCopies(List<Candidate> rivals) {
     Set<CopyId> ids = rivals.stream().map(CopyId::fromCandidate).collect(Collectors.toSet());
     copies
@@ -147,7 +148,10 @@ final class CopyTracker {
     return "; seen on " + location;
   }
 
-  /** Describes those of {@code runningCompetitors} that are known to have run beside a writer. */
+  /**
+   * Describes those of {@code runningCompetitors} that are known to have run concurrently with a
+   * writer.
+   */
   List<RefusedCopy> listRefusedCopies(List<Candidate> runningCompetitors) {
     return runningCompetitors.stream()
         .filter(Candidate::ranConcurrentlyWithWriter)

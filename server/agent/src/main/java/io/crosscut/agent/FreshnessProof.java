@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Proves up to which time the marker of an epoch covers every acknowledged write.
  *
  * <p>A marker stops before the first record of a later epoch. Such a record normally follows the
- * opening of that epoch, but one with a forged token precedes it, and the two look alike. So the
- * proof uses only the last time at which the source showed no later epoch. See
+ * opening of that epoch, but one with a forged token precedes it, and the agent cannot distinguish
+ * the two. So the proof uses only the last time at which the source showed no later epoch. See
  * journal/age-evidence.md.
  */
 final class FreshnessProof {

@@ -10,7 +10,8 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * Compares the source with what the standbys have, and frees what they have. For the source thread.
+ * Compares the source with the standbys' markers, and releases the history that two standbys store.
+ * For the source thread.
  */
 final class HistoryGuard {
   private final Source source;
@@ -86,8 +87,8 @@ final class HistoryGuard {
   }
 
   /**
-   * Returns whether the service has been through marker {@code epoch}, although the journal is
-   * lost. A rollback of the host, with or without its memory, takes both back together.
+   * Returns whether the journal is lost, but the service's {@code placedEpoch} still covers marker
+   * {@code epoch}. After a rollback of the host, both would be older.
    */
   private boolean hasLostOnlyJournal(long epoch) throws IOException {
     return isJournalLost() && epoch <= source.readMarkerProgress().placedEpoch();

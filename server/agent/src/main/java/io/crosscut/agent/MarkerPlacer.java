@@ -26,7 +26,9 @@ final class MarkerPlacer {
   /** Beyond this the oldest records are dropped, and their markers are journaled without them. */
   private static final int MAX_PENDING_RECORDS = 100_000;
 
-  /** Bounds the age margin of a marker when a token outruns the announcement of its epoch. */
+  /**
+   * Bounds the age margin of a marker when a token arrives before the announcement of its epoch.
+   */
   private static final long OBSERVATION_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
   private static final long MAX_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(24);
@@ -144,8 +146,9 @@ final class MarkerPlacer {
   }
 
   /**
-   * A record from a later epoch stops markers short of the committed position, so they wait until
-   * the epoch that the source showed has been announced. Status then names the source.
+   * Reads the source's highest epoch, and places the due markers once that epoch is announced.
+   * Earlier, a marker would stop before the first record of the unannounced epoch, and omit
+   * acknowledged writes. Meanwhile status reports {@code EPOCH_NOT_ANNOUNCED}.
    */
   private void placeDueMarkers() {
     if (busy || !running || announcedEpoch <= markerEpoch + 1) {
@@ -232,7 +235,7 @@ final class MarkerPlacer {
     return lastEpoch;
   }
 
-  /** Runs on the source thread, behind the read that ships the new markers. */
+  /** Runs on the source thread, after the read that ships the new markers. */
   private boolean prepareJournal() throws IOException {
     journal.prepareAppends();
     return true;

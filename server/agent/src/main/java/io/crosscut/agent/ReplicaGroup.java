@@ -102,15 +102,16 @@ final class ReplicaGroup {
     }
   }
 
-  /** Returns whether two nodes are heard that have caught up with their peers (rule 11). */
+  /** Returns whether two nodes have acknowledged, and have caught up with their peers (rule 11). */
   boolean hasRecoveredQuorum() {
     return listAcknowledgements().stream().filter(ack -> !ack.recovering()).count() >= QUORUM;
   }
 
   /**
-   * Returns whether the nodes that are heard have a marker as new as every announced cut from
-   * {@code firstEpoch} on, or all nodes are heard. Otherwise an old source disk could match all
-   * their markers (rule 12).
+   * Returns whether the acknowledgements suffice to detect a rollback of the source (rule 12):
+   * either all nodes have sent one, or two recovered nodes have, and their newest marker covers
+   * every saved cut from {@code firstEpoch} on. Otherwise an old source disk could match all their
+   * markers.
    */
   boolean canDetectRollback(long firstEpoch) {
     List<Acknowledgement> acknowledgements = listAcknowledgements();
@@ -127,7 +128,10 @@ final class ReplicaGroup {
     return links;
   }
 
-  /** Updates each node's silence and recent delay, {@code elapsedNanos} after the last call. */
+  /**
+   * Updates each node's unresponsive time and recent delay, {@code elapsedNanos} after the last
+   * call.
+   */
   void updateUnresponsiveTimes(long elapsedNanos) {
     if (links.stream().anyMatch(link -> link.hasAcknowledgedWithin(RECENT_ACKNOWLEDGEMENT_NANOS))) {
       links.forEach(link -> link.addUnresponsiveTime(elapsedNanos));
@@ -153,7 +157,8 @@ final class ReplicaGroup {
   }
 
   /**
-   * Returns the epoch up to which two nodes have every delta; empty if fewer than two are heard.
+   * Returns the epoch up to which two nodes have every delta; empty if fewer than two have
+   * acknowledged.
    */
   OptionalLong findReplicatedEpoch() {
     return findQuorumValue(ack -> ack.inventory().getCompleteThrough());
@@ -164,7 +169,7 @@ final class ReplicaGroup {
     return findQuorumValue(Acknowledgement::savedEpoch).orElse(0);
   }
 
-  /** Returns the greatest value that two nodes reach; empty if fewer than two are heard. */
+  /** Returns the greatest value that two nodes reach; empty if fewer than two have acknowledged. */
   OptionalLong findQuorumValue(ToLongFunction<Acknowledgement> valueOfNode) {
     long[] values = listAcknowledgements().stream().mapToLong(valueOfNode).sorted().toArray();
     return values.length < QUORUM

@@ -99,7 +99,8 @@ final class ReplicaGroups {
   }
 
   /**
-   * Returns the newest cut that a standby has acknowledged as saved; negative if none was heard.
+   * Returns the newest cut that a standby has acknowledged as saved; negative before the first
+   * acknowledgement.
    */
   long findSavedEpoch() {
     listAcknowledgements().forEach(ack -> progress.raiseSavedEpoch(ack.savedEpoch()));
@@ -139,7 +140,7 @@ final class ReplicaGroups {
     return groups.containsKey(group) || standbysByGroup.containsKey(group);
   }
 
-  /** Returns the shared connections to {@code group}, which this opens if need be. */
+  /** Returns the shared connections to {@code group}, which this opens if necessary. */
   ReplicaGroup getGroup(int group) {
     return groups.computeIfAbsent(
         group,

@@ -20,7 +20,10 @@ final class SealController {
   /** Acknowledgements that were queued before this process became active must not unseal. */
   private static final int UPDATES_BEFORE_UNSEALING = 10;
 
-  /** Shorter than the wait before unsealing, so that a node that has gone silent does not count. */
+  /**
+   * Shorter than the delay before unsealing, so that the last acknowledgement of an unresponsive
+   * node does not count.
+   */
   private static final long MAX_ACKNOWLEDGEMENT_AGE_NANOS = MILLISECONDS.toNanos(600);
 
   private final SourceContext context;

@@ -22,11 +22,11 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The frames that two standbys do not have yet. Each crosses the link once, unless its node goes
- * silent or stops forwarding, its connection closes, or frames sent much later are acknowledged
- * first. There is no plain timeout, because a congested link would then carry everything twice.
- * Overload also reorders frames, so early retransmissions have a budget, and a long backlog gets
- * none.
+ * The frames that two standbys do not have yet. Each crosses the link once, unless its node becomes
+ * unresponsive or stops forwarding, its connection closes, or frames sent much later are
+ * acknowledged first. There is no plain timeout, because a congested link would then carry
+ * everything twice. Overload also reorders frames, so early retransmissions have a budget, and a
+ * long backlog gets none.
  */
 final class SendWindow {
   static final long MAX_BYTES = 64 << 20;
@@ -42,8 +42,9 @@ final class SendWindow {
   private static final int MAX_BACKOFF_SHIFT = 4;
 
   /**
-   * A node can drop a frame and recover between two acknowledgements. Nothing exposes that loss at
-   * the end of a base, so a window this small does time out, like TCP's tail loss probe.
+   * A node can drop a frame and recover between two acknowledgements. At the end of a base no later
+   * frame follows to detect that loss, so a window of at most this size has a timeout, like TCP's
+   * tail loss probe.
    */
   private static final long MAX_TAIL_BYTES = 512 << 10;
 
@@ -69,7 +70,10 @@ final class SendWindow {
     long sentAtNanos;
     long singleCopyNanos;
 
-    /** Its node was congested after it was sent. No later frame need follow to expose a loss. */
+    /**
+     * Its node was congested after it was sent. It can count as lost before any later frame is
+     * acknowledged.
+     */
     boolean mayBeDropped;
 
     PendingFrame(Frame frame, long epoch) {
@@ -277,7 +281,8 @@ final class SendWindow {
     if (forwardingStalled) {
       link.recordFailure();
     }
-    // Without a prompt pair a stored frame is probably in a long queue, and peers can repair it.
+    // Without hasLowLatencyQuorum, a stored frame is probably in a long queue, and peers can repair
+    // it.
     boolean hasBetterRoute = hasLowLatencyQuorum || !stored;
     int backoffShift = hasBetterRoute ? pending.backoffCount : pending.backoffCount + 1;
     long timeoutNanos = LOSS_TIMEOUT_NANOS << Math.min(backoffShift, MAX_BACKOFF_SHIFT);

@@ -173,7 +173,10 @@ final class Shipper implements StandbyLink.Listener {
     sender.getWindow().requeueFrames(dialer);
   }
 
-  /** A session follows the comparison of markers, but only the writer's comparison counts. */
+  /**
+   * Calls {@code confirmHistory} on the source once a session has started, which implies that the
+   * markers match, and this process is the writer.
+   */
   private void confirmHistory() {
     if (!historyConfirmed
         && getSendingEpoch() > 0

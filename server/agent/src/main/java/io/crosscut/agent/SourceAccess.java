@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The one thread that touches the source and the marker journal. Placing markers and reading
- * records must not overlap: a read that missed a new marker could pass it.
+ * records must not overlap, or a read could continue past the position of a marker that is being
+ * placed.
  */
 final class SourceAccess {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceAccess.class);

@@ -36,7 +36,7 @@ record SourceInspection(
     List<ComparedClaim> rivals,
     List<LostWrites> lostWrites) {
 
-  /** A rival, and whether the log contains its tail and its start marker. */
+  /** A competitor, and whether the log contains its tail and its start marker. */
   record ComparedClaim(
       CompetingClaim rival, Marker tail, boolean containsTail, boolean containsStart) {}
 
@@ -72,7 +72,7 @@ record SourceInspection(
       for (CompetingClaim rival : vote.rivals()) {
         Candidate candidate = rival.candidate();
         Marker tail = candidate.tail();
-        // A running copy may not hear the coordinators, and so know only an older generation.
+        // A running copy may be cut off from the coordinators, and know only an older generation.
         if (tail != null
             && (isOfCurrentGeneration(candidate.sequence(), history)
                 || (rival.running() && candidate.ranConcurrentlyWithWriter()))) {
@@ -95,7 +95,7 @@ record SourceInspection(
           rivals,
           source.listLostWrites());
     } catch (SourceDivergedException | SourceTrimmedException unreadable) {
-      // A source that has lost records itself contains nobody's tail.
+      // The source has lost records, so its comparison with the competitors' tails is void.
       return new SourceInspection(
           null, trimmedEpoch, isMarkerMissing, lostPredecessors, List.of(), List.of());
     }

@@ -40,7 +40,10 @@ final class ThirdCopyTracker {
     frames.add(frame);
   }
 
-  /** Records, for each frame that the receiver lacks, by how much its forwarder was overtaken. */
+  /**
+   * Records, for each frame that the receiver lacks, how much later the frames were sent that the
+   * receiver already has.
+   */
   void recordDelays() {
     long nowNanos = clock.getMonotonicNanos();
     frames.removeIf(

@@ -7,7 +7,7 @@ import java.util.List;
  * run of a member.
  *
  * @param groupId see {@link GroupSelector}; 0 if the sender has none yet
- * @param receiverIncarnation the latest one that the sender has heard from, or 0
+ * @param receiverIncarnation the latest one from which the sender has received a message, or 0
  * @param writeCount the sender's high-water mark, or 0 until it has the receiver's report
  * @param verified whether the sender has applied a new command since it started
  */

@@ -350,7 +350,9 @@ public final class GroupMember<S> implements Closeable {
       thread.trySubmit(() -> handleEnvelope(peer, envelope));
     }
 
-    /** A false alarm is harmless: the other follower then rejects the pre-vote. */
+    /**
+     * Starting an election needlessly is harmless: the other follower then rejects the pre-vote.
+     */
     @Override
     public void onDisconnected(String peer) {
       thread.trySubmit(

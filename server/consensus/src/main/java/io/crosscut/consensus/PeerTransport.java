@@ -90,7 +90,7 @@ final class PeerTransport {
       if (!(message instanceof ConsensusEnvelope(byte[] content))) {
         return;
       }
-      // The peer's previous connection may still hold messages of its previous incarnation.
+      // The peer's previous connection may still deliver messages of its previous incarnation.
       Connection previous = inboundConnections.put(peer, connection);
       if (previous != null && !previous.equals(connection)) {
         previous.close();

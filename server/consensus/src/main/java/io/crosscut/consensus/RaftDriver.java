@@ -83,7 +83,7 @@ final class RaftDriver {
                 .setExecutor(executor)
                 .setTransport(new BodyTransport())
                 .setClock(timing)
-                // RaftTiming adds the jitter that matters.
+                // RaftTiming adds a much larger jitter.
                 .setRandom(new Random(0))
                 .build();
     node.start();
@@ -149,7 +149,7 @@ final class RaftDriver {
           "Raft has stopped after the failure logged above; check the disk of "
               + config.directory());
     }
-    // MicroRaft only logs what a task throws, and continues with the task's changes half made.
+    // MicroRaft only logs what a task throws, and continues with the task's changes partly applied.
     RaftState state = node.state();
     if (state.lastApplied() != state.commitIndex()
         || state.log().lastLogOrSnapshotIndex() != storage.getLastPosition().index()) {

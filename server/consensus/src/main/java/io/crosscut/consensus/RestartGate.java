@@ -11,7 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a restarted member from breaking a promise that its disk may have forgotten.
+ * Keeps a restarted member from contradicting a vote or an acknowledgement that its disk may have
+ * lost.
  *
  * <p>Every vote that the member gave is bounded by a peer's term, and every entry that it helped to
  * commit is in a peer's log. So it joins only above the terms that its peers report, and supports
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * See journal/restart-gate.md.
  */
 final class RestartGate {
-  /** How long a peer must be silent to count as unreachable. */
+  /** A peer that has sent no report for this long counts as unreachable. */
   static final long PEER_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   /** Exceeds the flushes that an earlier instance can have made without a peer's knowledge. */

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Adapts a {@link StateMachine} to MicroRaft, and holds its current state. */
+/** Adapts a {@link StateMachine} to MicroRaft, and stores its current state. */
 final class StateMachineAdapter<S> implements io.microraft.statemachine.StateMachine {
   /** The hash chain of all commands up to log index {@code index}. */
   record Checksum(long index, long chain) {}

@@ -39,14 +39,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pushes the committed topology and records to agents, and collects what they show. An agent that
- * the topology does not list stays connected and receives neither, so it starts without a delay
- * when an operator adds its source.
+ * Pushes the committed topology and records to agents, and collects the state that they report. An
+ * agent that the topology does not list stays connected and receives neither, so it starts without
+ * a delay when an operator adds its source.
  */
 final class AgentSubscriptions {
   /** Receives the agents' requests. */
   interface Listener {
-    void onTopologyShown();
+    void onTopologyReported();
 
     /** Receives only changes that the agent may request. */
     void onChangeRequest(TopologyChange change, Connection connection);
@@ -63,14 +63,17 @@ final class AgentSubscriptions {
   private final Listener listener;
   private final Map<String, List<Subscription>> subscriptionsByAgent = new LinkedHashMap<>();
 
-  /** The subscribers that may have a newer topology than the shown one. They are asked in turn. */
+  /**
+   * The subscribers that may have a newer topology than {@code reportedTopology}. They are asked in
+   * turn.
+   */
   private final SequencedSet<Subscription> newerSubscriptions = new LinkedHashSet<>();
 
   private final Map<String, SourceHistory> admittedSourcesByAgent = new HashMap<>();
 
   private CoordinatorState state = CoordinatorState.INITIAL;
   private Optional<TopologyPatch> lastPatch = Optional.empty();
-  private Topology shownTopology = Topology.NONE;
+  private Topology reportedTopology = Topology.NONE;
   private long requestedIncarnation;
   private boolean requestingTopology;
 
@@ -108,7 +111,7 @@ final class AgentSubscriptions {
 
   /**
    * Returns the subscription of each open connection from one of {@code agents} whose topology is
-   * not newer than {@link #getShownTopology}.
+   * not newer than {@link #getReportedTopology}.
    */
   List<SubscribeEpochs> listSubscriptions(Set<String> agents) {
     return agents.stream()
@@ -118,15 +121,15 @@ final class AgentSubscriptions {
         .toList();
   }
 
-  /** Returns what each open connection from {@code agent} has shown of its key. */
+  /** Returns the key that {@code agent} has reported on each open connection. */
   Stream<EpochKeyStored> streamStoredKeys(String agent) {
     return subscriptionsByAgent.getOrDefault(agent, List.of()).stream()
         .flatMap(subscription -> Stream.ofNullable(subscription.storedKey));
   }
 
   /** Returns the newest topology that an agent has stored. */
-  Topology getShownTopology() {
-    return shownTopology;
+  Topology getReportedTopology() {
+    return reportedTopology;
   }
 
   private void pushToAllAgents() {
@@ -135,13 +138,13 @@ final class AgentSubscriptions {
         .forEach(subscriptions -> subscriptions.forEach(Subscription::pushUpdates));
   }
 
-  private void showTopology(Topology topology) {
+  private void recordReportedTopology(Topology topology) {
     if (topology.timeline() <= timeline
-        && topology.getVersion().isNewerThan(shownTopology.getVersion())) {
-      shownTopology = topology;
+        && topology.getVersion().isNewerThan(reportedTopology.getVersion())) {
+      reportedTopology = topology;
       updateAdmittedSources();
       pushToAllAgents();
-      listener.onTopologyShown();
+      listener.onTopologyReported();
     }
   }
 
@@ -150,14 +153,14 @@ final class AgentSubscriptions {
    * incarnation therefore learns of every admitted agent from those that it already knows.
    */
   private void updateAdmittedSources() {
-    Set<String> shownSources =
-        listOwnSources(shownTopology).stream()
+    Set<String> reportedSources =
+        listOwnSources(reportedTopology).stream()
             .map(SourceHistory::getName)
             .collect(Collectors.toSet());
     List<SourceHistory> sources = listOwnSources(state.topology());
     admittedSourcesByAgent.clear();
     for (SourceHistory source : sources) {
-      if (shownSources.contains(source.getName())
+      if (reportedSources.contains(source.getName())
           || source.getFirstEpoch() == sources.getFirst().getFirstEpoch()) {
         admittedSourcesByAgent.putIfAbsent(source.agent(), source);
       }
@@ -209,7 +212,7 @@ final class AgentSubscriptions {
           pushUpdates();
         }
         case TopologyProtocol.TopologyStored(TopologyVersion version) -> acceptVersion(version);
-        case TopologyUpdate(Topology topology) -> showTopology(topology);
+        case TopologyUpdate(Topology topology) -> recordReportedTopology(topology);
         case ChangeTopology(TopologyChange change) when permitsChange(change) ->
             listener.onChangeRequest(change, connection);
 
@@ -227,13 +230,13 @@ final class AgentSubscriptions {
     }
 
     private boolean hasNewerTopology() {
-      return storedVersion.isNewerThan(shownTopology.getVersion());
+      return storedVersion.isNewerThan(reportedTopology.getVersion());
     }
 
     private void acceptVersion(TopologyVersion version) {
       storedVersion = version.isNewerThan(storedVersion) ? version : storedVersion;
       if (version.equals(sentTopology.getVersion())) {
-        showTopology(sentTopology);
+        recordReportedTopology(sentTopology);
       } else if (hasNewerTopology()) {
         newerSubscriptions.add(this);
         if (!requestingTopology) {

@@ -136,7 +136,7 @@ public final class Coordinator implements Closeable {
 
   /** Standbys get only a topology that an agent has stored, which no later incarnation can lose. */
   private void publishTopology() {
-    if (state.topology().equals(agents.getShownTopology())) {
+    if (state.topology().equals(agents.getReportedTopology())) {
       standbys.publishTopology(state.topology());
     }
   }
@@ -171,7 +171,7 @@ public final class Coordinator implements Closeable {
 
   private final class AgentListener implements AgentSubscriptions.Listener {
     @Override
-    public void onTopologyShown() {
+    public void onTopologyReported() {
       publishTopology();
     }
 

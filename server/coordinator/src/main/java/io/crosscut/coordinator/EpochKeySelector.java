@@ -23,7 +23,7 @@ final class EpochKeySelector {
 
   /**
    * Generates a key only if the timeline has none. A log that may have lost it starts a new
-   * incarnation, for which every agent has just shown its copy.
+   * incarnation, for which every agent has just reported its copy.
    *
    * @param committed the log's key for this timeline
    */

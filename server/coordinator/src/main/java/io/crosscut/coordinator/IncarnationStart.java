@@ -19,9 +19,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A leader's preparation for a new incarnation, when its log may lack committed epochs. It obtains
- * every agent's promise, and continues after what the agents and two standbys show. Waiting for an
- * absent agent delays no cut, because every cut needs that agent's markers. See
- * journal/coordinator-incarnations.md.
+ * every agent's promise, and continues after the highest epoch that the agents and two standbys
+ * report. Waiting for an absent agent delays no cut, because every cut needs that agent's markers.
+ * See journal/coordinator-incarnations.md.
  */
 final class IncarnationStart {
   /**
@@ -73,7 +73,7 @@ final class IncarnationStart {
     Topology topology = state.topology();
     return isNewTimeline()
         || standbys.getHighestEpoch() > state.getLastEpoch()
-        || getShownTopology().isNewerThan(topology)
+        || getReportedTopology().isNewerThan(topology)
         || findMaximum(listAgents(topology), SubscribeEpochs::promisedIncarnation)
             > state.incarnation();
   }
@@ -87,12 +87,12 @@ final class IncarnationStart {
 
   /** Requests the missing promises, and returns the baseline once nothing is missing. */
   Optional<Baseline> pollBaseline() {
-    Topology topology = state.topology().getNewest(getShownTopology());
+    Topology topology = state.topology().getNewest(getReportedTopology());
     boolean superseded =
         findMaximum(listAgents(topology), SubscribeEpochs::acceptedIncarnation)
             > state.incarnation();
     if (superseded) {
-      topology = getShownTopology();
+      topology = getReportedTopology();
     }
     Set<String> agentNames = listAgents(topology);
     long promisedIncarnation = findMaximum(agentNames, SubscribeEpochs::promisedIncarnation);
@@ -132,26 +132,26 @@ final class IncarnationStart {
   }
 
   private long computeLastEpoch(Topology topology) {
-    long shownEpoch =
+    long reportedEpoch =
         Math.max(
             findMaximum(listAgents(topology), SubscribeEpochs::announcedEpoch),
             Math.max(standbys.getHighestEpoch(), topology.epoch()));
-    if (shownEpoch > state.getLastEpoch()) {
+    if (reportedEpoch > state.getLastEpoch()) {
       LOGGER.warn(
           "an agent or standby shows epoch {}, but the log ends at epoch {}; proposing to skip the"
               + " epochs between",
-          shownEpoch,
+          reportedEpoch,
           state.getLastEpoch());
     }
-    return Math.max(shownEpoch, state.getLastEpoch());
+    return Math.max(reportedEpoch, state.getLastEpoch());
   }
 
   private boolean isNewTimeline() {
     return state.topology().timeline() < config.getTimeline();
   }
 
-  private Topology getShownTopology() {
-    return agents.getShownTopology().getNewest(standbys.getShownTopology());
+  private Topology getReportedTopology() {
+    return agents.getReportedTopology().getNewest(standbys.getReportedTopology());
   }
 
   private Set<String> listAgents(Topology topology) {

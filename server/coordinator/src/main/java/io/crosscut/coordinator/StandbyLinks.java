@@ -51,7 +51,7 @@ final class StandbyLinks {
   private final Map<String, StandbyBeacon> beacons = new TreeMap<>();
   private final Map<String, Deque<ClockBound>> clockBounds = new TreeMap<>();
   private long highestEpoch;
-  private Topology shownTopology = Topology.NONE;
+  private Topology reportedTopology = Topology.NONE;
   private Topology publishedTopology = Topology.NONE;
 
   StandbyLinks(Platform platform, ClusterConfig config, Hello self) {
@@ -80,8 +80,8 @@ final class StandbyLinks {
   }
 
   /** Returns the newest topology that a standby has sent. */
-  Topology getShownTopology() {
-    return shownTopology;
+  Topology getReportedTopology() {
+    return reportedTopology;
   }
 
   /**
@@ -125,7 +125,7 @@ final class StandbyLinks {
 
   private void handleMessage(String standby, Message message) {
     if (message instanceof TopologyUpdate(Topology topology)) {
-      shownTopology = shownTopology.getNewest(topology);
+      reportedTopology = reportedTopology.getNewest(topology);
     } else if (message instanceof StandbyBeacon beacon) {
       beacons.put(standby, beacon);
       updateTopology(standby, beacon);

@@ -123,7 +123,7 @@ public final class StatusText {
           case WALL_CLOCK ->
               ", about "
                   + formatAge(status.estimatedAgeMs())
-                  + " old by wall clocks, which prove nothing";
+                  + " old by wall clocks, which is an estimate";
           case NONE -> ", of unknown age";
         };
   }

@@ -15,7 +15,7 @@ final class Units {
 
   private Units() {}
 
-  /** Rounds up, so that an upper bound stays one. */
+  /** Rounds up, so that the result is still an upper bound. */
   static String formatDuration(long milliseconds) {
     if (milliseconds < 1000) {
       return milliseconds + " ms";

@@ -88,7 +88,7 @@ class DashboardRoutesTest {
     source = _ -> SampleStatus.createStaleReading();
     assertThat(getPath(address, "/health/backup"))
         .startsWith("HTTP/1.1 503")
-        .contains("db/0: its agent is not heard");
+        .contains("db/0: its agent is unreachable");
     source =
         _ -> {
           throw new IOException("no standby can answer");

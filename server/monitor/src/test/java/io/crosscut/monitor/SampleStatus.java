@@ -35,6 +35,6 @@ final class SampleStatus {
             "age_ms",
             1200.0,
             "blocking_streams",
-            List.of(new BlockingStream("db/0", "its agent is not heard"))));
+            List.of(new BlockingStream("db/0", "its agent is unreachable"))));
   }
 }

@@ -46,7 +46,7 @@ class StalenessLoggerTest {
             message ->
                 assertThat(message)
                     .startsWith("WARN the backup is stale")
-                    .contains("db/0: its agent is not heard"),
+                    .contains("db/0: its agent is unreachable"),
             message ->
                 assertThat(message)
                     .isEqualTo(

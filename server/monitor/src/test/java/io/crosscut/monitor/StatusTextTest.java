@@ -33,7 +33,7 @@ class StatusTextTest {
     List<SourceStatus> sources = new ArrayList<>();
     List<BlockingStream> blockingStreams = new ArrayList<>();
     for (int index = 0; index < 70; index++) {
-      String reason = index == 69 ? "not heard" : "db-" + index + " is still sending";
+      String reason = index == 69 ? "unreachable" : "db-" + index + " is still sending";
       List<String> streams =
           IntStream.range(16 * index, 16 * index + 16).mapToObj(stream -> "db/" + stream).toList();
       sources.add(
@@ -69,7 +69,7 @@ class StatusTextTest {
 
     assertThat(lines).hasSizeLessThan(40).allMatch(line -> line.length() <= 100);
     assertThat(lines.get(2))
-        .isEqualTo("Blocked by: db/1104, db/1105, db/1106 and 13 more: not heard");
+        .isEqualTo("Blocked by: db/1104, db/1105, db/1106 and 13 more: unreachable");
     assertThat(StatusText.formatStatus(reading, true).lines())
         .filteredOn(line -> line.startsWith("db-"))
         .hasSize(70);

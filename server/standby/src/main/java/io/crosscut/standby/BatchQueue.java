@@ -18,7 +18,7 @@ import java.util.function.Function;
  * Frames of the open epoch wait for a larger batch, because no cut needs them yet.
  */
 final class BatchQueue<T> {
-  /** A callback that is due once {@code frameCount} frames in all are stored. */
+  /** A callback that runs once the total count of stored frames reaches {@code frameCount}. */
   private record Waiter(long frameCount, Runnable callback) {}
 
   /** Bounds how long a watermark or an acknowledgement waits behind a backlog. */
@@ -30,7 +30,8 @@ final class BatchQueue<T> {
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(8);
 
   /**
-   * Beyond this, offered frames are dropped and repaired later, so a slow disk delays no sender.
+   * Above this limit, {@link #offerFrame} drops frames, so that a slow disk delays no sender. They
+   * are repaired later.
    */
   private final long maxQueuedBytes;
 
@@ -61,7 +62,10 @@ final class BatchQueue<T> {
     this.resultListener = resultListener;
   }
 
-  /** The rest of the queue takes the frames that arrive before the agents have paused. */
+  /**
+   * Returns true before the queue reaches {@code maxQueuedBytes}, to leave space for the frames
+   * that are in flight when the agents pause.
+   */
   boolean isCongested() {
     return queuedBytes >= CONGESTION_BYTES;
   }

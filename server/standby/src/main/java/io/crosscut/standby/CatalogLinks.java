@@ -108,7 +108,7 @@ final class CatalogLinks {
     Confirmation confirmation = writer.getConfirmation();
     Watermark watermark = durableState.getWatermark();
     if (watermark.timeline() == timeline) {
-      // The only catalog node that has saved these cuts may lose its disk.
+      // These cuts may be saved on one catalog node only, which can still lose its disk.
       confirmation =
           confirmation.unite(new Confirmation(watermark.savedEpochs(), watermark.ageEvidence()));
     }

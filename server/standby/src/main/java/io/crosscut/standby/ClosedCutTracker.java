@@ -66,7 +66,10 @@ final class ClosedCutTracker {
     return timeline == topology.timeline() && topologyEpoch == topology.epoch();
   }
 
-  /** An agent asks any two nodes of its group, so only what two nodes have counts. */
+  /**
+   * Returns the epoch that two nodes have reached, because an agent derives a break's {@code
+   * lastClosedEpoch} from any two nodes of its group.
+   */
   private static long findQuorumEpoch(List<Long> epochs) {
     return epochs.stream()
         .sorted(Comparator.reverseOrder())

@@ -55,7 +55,10 @@ final class CoordinatorService {
     return reports.listRecent();
   }
 
-  /** Coordinators without a log trust two beacons, so a disk that may be old sends none. */
+  /**
+   * Sends no beacon while this node's disk may be old. Coordinators that have lost their log
+   * continue after the highest epoch of any two beacons.
+   */
   private void sendBeacons() {
     Topology topology = writer.getView().getTopology();
     long highestEpoch =

@@ -20,7 +20,7 @@ import java.util.TreeMap;
 final class CutCombiner {
   private static final int MAX_EVIDENCE_COUNT = 256;
 
-  /** By group and cut. A group that runs ahead proves nothing about the age of an earlier cut. */
+  /** By group and cut. The age evidence of a later cut is not valid for an earlier one. */
   private final Map<Integer, NavigableMap<Long, EpochRecord>> evidence = new HashMap<>();
 
   /** Returns {@code current} with those of {@code openEpochs} that are now saved. */
@@ -80,7 +80,10 @@ final class CutCombiner {
     }
   }
 
-  /** Returns the weakest of the groups' evidence for cut {@code epoch}, if each has some. */
+  /**
+   * Returns the minimum of the groups' age evidence for cut {@code epoch}; empty if a group has
+   * none.
+   */
   private Optional<EpochRecord> findEvidence(GroupView view, long epoch) {
     List<EpochRecord> found = new ArrayList<>();
     for (Map.Entry<Integer, IntervalSet> share : view.getEpochsByGroup().entrySet()) {

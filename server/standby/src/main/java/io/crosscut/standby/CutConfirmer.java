@@ -25,7 +25,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the cuts whose share this node and one peer hold with equal hashes (rule 10). For the disk
+ * Finds the cuts whose share this node and one peer store with equal hashes (rule 10). For the disk
  * thread.
  */
 final class CutConfirmer {
@@ -86,14 +86,16 @@ final class CutConfirmer {
   }
 
   /**
-   * Of two nodes, the one that holds more compares their hashes, and the other adopts its result.
+   * Returns the {@code candidates} of each claim whose hash equals this node's at the claim's last
+   * cut. A claim that ends after {@code candidates} is ignored: the peer that is ahead confirms
+   * this node's claim instead.
    */
   Confirmation confirmClaims(GroupView view, IntervalSet candidates, List<StoredCutRange> claims) {
     Confirmation confirmation = Confirmation.NONE;
     for (StoredCutRange claim : claims) {
       if (candidates.contains(claim.last())) {
         Optional<StoredCut> cut =
-            readCut(view, claim.last()).filter(held -> held.hash() == claim.hash());
+            readCut(view, claim.last()).filter(stored -> stored.hash() == claim.hash());
         if (cut.isPresent()) {
           IntervalSet cuts = candidates.intersect(IntervalSet.ofRange(claim.first(), claim.last()));
           confirmation = confirmation.unite(new Confirmation(cuts, cut.get().ageEvidence()));
@@ -103,7 +105,9 @@ final class CutConfirmer {
     return confirmation;
   }
 
-  /** Empty if a manifest is damaged, which the scrub finds and repairs. */
+  /**
+   * Returns empty if a manifest is damaged. The {@link Scrubber} finds that and starts its repair.
+   */
   private Optional<StoredCut> readCut(GroupView view, long epoch) {
     long hash = 0;
     List<MarkerEntry> markers = new ArrayList<>();

@@ -9,8 +9,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * share measures no queue there, so it cannot tell that it delays the oldest epoch. See
  * journal/burst-priority.md.
  *
- * <p>A bottleneck of the oldest sender alone gives the same round trips. But then the total rate
- * falls when the other hosts wait, which ends the detection for long enough to let them catch up.
+ * <p>A bottleneck on the oldest sender's own host causes the same round trips. In that case the
+ * total rate falls when the other hosts pause, so the detection is suspended until they have caught
+ * up.
  */
 final class FairQueueDetector {
   private static final long MIN_QUEUEING_NANOS = MILLISECONDS.toNanos(10);

@@ -35,7 +35,7 @@ final class GroupMembership {
       AtomicFiles.writeValue(disk, file, FORMAT, node.getGroup());
     } else if (stored.get() != node.getGroup()) {
       throw new UsageException(
-          "data_directory %s holds the data of group %d; set the group of '%s' back from %d to it"
+          "data_directory %s contains the data of group %d; set the group of '%s' back from %d to it"
               .formatted(node.dataDirectory(), stored.get(), node.name(), node.getGroup()));
     }
   }

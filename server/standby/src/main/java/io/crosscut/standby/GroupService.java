@@ -119,8 +119,8 @@ final class GroupService {
 
   /**
    * Offers {@code floorEpoch} to the peers and the other groups, and returns whether to commit it.
-   * All groups then rewrite their bases, so a node that has space must not cause more writing than
-   * expiry frees.
+   * A new floor makes all groups rewrite their bases. Unless a node is short of space, it must
+   * therefore free more bytes than they rewrite.
    */
   boolean isExpiryDue(long floorEpoch, ExpiryVote ownVote) {
     floorCandidate = floorEpoch;

@@ -38,7 +38,7 @@ record KnownState(
   Map<Integer, Confirmation> collectConfirmations(Topology durable) {
     Map<Integer, Confirmation> confirmations = new TreeMap<>();
     if (!topology.equals(durable) && topology.findAbandonmentEpoch() > durable.epoch()) {
-      // A node with an old disk is just learning that it has abandoned these cuts.
+      // This node has an old disk: the topology that abandons these cuts is not durable here yet.
       return confirmations;
     }
     long topologyEpoch =
@@ -80,7 +80,7 @@ record KnownState(
         .toList();
   }
 
-  /** Returns the cuts that peers on this node's timeline hold, oldest first. */
+  /** Returns the cuts that peers on this node's timeline store, oldest first. */
   List<StoredCutRange> listPeerClaims() {
     return peers.values().stream()
         .filter(peer -> peer.timeline() == timeline)
@@ -93,7 +93,8 @@ record KnownState(
   NodeState createNodeState(NodeState previous, Watermark saved) {
     Map<String, Long> peerWatermarks = new TreeMap<>(previous.peerWatermarks());
     if (saved.timeline() != previous.watermark().timeline()) {
-      // A promotion can lower a peer's watermark to the final cut. Only an old disk has less.
+      // A promotion can lower a peer's watermark to finalEpoch, so only a watermark below
+      // finalEpoch indicates an old disk.
       long finalEpoch = previous.watermark().savedEpochs().intersect(saved.savedEpochs()).getLast();
       peerWatermarks.replaceAll((_, epoch) -> Math.min(epoch, finalEpoch));
     }

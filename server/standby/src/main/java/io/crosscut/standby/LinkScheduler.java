@@ -58,7 +58,7 @@ final class LinkScheduler {
   private long foreignBacklogEpoch = Long.MAX_VALUE;
   private long updatedAtNanos;
 
-  /** Follows the longest backlog at once when that grows, and with a delay when it shrinks. */
+  /** A decaying maximum of the longest backlog: it rises at once and falls gradually. */
   private double recentBacklogEpochs;
 
   LinkScheduler(Clock clock, Duration epochInterval) {
@@ -146,7 +146,7 @@ final class LinkScheduler {
     return (long) excessEpochs;
   }
 
-  /** An agent that is not heard counts, because after an outage all of them return together. */
+  /** An agent that is unreachable counts, because after an outage all of them return together. */
   private int countBackloggedAgents(
       List<String> assignedAgents, long oldestEpoch, long spreadEpochs) {
     Map<String, AgentReport> recent = getReports();

@@ -102,7 +102,10 @@ public final class ReadService {
   private final Scrubber scrubber;
   private final List<ReaderThread> threads;
 
-  /** Is separate, so that no wait is delayed by a restore. */
+  /**
+   * A separate thread, so that the reads of a restore do not delay the proof check of a {@code
+   * wait}.
+   */
   private final ReaderThread proofThread;
 
   private final ReplyScheduler replies;
@@ -197,7 +200,7 @@ public final class ReadService {
         deltas -> callback.accept(new Deltas(deltas)));
   }
 
-  /** Answers with no verdict unless this node holds the source's share of the cut. */
+  /** Replies without a verdict unless this node stores the source's share of the cut. */
   void checkProofs(CheckProofs query, Consumer<Answer> callback) {
     DurableState durableState = writer.getDurableState();
     SequenceId sequence = query.sequence();

@@ -6,7 +6,7 @@ import io.crosscut.platform.Clock;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The latest report of each node, for as long as it describes the present. */
+/** The latest report of each node, until it expires. */
 final class RecentReports<T> {
   private static final long DEFAULT_EXPIRY_NANOS = MILLISECONDS.toNanos(500);
 

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An announced watermark is on two nodes. If this node's disk is empty or old, either peer may
  * be the only other one that has it, so the node needs both. Otherwise one peer suffices, and the
- * comparison serves to expose an old disk.
+ * comparison serves to detect an old disk.
  */
 final class RecoveryGate {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryGate.class);
@@ -72,7 +72,7 @@ final class RecoveryGate {
     }
     writer.updatePeer(name, peer);
     if (firstContact && hasAllPeerStates) {
-      // No batch can clear the flag without the watermarks that were adopted before.
+      // The batch that clears needsBothPeers also persists the watermarks that were adopted above.
       writer.setNeedsBothPeers(false);
       openWhenDurable();
     } else if (firstContact && !needsBothPeers) {

@@ -26,10 +26,16 @@ final class ReplyScheduler {
   private static final long MAX_CONNECTION_BYTES = 12 << 20;
   private static final long MAX_SHARED_BYTES = 32 << 20;
 
-  /** Beyond the shared bytes a connection gets one reply, so that slow ones starve no other. */
+  /**
+   * When the shared limit is reached, each connection may still have one reply, so that slow
+   * requesters do not starve the others.
+   */
   private static final long MAX_TOTAL_BYTES = 96 << 20;
 
-  /** Heartbeats and reports do not count as that one reply. */
+  /**
+   * A connection with at most this many queued bytes, such as heartbeats and reports, counts as
+   * having no reply.
+   */
   private static final long MAX_IDLE_BYTES = 64 << 10;
 
   private static final int MAX_WAITING_READS = 4096;

@@ -30,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads all stored deltas and bases again and again, and makes damaged ones incomplete, so that the
+ * Reads all stored deltas and bases repeatedly, and makes damaged ones incomplete, so that the
  * {@link Repairer} fetches their frames from a peer. {@code verify} starts a pass at full speed.
  */
 public final class Scrubber {

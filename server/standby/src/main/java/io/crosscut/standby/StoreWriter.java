@@ -136,7 +136,7 @@ public final class StoreWriter {
     return durableState;
   }
 
-  /** Returns the held cuts that are not known to be saved. */
+  /** Returns the stored cuts that are not known to be saved. */
   List<StoredCutRange> getClaims() {
     return lastBatch.claims();
   }
@@ -171,8 +171,8 @@ public final class StoreWriter {
   }
 
   /**
-   * Returns whether a topology is known that the durableState do not have yet, and that may need
-   * more data.
+   * Returns whether the newest known topology is not durable yet. It may need data that the durable
+   * one does not.
    */
   public boolean hasPendingTopology() {
     return !view.getTopology().equals(durableState.getTopology());
@@ -190,15 +190,12 @@ public final class StoreWriter {
     }
   }
 
-  /**
-   * Stores frames of {@code sequence}, and runs {@code callback} when the durableState include
-   * them.
-   */
+  /** Stores frames of {@code sequence}, and runs {@code callback} when they are durable. */
   public void storeFrames(SequenceId sequence, List<Frame> frames, Runnable callback) {
     getQueue(sequence).storeFrames(frames, callback);
   }
 
-  /** Runs {@code callback} when the durableState include everything learned so far. */
+  /** Runs {@code callback} when all adopted metadata is durable. */
   void runWhenDurable(Runnable callback) {
     deltaQueue.storeFrames(List.of(), callback);
   }
@@ -224,7 +221,9 @@ public final class StoreWriter {
   }
 
   /**
-   * Coordinators can recover a topology from an agent, which must not be able to redefine a cut.
+   * Persists {@code committed} unless it changes the generations of a saved cut. Coordinators that
+   * have lost their log recover the topology from an agent, and an agent must not be able to do
+   * that.
    */
   void adoptTopology(Topology committed) {
     Topology topology = view.getTopology();
@@ -292,7 +291,7 @@ public final class StoreWriter {
     }
   }
 
-  /** Forgets a disconnected node's claim, because the node may return without its disk. */
+  /** Discards a disconnected node's claims, because the node may return without its disk. */
   void removeNode(String name) {
     otherGroups.remove(name);
     peers.remove(name);

@@ -6,8 +6,8 @@ import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * Runs tasks of different workers one at a time, in submission order. The event loop holds back the
- * waiting tasks, so no worker blocks.
+ * Runs tasks of different workers one at a time, in submission order. The waiting tasks are queued
+ * on the event loop, so no worker blocks.
  */
 final class WorkerMutex {
   /** The head has been submitted to its worker. */

@@ -32,7 +32,7 @@ final class Route {
         });
   }
 
-  /** Returns the slowest of the route's bandwidth limits, which stands for all of them. */
+  /** Returns the slowest of the route's bandwidth limits, which models all of them. */
   @Nullable SharedLink findBottleneck() {
     SharedLink slowest = link;
     for (SharedLink hostLink : hostLinks) {

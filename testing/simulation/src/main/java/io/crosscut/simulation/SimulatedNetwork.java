@@ -98,13 +98,13 @@ public final class SimulatedNetwork {
     return listRoutes(sources, destinations).stream().mapToLong(route -> route.sentBytes).sum();
   }
 
-  /** Holds all traffic between the two sets until it is healed. */
+  /** Blocks all traffic between the two sets until it is healed. */
   public void partition(Collection<String> hosts, Collection<String> otherHosts) {
     listRoutesBothWays(hosts, otherHosts).forEach(Route::block);
   }
 
   /**
-   * Holds the traffic from {@code sources} to {@code destinations}. No new connection completes in
+   * Blocks the traffic from {@code sources} to {@code destinations}. No new connection completes in
    * either direction.
    */
   public void partitionOneWay(Collection<String> sources, Collection<String> destinations) {

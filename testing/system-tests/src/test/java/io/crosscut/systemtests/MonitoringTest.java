@@ -104,7 +104,7 @@ class MonitoringTest {
           () -> {
             HttpResponse<String> response = getPath(standby.httpAddress(), "/health/backup");
             return response.statusCode() == 503
-                && response.body().contains("the primary region is not heard");
+                && response.body().contains("the primary region is unreachable");
           });
       waitUntil("the outage is logged", () -> readIncidentLevels(logFile).endsWith("WARN"));
       assertThat(getPath(standby.httpAddress(), "/metrics").body())

@@ -198,7 +198,7 @@ class StrandedWritesTest {
         directory.resolve("db-1"),
         Files.createDirectory(directory.resolve("data")).resolve("db-1"));
     assertThat(writeListing("second-host").formatText())
-        .contains("db-0 does not hold its data", "INCOMPLETE");
+        .contains("db-0 does not contain its data", "INCOMPLETE");
     assertThat(formatFields(readLines("second-host"), "/effect", "/key"))
         .contains("unknown decided-in-cut/1", "unknown decided-later/1", "unknown unfinished/1");
     assertThat(writeListing("merged", "first-host", "second-host").complete()).isTrue();
@@ -251,7 +251,7 @@ class StrandedWritesTest {
     assertIncomplete("its log was trimmed");
 
     Directories.deleteRecursively(logDirectory);
-    assertIncomplete("holds no log");
+    assertIncomplete("contains no log");
 
     markersBySource.remove("db-1");
     assertIncomplete("db-1: neither a standby nor its agent's journal");

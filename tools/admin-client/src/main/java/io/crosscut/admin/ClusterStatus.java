@@ -48,7 +48,7 @@ public record ClusterStatus(
 
   /** The summary of a status, from best to worst. */
   public enum State {
-    /** The newest cut is under one second old, and every node works. */
+    /** The newest cut is under one second old, and every node is healthy. */
     @JsonProperty("healthy")
     HEALTHY,
     /**

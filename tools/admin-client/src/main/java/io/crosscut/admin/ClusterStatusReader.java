@@ -101,8 +101,8 @@ final class ClusterStatusReader {
   }
 
   /**
-   * Every catalog node's history is an upper bound. Returns the tightest, so that the outage of one
-   * node does not appear as a stale backup.
+   * Returns the lowest of the catalog nodes' histories, each of which is an upper bound, so that
+   * the outage of one node does not appear as a stale backup.
    */
   AgeHistory readAgeHistory(int secondCount) {
     ReadReport query = new ReadReport(Watermark.NONE, 0, 0, false, secondCount);

@@ -6,7 +6,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What every command that hands out a cut must report with it.
+ * What every command that returns a cut must report with it.
  *
  * @param flagged whether the cut may not be causally closed, because of {@code breaks}
  * @param newerCutsMayExist true unless two standbys answered

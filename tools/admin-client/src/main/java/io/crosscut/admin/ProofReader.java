@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a source's replica group whether a saved cut has the writes that proofs name. One node can
- * hold a history that was never saved, so an answer needs two nodes with the same hash chain, as
+ * store a history that was never saved, so an answer needs two nodes with the same hash chain, as
  * the cut did (rule 10). All nodes are asked at once, so a failed one costs no time. Never blocks.
  *
  * @param nodesByGroup returns no node for a group that the configuration lacks
@@ -62,7 +62,7 @@ public record ProofReader(IntFunction<List<StandbyClient>> nodesByGroup) {
       if (failure != null) {
         failures.add(String.valueOf(requireNonNullElse(failure.getCause(), failure).getMessage()));
       } else if (answer == null || answer.verdicts().size() != query.proofs().size()) {
-        failures.add(node.getName() + ": does not hold it");
+        failures.add(node.getName() + ": does not store the cut");
       } else {
         answers.stream()
             .filter(earlier -> earlier.chain() == answer.chain())

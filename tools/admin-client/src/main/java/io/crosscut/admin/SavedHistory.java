@@ -50,7 +50,8 @@ public record SavedHistory(
 
   /**
    * Returns the newest cut that {@code timeline} itself has added, or 0. Promoted services count
-   * epochs from 1 until their agents start, so an inherited cut says nothing about their writes.
+   * epochs from 1 until their agents start, so the epoch of an inherited cut is not comparable with
+   * those of their writes.
    */
   public long findNewestEpoch(int timeline) {
     return topology.sources().stream()

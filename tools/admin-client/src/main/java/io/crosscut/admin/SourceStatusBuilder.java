@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Combines what the working standbys report about one source. */
 final class SourceStatusBuilder {
-  /** A standby that does not hear the writer passes on the report of a copy. */
+  /**
+   * Prefers the writer's report: a standby that cannot reach the writer returns the report of a
+   * copy.
+   */
   private static final Comparator<AgentReport> REPORT_ORDER =
       Comparator.comparing(
               (AgentReport report) ->
@@ -114,7 +117,7 @@ final class SourceStatusBuilder {
     return agent == null
         ? "the agent of "
             + source
-            + " is not heard: it or its host is down, paused, cut off or delayed"
+            + " is unreachable: it or its host is down, paused, partitioned or delayed"
         : describeAgent(source, agent, nextEpoch);
   }
 

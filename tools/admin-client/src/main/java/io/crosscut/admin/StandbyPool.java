@@ -26,10 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets the answer to a query from any standby. A query goes to the node with the fewest pending
- * queries, and also to the next one if that node fails, is silent or lacks the data. Thread-safe.
+ * queries, and also to the next one if that node fails, does not reply in time or lacks the data.
+ * Thread-safe.
  */
 final class StandbyPool {
-  /** Generous, because it matters only when no other node has a usable answer. */
+  /** Long, because it applies only when no other node has a usable answer. */
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(15);
 
   /** A node that answers no query for this long is suspected, and is asked last. */
@@ -195,7 +196,10 @@ final class StandbyPool {
       return isSuspected;
     }
 
-    /** Sends a copy of {@code query} for which nobody waits. Its answer ends the suspicion. */
+    /**
+     * Sends a copy of {@code query} to a suspected node, without waiting for it. A reply marks the
+     * node as responsive.
+     */
     void probeIfSuspected(Query query) {
       if (isSuspected && System.nanoTime() - probedAtNanos > PROBE_INTERVAL_NANOS) {
         probedAtNanos = System.nanoTime();

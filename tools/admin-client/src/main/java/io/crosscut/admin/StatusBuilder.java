@@ -121,7 +121,7 @@ final class StatusBuilder {
         RetentionStatus.create(reading.getRetention().getPolicy(), config.getRetention()));
   }
 
-  /** Rounds up to 0.1 ms, so that an upper bound stays one. */
+  /** Rounds up to 0.1 ms, so that the result is still an upper bound. */
   private static @Nullable Double roundUpToMs(OptionalLong nanos) {
     return nanos.isPresent() ? Math.ceilDiv(nanos.getAsLong(), 100_000) / 10.0 : null;
   }
@@ -316,7 +316,7 @@ final class StatusBuilder {
     return reasons;
   }
 
-  /** Skips the gap before a new generation, once the old one has nothing more to give. */
+  /** Skips the gap before a new generation, once every cut of the previous generation is saved. */
   private long findNextEpoch() {
     ToLongFunction<SourceStatusBuilder> getGenerationStart =
         source -> source.getHistory().generations().getLast().firstEpoch();
@@ -359,8 +359,8 @@ final class StatusBuilder {
     return Optional.of(
         primaryReachable || source.findDivergence().isPresent()
             ? source.explainMissingDelta(nextEpoch)
-            : "the primary region is not heard: the link is down, or every agent and coordinator"
-                + " is");
+            : "the primary region is unreachable: the link is down, or all agents and coordinators"
+                + " are down");
   }
 
   private Optional<String> findGroupProblem(int group) {

@@ -17,7 +17,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/** Finds the markers that reached a standby but no saved cut. They expose an old source disk. */
+/**
+ * Finds the markers that reached a standby but no saved cut. A source disk that lacks one of them
+ * was rolled back.
+ */
 public final class UnsavedMarkerReader {
   private static final int MAX_CONCURRENT_SOURCES = 32;
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(5);

@@ -17,7 +17,7 @@ public final class Verifier {
    *
    * @param error why the node could not be checked; null if it was
    * @param damagedCount the deltas and base parts that were damaged or absent
-   * @param missingCuts the cuts that the node still lacks, because no peer supplied a good copy
+   * @param missingCuts the cuts that the node still lacks, because no peer supplied an intact copy
    * @param corruptObjects the first objects whose stored content fails the SHA-256 in their record
    */
   public record NodeResult(
@@ -32,13 +32,13 @@ public final class Verifier {
     }
   }
 
-  /** The result of {@code verify}; {@code intact} if every node now holds every restorable cut. */
+  /** The result of {@code verify}; {@code intact} if every node now stores every restorable cut. */
   public record Result(boolean intact, List<NodeResult> nodes) {}
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(10);
 
-  /** A repair that has fetched nothing for this long has no source. */
+  /** If a repair fetches no byte for this long, no peer has the data. */
   private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(5);
 
   /** A busy node can lose a connection, and its scrub continues meanwhile. */

@@ -66,7 +66,8 @@ public final class WatermarkReader {
 
     /**
      * Returns an upper bound on the watermark's age at {@code nowNanos}, if two nodes prove one. It
-     * is the greatest of their ages, because a paused host's clock omits time.
+     * is the greatest of their ages, because the monotonic clock of a paused host does not count
+     * the pause.
      */
     public OptionalLong computeProvenAgeNanos(long nowNanos) {
       return provenAgesNanos.size() < QUORUM
@@ -176,7 +177,10 @@ public final class WatermarkReader {
                         createReading(newest, reports, confirmations, requestedAtNanos)));
   }
 
-  /** A node's age for an older cut is also a bound, but its confirmation has a tighter one. */
+  /**
+   * Prefers the age in a node's confirmation. Its age for an older cut is also an upper bound, but
+   * a greater one.
+   */
   private static Reading createReading(
       Watermark watermark,
       Map<String, NodeReport> reports,

@@ -136,7 +136,7 @@ class StatusBuilderTest {
     assertThat(status.blockingStreams())
         .extracting(BlockingStream::stream)
         .containsExactly("db/0", "db/1");
-    assertThat(getFirstReason()).contains("agent of db-0 is not heard");
+    assertThat(getFirstReason()).contains("agent of db-0 is unreachable");
     assertThat(status.sources())
         .extracting(SourceStatus::blocking, SourceStatus::lagMs, SourceStatus::backlogMs)
         .containsExactly(tuple(true, 2021L, null), tuple(false, 100L, 0L));
@@ -177,7 +177,7 @@ class StatusBuilderTest {
           report.databaseAgent = null;
           report.queueAgent = null;
         });
-    assertThat(getFirstReason()).contains("primary region is not heard");
+    assertThat(getFirstReason()).contains("primary region is unreachable");
     assertThat(buildStatus().sources())
         .extracting(SourceStatus::lagMs)
         .containsExactly(60_021L, 58_021L);

@@ -34,7 +34,7 @@ final class FollowCommand implements Callable<Integer> {
   /**
    * One progress report.
    *
-   * @param epoch the cut that the copy holds durably
+   * @param epoch the cut that the copy has durably applied
    * @param bytes the uncompressed size of the records and blobs applied so far
    * @param maxApplyMs the longest time that applying a new cut took since the previous report
    */

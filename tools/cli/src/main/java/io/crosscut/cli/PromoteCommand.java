@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "promote",
     description =
-        "Fails over: makes the standbys refuse the primary region for good, and starts writable"
+        "Fails over: makes the standbys refuse the primary region permanently, and starts writable"
             + " services at the newest saved cut. Needs only two standbys.",
     footerHeading = "%nExample:%n",
     footer = "  crosscut promote --config crosscut.toml --output warm-copy")

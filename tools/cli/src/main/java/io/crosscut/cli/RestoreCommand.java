@@ -47,7 +47,7 @@ final class RestoreCommand implements Callable<Integer> {
         names = "--time",
         paramLabel = "RFC3339",
         description =
-            "Restores the newest cut that is certain to hold no write issued after this time. A"
+            "Restores the newest cut that is certain to contain no write issued after this time. A"
                 + " time after the newest cut is refused.")
     @Nullable Instant time;
   }

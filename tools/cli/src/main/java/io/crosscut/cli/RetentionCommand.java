@@ -128,7 +128,7 @@ final class RetentionCommand {
               ? "No cut is that old yet."
               : String.format(
                   Locale.ROOT,
-                  "About %,d cuts %s expire for good: those from %d to %d, before %s.",
+                  "About %,d cuts %s expire permanently: those from %d to %d, before %s.",
                   report.expiringCutCount(),
                   dryRun ? "would" : "will",
                   report.expiring().getFirst().first(),

@@ -24,7 +24,7 @@ final class StandinCommand extends NodeCommand {
       names = DamagedLogStart.OPTION,
       paramLabel = "POSITION",
       description =
-          "Gives up the acknowledged writes from this log position on, if the server has refused to"
+          "Discards the acknowledged writes from this log position on, if the server has refused to"
               + " start because of damage there.")
   @Nullable Long discardedPosition;
 

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description =
-        "Shows the newest saved cut, its age, and what holds the next one. Needs only the"
+        "Shows the newest saved cut, its age, and what blocks the next one. Needs only the"
             + " standbys.",
     footerHeading = "%nExample:%n",
     footer = "  crosscut status --config crosscut.toml --max-age 1s")

@@ -43,7 +43,7 @@ final class VerifyCommand implements Callable<Integer> {
     String outcome =
         node.missingCuts().isEmpty()
             ? (node.damagedCount() == 0 ? "intact" : "repaired")
-            : "no reachable peer has a good copy, so this node lacks cuts "
+            : "no reachable peer has an intact copy, so this node lacks cuts "
                 + node.missingCuts().stream()
                     .map(range -> IntervalSet.ofRange(range.first(), range.last()))
                     .reduce(IntervalSet.EMPTY, IntervalSet::unite)

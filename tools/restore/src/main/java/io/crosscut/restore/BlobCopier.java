@@ -25,7 +25,7 @@ final class BlobCopier implements AutoCloseable {
 
   private static final int MAX_PENDING_READS = 4;
 
-  /** A standby's reply holds this many incompressible chunks. */
+  /** A standby's reply fits this many incompressible chunks. */
   private static final int CHUNKS_PER_REQUEST = 4;
 
   private final DeltaReader reader;

@@ -13,7 +13,7 @@ public final class CutSelector {
   private CutSelector() {}
 
   /**
-   * Returns the newest of the cuts {@code epochs} that is certain to hold no write issued after
+   * Returns the newest of the cuts {@code epochs} that is certain to contain no write issued after
    * {@code time}, provided that no source host's clock is off by more than {@code maxClockError}.
    *
    * @throws UsageException if {@code time} lies outside the backup
@@ -38,7 +38,7 @@ public final class CutSelector {
     long epoch = findCutPlacedBefore(cutReader, epochs, time.minus(maxClockError));
     if (epoch == 0) {
       throw new UsageException(
-          "every restorable cut may hold writes issued after "
+          "every restorable cut may contain writes issued after "
               + time
               + "; choose a time from "
               + cutReader.apply(epochs.findFirstPresent(0)).endedAt().plus(maxClockError)

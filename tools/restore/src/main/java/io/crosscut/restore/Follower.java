@@ -20,8 +20,8 @@ public final class Follower {
   /** Receives the follower's events on its thread. */
   public interface Listener {
     /**
-     * The target holds cut {@code epoch} durably. Called about once a second, also for the same
-     * cut.
+     * The target has durably applied cut {@code epoch}. Called about once a second, also for the
+     * same cut.
      *
      * @param maxApplyDuration the longest time from reading a watermark to having applied its cut,
      *     since the previous call

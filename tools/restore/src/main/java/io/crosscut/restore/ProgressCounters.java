@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far a restore has got, for display. Deltas and parts of bases count alike, and so does the
+ * The progress of a restore, for display. Deltas and parts of bases count alike, and so does the
  * work of an interrupted earlier run. Thread-safe.
  */
 public final class ProgressCounters {

@@ -34,7 +34,7 @@ final class RangeApplier implements Closeable {
   /** More threads only contend on the profile counters of code that is not yet optimized. */
   private static final int DECODER_COUNT = 8;
 
-  /** A thread of this process decodes only while it holds one of these. */
+  /** A thread of this process decodes only while it has acquired one of these. */
   private static final BlockingQueue<byte[]> CONTENT_BUFFERS =
       Stream.generate(() -> new byte[2 * Frames.TARGET_BYTES])
           .limit(DECODER_COUNT)

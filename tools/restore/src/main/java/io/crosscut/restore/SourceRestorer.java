@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Brings one source of a target from whatever it holds to the end of its plan. */
+/** Brings one source of a target from its stored progress to the end of its plan. */
 public final class SourceRestorer {
   private final DeltaReader reader;
   private final RestoreTarget target;
@@ -63,7 +63,7 @@ public final class SourceRestorer {
 
   /**
    * Makes the start of {@code range} durable before any of its blobs is written, so that storage
-   * with blobs is never taken for empty.
+   * with blobs never counts as empty.
    */
   private static SourceProgress startRange(SourceWriter writer, DeltaRange range, long byteCount)
       throws IOException {

@@ -13,7 +13,8 @@ import java.util.TreeMap;
 
 /**
  * Identifies the logical state of one stream: its keys, values and offsets, and not record
- * boundaries, framing, overwritten values or blob ids. A sum needs no order, so no sort either.
+ * boundaries, framing, overwritten values or blob ids. The sum is independent of order, so the
+ * entries need no sort.
  *
  * @param startOffset the offset of the last trim, or 0
  * @param entryHashSum the sum of the hashes that {@link MutationHasher} gives the live entries

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the streams of one source. Any number of threads may fill batches and write blobs. After
- * a crash, the storage holds a prefix of the committed batches.
+ * a crash, the storage contains a prefix of the committed batches.
  */
 public interface SourceWriter {
   /** Records that are stored atomically. Closing an uncommitted batch discards it. */

@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
  * application has it. See journal/epoch-authentication.md.
  *
  * @param firstEnforcedEpoch a service refuses a token of this or a later epoch without a valid MAC.
- *     It is set once every service has the secret, so no honest token of these epochs lacks one
+ *     It is set once every service has the secret, so no authentic token of these epochs lacks one
  */
 public record EpochKey(long secretHigh, long secretLow, long firstEnforcedEpoch) {
   private static final long NOT_ENFORCED = Long.MAX_VALUE;

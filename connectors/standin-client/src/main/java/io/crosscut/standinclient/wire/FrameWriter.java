@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /** Encodes one frame: a 4-byte length and big-endian fields. */
 public final class FrameWriter {
-  /** Holds the reply to a write. */
+  /** Fits the reply to a write. */
   private static final int DEFAULT_CAPACITY_BYTES = 56;
 
   private byte[] bytes;

@@ -18,7 +18,7 @@ public record Request(
     String stream,
     FrameReader arguments) {
 
-  /** Holds the header and a usual key. */
+  /** Fits the header and a typical key. */
   private static final int INITIAL_CAPACITY_BYTES = 96;
 
   /** Starts a request frame. The caller adds the arguments; {@link #setSequences} completes it. */

@@ -4,7 +4,7 @@ import io.crosscut.standin.log.ControlBlock.Field;
 
 /**
  * The agent's statement that a service has lost nothing, without which an empty data directory is
- * not served (rule 19). It names a history version, so it does not hold for a directory that
+ * not served (rule 19). It names a history version, so it is not valid for a directory that
  * replaces the confirmed one in the same boot.
  */
 public final class HistoryConfirmation {

@@ -8,7 +8,8 @@ import java.io.IOException;
  *
  * @param position unique, above the position of the record's block and below the block's end
  * @param result the value that the reply carries, such as a message's offset
- * @param bytes holds the record's mutations from {@code offset}, encoded by {@code MutationWriter}
+ * @param bytes contains the record's mutations from {@code offset}, encoded by {@code
+ *     MutationWriter}
  */
 public record LogRecord(
     int streamIndex,

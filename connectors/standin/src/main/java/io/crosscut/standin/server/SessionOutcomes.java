@@ -85,7 +85,7 @@ final class SessionOutcomes {
     return null;
   }
 
-  /** Adds or replaces an outcome, and forgets those below {@code clientPendingSequence}. */
+  /** Adds or replaces an outcome, and removes those below {@code clientPendingSequence}. */
   void addOutcome(WriteOutcome outcome, long clientPendingSequence) {
     if (firstRecordedSequence == Long.MAX_VALUE) {
       firstRecordedSequence = outcome.sequence();

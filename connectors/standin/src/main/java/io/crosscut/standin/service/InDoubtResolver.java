@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 
-/** Finishes the transactions of a restored cut, which holds each decision that a prepare needs. */
+/**
+ * Finishes the transactions of a restored cut, which contains each decision that a prepare needs.
+ */
 public final class InDoubtResolver {
   /** Where a shard is stored. */
   public record Shard(StateStore store, int streamIndex) {

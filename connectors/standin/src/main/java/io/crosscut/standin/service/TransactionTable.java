@@ -52,7 +52,7 @@ final class TransactionTable {
   private final Map<TransactionKey, PendingDecision> decisions = new HashMap<>();
   private final Map<RowKey, PendingPrepare> locks = new ConcurrentHashMap<>();
   private final List<PendingPrepare> resolvedPrepares = new ArrayList<>();
-  private long heldBytes;
+  private long pendingBytes;
 
   TransactionTable(Clock clock, StateStore store, int streamCount) throws IOException {
     this.clock = clock;
@@ -96,7 +96,7 @@ final class TransactionTable {
   /** Waits for the transfers that are prepared on a shard now. Later ones follow the read. */
   void awaitCurrentPrepares(int streamIndex) throws InterruptedException {
     for (PendingPrepare holder :
-        locks.values().stream().filter(held -> held.streamIndex() == streamIndex).toList()) {
+        locks.values().stream().filter(pending -> pending.streamIndex() == streamIndex).toList()) {
       holder.released().await();
     }
   }
@@ -108,7 +108,7 @@ final class TransactionTable {
       throw new IllegalArgumentException(
           "transaction " + id + " is already prepared on this shard");
     }
-    if (heldBytes + (long) ENTRY_OVERHEAD_BYTES * decisions.size() >= MAX_PENDING_BYTES) {
+    if (pendingBytes + (long) ENTRY_OVERHEAD_BYTES * decisions.size() >= MAX_PENDING_BYTES) {
       throw new StandinException(
           StandinException.Code.OVERLOADED,
           (prepares.size() + decisions.size()) + " transfers are unfinished; retry later");
@@ -142,12 +142,12 @@ final class TransactionTable {
 
   /** Returns whether the prepare existed. Its rows stay locked until {@link #releaseLocks}. */
   boolean resolvePrepare(int streamIndex, UUID id, boolean isCommitted, MutationWriter mutations) {
-    PendingPrepare held = prepares.remove(new TransactionKey(streamIndex, id));
-    if (held != null) {
-      held.prepare().writeResolution(id, isCommitted, mutations);
-      resolvedPrepares.add(held);
+    PendingPrepare pending = prepares.remove(new TransactionKey(streamIndex, id));
+    if (pending != null) {
+      pending.prepare().writeResolution(id, isCommitted, mutations);
+      resolvedPrepares.add(pending);
     }
-    return held != null;
+    return pending != null;
   }
 
   void deleteDecision(int streamIndex, UUID id, MutationWriter mutations) {
@@ -158,13 +158,14 @@ final class TransactionTable {
 
   /** Unlocks the rows of resolved prepares. Call it once the store shows their resolutions. */
   void releaseLocks() {
-    for (PendingPrepare held : resolvedPrepares) {
-      held.prepare()
+    for (PendingPrepare pending : resolvedPrepares) {
+      pending
+          .prepare()
           .rows()
           .keySet()
-          .forEach(key -> locks.remove(new RowKey(held.streamIndex(), key)));
-      heldBytes -= held.byteCount();
-      held.released().countDown();
+          .forEach(key -> locks.remove(new RowKey(pending.streamIndex(), key)));
+      pendingBytes -= pending.byteCount();
+      pending.released().countDown();
     }
     resolvedPrepares.clear();
   }
@@ -172,34 +173,36 @@ final class TransactionTable {
   /** Starts the recovery of each transaction that has been unfinished for too long. */
   void recoverTransactions(TransactionDriver driver, List<Integer> shardsByStreamIndex) {
     prepares.forEach(
-        (key, held) ->
-            held.timer()
+        (key, pending) ->
+            pending
+                .timer()
                 .startIfDue(
                     () ->
                         driver.resolveInDoubt(
                             key.id(),
-                            held.prepare().decisionShard(),
+                            pending.prepare().decisionShard(),
                             shardsByStreamIndex.get(key.streamIndex()))));
     decisions.forEach(
-        (key, held) ->
-            held.timer()
+        (key, pending) ->
+            pending
+                .timer()
                 .startIfDue(
                     () ->
                         driver.finishCommit(
                             key.id(),
                             shardsByStreamIndex.get(key.streamIndex()),
-                            held.otherShards())));
+                            pending.otherShards())));
   }
 
   private void trackPrepare(int streamIndex, UUID id, ByteBuffer value) throws IOException {
     Prepare prepare = Prepare.decode(value);
     int byteCount = value.remaining() + ENTRY_OVERHEAD_BYTES * (1 + prepare.rows().size());
-    PendingPrepare held =
+    PendingPrepare pending =
         new PendingPrepare(
             streamIndex, prepare, byteCount, new CountDownLatch(1), new RecoveryTimer());
-    prepares.put(new TransactionKey(streamIndex, id), held);
-    prepare.rows().keySet().forEach(key -> locks.put(new RowKey(streamIndex, key), held));
-    heldBytes += byteCount;
+    prepares.put(new TransactionKey(streamIndex, id), pending);
+    prepare.rows().keySet().forEach(key -> locks.put(new RowKey(streamIndex, key), pending));
+    pendingBytes += byteCount;
   }
 
   /** Runs at most one recovery of a transaction at a time, and repeats one that has failed. */

@@ -20,7 +20,7 @@ import java.util.UUID;
 import java.util.zip.CRC32C;
 
 /**
- * The large objects of a data directory: {@code blobs/ID} holds the bytes, and the empty file
+ * The large objects of a data directory: {@code blobs/ID} contains the bytes, and the empty file
  * {@code uploads/ID} exists until the blob is committed or discarded. Thread-safe.
  *
  * <p>A CRC32C follows each block of a blob, so that any range is verified when it is read, also

@@ -177,7 +177,7 @@ public final class FlushedStateReader implements StateReader {
     }
   }
 
-  /** Extrapolates from the first files, because a directory of blobs can hold millions. */
+  /** Extrapolates from the first files, because a directory of blobs can contain millions. */
   private static long estimateBytes(Path directory) throws IOException {
     long fileCount = 0;
     long sampledBytes = 0;

@@ -24,7 +24,7 @@ public sealed interface StoredValue {
     if (this instanceof Inline(ByteBuffer content)) {
       return content;
     }
-    throw new CorruptDataException("a stream that has no blobs holds a blob reference");
+    throw new CorruptDataException("a stream that has no blobs contains a blob reference");
   }
 
   default long getSize() {

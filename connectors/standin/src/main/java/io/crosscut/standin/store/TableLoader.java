@@ -33,7 +33,7 @@ import org.rocksdb.WriteOptions;
 
 /**
  * Fills a store without its memtables. Threads sort runs of committed batches into table files, and
- * the store ingests those in order, so it always holds a prefix of the batches. A batch is not
+ * the store ingests those in order, so it always contains a prefix of the batches. A batch is not
  * visible before {@link #flushBatches}. Measurements: journal/restore-speed.md.
  */
 final class TableLoader implements Closeable {

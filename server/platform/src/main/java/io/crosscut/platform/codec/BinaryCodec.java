@@ -30,7 +30,7 @@ public final class BinaryCodec {
     return output;
   }
 
-  /** Decodes {@code bytes}, which must hold exactly one value. */
+  /** Decodes {@code bytes}, which must contain exactly one value. */
   public static <T> T decode(byte[] bytes, Class<T> type) throws CorruptDataException {
     return decode(new ByteReader(bytes, 0, bytes.length), type);
   }

@@ -89,7 +89,7 @@ public final class LogReader implements Closeable {
     ByteBuffer trailer = ByteBuffer.allocate(LogFormat.ENTRY_TRAILER_BYTES);
     long bodyPosition = position + LogFormat.ENTRY_HEADER_BYTES;
     if (length > MAX_UNCHECKED_ALLOCATION_BYTES) {
-      // Proves that the file holds a body of this length.
+      // Proves that the file contains a body of this length.
       readBytes(bodyPosition + length, trailer);
     }
     byte[] body = new byte[length];

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.NavigableSet;
 
-/** Gives up the entries of a closed {@link RecordLog} from its damage on. */
+/** Discards the entries of a closed {@link RecordLog} from its damage on. */
 public final class LogTruncation {
   private LogTruncation() {}
 

@@ -3,7 +3,7 @@ package io.crosscut.protocol.config;
 import java.util.UUID;
 
 /**
- * Tells clusters that were created for tests from production. The mark is part of {@code
+ * Distinguishes clusters that were created for tests from production. The mark is part of {@code
  * cluster_id}, which the services verify, so it survives a promotion and cannot be pointed at other
  * services.
  */

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@code [tls]} table.
  *
- * @param directory holds the keys and certificates
+ * @param directory contains the keys and certificates
  * @param operator the name of the operator whose certificate commands use
  */
 public record TlsConfig(@Nullable Path directory, @Nullable String operator) {}

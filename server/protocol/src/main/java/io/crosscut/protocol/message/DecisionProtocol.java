@@ -39,7 +39,7 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
   record Promotion(
       int timeline, Watermark finalWatermark, UUID ownerId, String location, boolean sealed) {}
 
-  /** What a request asks. */
+  /** The content of a request. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
   sealed interface Operation {}
 
@@ -93,7 +93,7 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
   /** Answered by {@link Confirmed} if the node has recovered, as its reply to a fence requires. */
   record CheckRecovered() implements Operation {}
 
-  /** Answered by {@link Confirmed} if the node holds the cut. */
+  /** Answered by {@link Confirmed} if the node stores the cut. */
   record CheckCut(long epoch) implements Operation {}
 
   /** Answered by {@link Confirmed} if the node has persisted the promotion to {@code timeline}. */
@@ -114,7 +114,7 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
   /** Withdraws a {@link RequestSeal}. Answered by {@link Confirmed}. */
   record CancelSeal(long requesterId) implements Operation {}
 
-  /** What a reply says. */
+  /** The content of a reply. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
   sealed interface Outcome {}
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Messages between standbys of different replica groups. */
 public sealed interface GroupProtocol extends ProtocolMessage {
   /**
-   * The cuts of which two nodes of one group hold that group's share with equal hashes.
+   * The cuts of which two nodes of one group store that group's share with equal hashes.
    *
    * @param ageEvidence {@link Watermark#ageEvidence} for the group's share of the newest of them
    */

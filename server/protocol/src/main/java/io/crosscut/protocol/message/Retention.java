@@ -24,7 +24,7 @@ public record Retention(
     List<Long> leasedEpochs,
     @Nullable Policy policy) {
   /**
-   * The decisions that do not say which data to keep.
+   * The decisions that do not directly select the data to retain.
    *
    * @param periodMs the effective retention; 0 until the first leader has committed one
    * @param provisionalEpoch the held cut that the catalog releases by itself once no unreported

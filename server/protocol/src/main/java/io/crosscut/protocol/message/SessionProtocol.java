@@ -31,7 +31,10 @@ public sealed interface SessionProtocol extends ProtocolMessage {
   /** Rejects a {@link Hello}. Later messages on the connection are ignored. */
   record Refusal(String reason) implements SessionProtocol {}
 
-  /** Sent periodically by the accepting side, so that silence means failure and not congestion. */
+  /**
+   * Sent periodically by the accepting side, so that a read timeout indicates a failure and not
+   * congestion.
+   */
   record Heartbeat() implements SessionProtocol {}
 
   /** Measures the round trip. The accepting side returns it unchanged. */

@@ -137,7 +137,7 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
   record SeedProgress(long sentBytes, long totalBytes) {}
 
   /**
-   * A clone, an image or a second agent that runs beside a source's writer (rule 18).
+   * A clone, an image or a second agent that runs concurrently with a source's writer (rule 18).
    *
    * @param hasOwnWrites its service has accepted writes that the writer's lacks
    */

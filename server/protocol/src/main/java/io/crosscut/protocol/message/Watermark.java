@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeline a watermark of a later timeline replaces any of an earlier one, even a higher
  *     one: that was never announced, or the promotion would have seen it
  * @param ageEvidence the newest known record of an epoch up to {@code epoch() + 1}; the newest cut
- *     holds every write that was acknowledged before that record was proposed
+ *     contains every write that was acknowledged before that record was proposed
  * @param topologyVersion a topology that describes all these cuts. A reader or the catalog log can
  *     deliver the watermark before it
  * @param finalBelowEpoch no further cut below it can be saved, because all catalog nodes have

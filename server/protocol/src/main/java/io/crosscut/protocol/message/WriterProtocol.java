@@ -18,11 +18,17 @@ import org.jspecify.annotations.Nullable;
 public sealed interface WriterProtocol extends ProtocolMessage {
   /** A process's right to be the writer, from lowest to highest. */
   enum Priority {
-    /** It is outdated, and has run beside a writer. It gets no vote until it is restarted. */
+    /**
+     * It is outdated, and has run concurrently with a writer. It gets no vote until it is
+     * restarted.
+     */
     REFUSED,
     /** It lacks a marker or a record that a witness has seen. */
     OUTDATED,
-    /** It lacks nothing, but is not at the last writer's location, or has run beside a writer. */
+    /**
+     * It lacks nothing, but is not at the last writer's location, or has run concurrently with a
+     * writer.
+     */
     RELOCATED,
     CURRENT,
     /** It lacks nothing, and two standbys have voted for it. */
@@ -109,7 +115,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param round raising it returns the vote, after the process has stopped counting it
    * @param replacesPredecessor the process has been the writer, and its log contains the tail of
    *     this witness's {@link WriterVote#predecessor}
-   * @param seenCompetitorIds from a writer, the ids of the running rivals that it has seen
+   * @param seenCompetitorIds from a writer, the ids of the running competitors that it has seen
    */
   record WriterClaim(
       Candidate candidate, long round, boolean replacesPredecessor, List<Long> seenCompetitorIds)

@@ -19,12 +19,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one identified connection to a peer open, and replaces it when it fails or goes silent. The
- * replacement is opened beside a silent connection, which can stay in TCP retransmission backoff
- * long after a partition has ended.
+ * Keeps one identified connection to a peer open, and replaces it when it fails or times out. The
+ * replacement is opened while the unresponsive connection is still open, because that one can stay
+ * in TCP retransmission backoff long after a partition has ended.
  *
- * <p>An overloaded peer is silent too, and each replacement costs it a TLS handshake. The timeouts
- * therefore grow with the peer's recent delay. See journal/overload.md.
+ * <p>An overloaded peer is unresponsive too, and each replacement costs it a TLS handshake. The
+ * timeouts therefore grow with the peer's recent delay. See journal/overload.md.
  */
 public final class Dialer {
   /** Receives the events of the current connection on the event loop. */
@@ -57,10 +57,10 @@ public final class Dialer {
 
   /** What is known about the current connection. */
   private enum Liveness {
-    /** No ping has returned yet, so silence may be a long round trip. */
+    /** No ping has returned yet, so a read timeout may be due to a long round trip. */
     UNCONFIRMED,
     CONFIRMED,
-    /** It went silent. Only a returned ping shows that both directions work again. */
+    /** It has timed out. Only a returned ping shows that both directions work again. */
     SUSPECTED
   }
 
@@ -163,7 +163,7 @@ public final class Dialer {
       return;
     }
     long nowNanos = getMonotonicNanos();
-    // Time in which this process did not run is not the peer's silence.
+    // Time in which this process was paused does not count toward the peer's timeout.
     lastReceivedAtNanos +=
         Math.clamp(nowNanos - checkDueAtNanos, 0, nowNanos - lastReceivedAtNanos);
     scheduleCheck();

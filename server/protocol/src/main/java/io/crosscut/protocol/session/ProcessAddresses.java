@@ -19,7 +19,8 @@ public final class ProcessAddresses {
   private ProcessAddresses() {}
 
   /**
-   * Makes all platforms that are created later follow {@code file}, which now holds {@code config}.
+   * Makes all platforms that are created later follow {@code file}, which now contains {@code
+   * config}.
    *
    * @param nodeName the node that the process runs; null for an operator's command
    */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Makes a process follow the replacement of a coordinator or standby. Its code keeps the
  * configuration that it started with, and its connections go to the present addresses. A replaced
  * instance has the same name and certificate as its successor, so each instance states the address
- * at which it listens, and only the configured one is heard.
+ * at which it listens, and only the configured one's messages are accepted.
  */
 public final class RedirectingNetwork implements Network {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(200);

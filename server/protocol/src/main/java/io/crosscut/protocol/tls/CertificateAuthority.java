@@ -202,7 +202,7 @@ public final class CertificateAuthority {
     if (issuers.isEmpty()) {
       throw new UsageException(
           directory.path()
-              + " holds no certificates; check tls.directory, or run 'crosscut certificates"
+              + " contains no certificates; check tls.directory, or run 'crosscut certificates"
               + " issue'");
     }
   }

@@ -58,11 +58,11 @@ public final class Credentials {
     PemFile trustFile = loadedTrust.content;
     if (trustFile.certificates().isEmpty() || !trustFile.keys().isEmpty()) {
       throw new UsageException(
-          directory.getTrustFile() + " must hold an authority and no key; " + REMEDY);
+          directory.getTrustFile() + " must contain an authority and no key; " + REMEDY);
     }
     try {
       if (keyFile.keys().size() != 1 || keyFile.certificates().size() != 1) {
-        throw new CertificateException("it must hold one key and one certificate");
+        throw new CertificateException("it must contain one key and one certificate");
       }
       PrivateKey key = keyFile.keys().getFirst();
       X509Certificate certificate = keyFile.certificates().getFirst();

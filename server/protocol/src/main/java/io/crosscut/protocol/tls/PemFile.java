@@ -34,7 +34,7 @@ record PemFile(
       Pattern.compile("\\G\\s*+-----BEGIN ([A-Z0-9 ]++)-----([^-]*+)-----END \\1-----");
 
   /**
-   * Reads {@code file}, which must be private if it holds a key.
+   * Reads {@code file}, which must be private if it contains a key.
    *
    * @param remedy ends the message of the {@link UsageException} for a missing or invalid file
    */

@@ -30,7 +30,7 @@ public final class ConnectionBudget<T> {
 
   private final Address address;
   private final int maxCount;
-  private final SequencedSet<T> silent = new LinkedHashSet<>();
+  private final SequencedSet<T> idle = new LinkedHashSet<>();
   private final SequencedSet<T> active = new LinkedHashSet<>();
   private final Set<T> identified = new HashSet<>();
   private int openCount;
@@ -56,26 +56,26 @@ public final class ConnectionBudget<T> {
   /** Adds an accepted connection, and returns the one that the caller must close, if any. */
   public synchronized Optional<T> addConnection(T connection) {
     openCount++;
-    silent.add(connection);
-    int unidentifiedCount = silent.size() + active.size();
+    idle.add(connection);
+    int unidentifiedCount = idle.size() + active.size();
     if (unidentifiedCount <= Math.min(maxCount - identified.size(), MAX_UNIDENTIFIED_COUNT)) {
       return Optional.empty();
     }
     warnOfLimit();
     // Taking from the larger set keeps either kind from displacing all of the other.
-    return Optional.of((silent.size() > active.size() ? silent : active).removeFirst());
+    return Optional.of((idle.size() > active.size() ? idle : active).removeFirst());
   }
 
   /** Records that {@code connection} has sent its first bytes. */
   public synchronized void markActive(T connection) {
-    if (silent.remove(connection)) {
+    if (idle.remove(connection)) {
       active.add(connection);
     }
   }
 
   /** Records that {@code connection} belongs to the cluster, and must not be replaced. */
   public synchronized void markIdentified(T connection) {
-    if (silent.remove(connection) || active.remove(connection)) {
+    if (idle.remove(connection) || active.remove(connection)) {
       identified.add(connection);
     }
   }
@@ -83,7 +83,7 @@ public final class ConnectionBudget<T> {
   /** Call it once for each added connection, when its descriptor is closed. */
   public synchronized void removeConnection(T connection) {
     openCount--;
-    silent.remove(connection);
+    idle.remove(connection);
     active.remove(connection);
     identified.remove(connection);
   }
@@ -102,7 +102,7 @@ public final class ConnectionBudget<T> {
               + " with 'ss -tn', and raise the limit of open files if it is below 65536",
           address,
           identified.size(),
-          silent.size() + active.size());
+          idle.size() + active.size());
     }
   }
 }

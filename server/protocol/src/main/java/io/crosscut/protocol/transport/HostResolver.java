@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Resolves host names off the event loop, each on its own thread. While the lookups of a name fail
- * or are slow, its last good address is used; a peer's certificate exposes a wrong one.
+ * or are slow, its last good address is used; the certificate check rejects a wrong one.
  */
 final class HostResolver {
   /** A blocking lookup, such as {@link InetAddress#getByName}. */

@@ -35,7 +35,7 @@ public final class WireCodec {
     return buffer;
   }
 
-  /** Consumes {@code body}, which must hold exactly one value. */
+  /** Consumes {@code body}, which must contain exactly one value. */
   public static <T> T decodeBody(ByteBuf body, Class<T> type) throws CorruptDataException {
     return BinaryCodec.decode(new BufferSource(body), type);
   }

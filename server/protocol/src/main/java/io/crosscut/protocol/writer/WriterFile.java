@@ -18,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The last writer of each agent that a witness has heard, stored once a second. Every other witness
- * has the same evidence, so a failure to read or write the file stops nothing.
+ * The last writer of each agent whose claim a witness has received, stored once a second. Every
+ * other witness has the same evidence, so a failure to read or write the file stops nothing.
  */
 final class WriterFile {
   /** Each key is a timeline, a slash and the name of an agent. */

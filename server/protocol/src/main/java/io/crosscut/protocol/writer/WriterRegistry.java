@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A witness's side of the writer election (rule 18). The vote for an agent belongs to a connection,
  * because clones of a virtual machine's memory differ in nothing else. It stays there until that
- * connection returns it, closes or goes silent.
+ * connection returns it, closes or times out.
  */
 public final class WriterRegistry {
-  /** Five claims, and less than the silence after which a dialer replaces its connection. */
+  /** Five claims, and less than the timeout after which a dialer replaces its connection. */
   private static final long READ_IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
   private static final int MAX_COMPETING_CLAIMS = 8;
@@ -64,9 +64,9 @@ public final class WriterRegistry {
     /** The open connections that have claimed, and closed ones that the predecessor omits. */
     private final List<Member> claimants = new ArrayList<>();
 
-    private @Nullable Member holder;
+    private @Nullable Member grantee;
 
-    /** Outlasts the holder's connection, so that replacing that one loses no frame. */
+    /** Outlasts the grantee's connection, so that replacing that one loses no frame. */
     private long grantedProcessId;
 
     Election(Hello agent) {
@@ -74,25 +74,25 @@ public final class WriterRegistry {
     }
 
     void grantFreeVote() {
-      if (holder != null && holder.isRunning()) {
+      if (grantee != null && grantee.isRunning()) {
         return;
       }
-      holder =
+      grantee =
           claimants.stream()
               .filter(member -> member.isRunning() && member.getPriority() != Priority.REFUSED)
               .max(Comparator.comparing(Member::getCandidate, Candidate.ORDER))
               .orElse(null);
-      if (holder != null) {
-        grantedProcessId = holder.getCandidate().processId();
-        holder.grant = new Grant(++lastId, newestMarkers.apply(agent), file.findWriter(agent));
-        holder.sendVote();
+      if (grantee != null) {
+        grantedProcessId = grantee.getCandidate().processId();
+        grantee.grant = new Grant(++lastId, newestMarkers.apply(agent), file.findWriter(agent));
+        grantee.sendVote();
       }
     }
 
     void addClaimant(Member member) {
       if (claimants.size() > MAX_COMPETING_CLAIMS) {
         claimants.stream()
-            .filter(other -> !other.equals(holder))
+            .filter(other -> !other.equals(grantee))
             .min(Comparator.comparingLong(other -> other.claimedAtNanos))
             .ifPresent(claimants::remove);
       }
@@ -149,26 +149,26 @@ public final class WriterRegistry {
      * Returns whether this connection has the vote although its process lacks part of the history.
      */
     public boolean hasVoteWhileOutdated() {
-      return equals(election.holder) && isRunning() && getPriority() == Priority.OUTDATED;
+      return equals(election.grantee) && isRunning() && getPriority() == Priority.OUTDATED;
     }
 
-    /** Returns whether another connection has the vote, and is heard. */
+    /** Returns whether another connection has the vote, and has not timed out. */
     public boolean isVoteGrantedToOther() {
-      Member holder = election.holder;
-      return holder != null && !holder.equals(this) && holder.isRunning();
+      Member grantee = election.grantee;
+      return grantee != null && !grantee.equals(this) && grantee.isRunning();
     }
 
     private void acceptClaim(WriterClaim received) {
       if (!election.claimants.contains(this)) {
         election.addClaimant(this);
       }
-      if (equals(election.holder) && received.round() != getClaim().round()) {
-        election.holder = null;
+      if (equals(election.grantee) && received.round() != getClaim().round()) {
+        election.grantee = null;
       }
       claim = received;
       claimedAtNanos = clock.getMonotonicNanos();
       // A claim that precedes a new grant cannot have been compared with its predecessor.
-      isPredecessor = equals(election.holder) && received.replacesPredecessor();
+      isPredecessor = equals(election.grantee) && received.replacesPredecessor();
       Candidate candidate = received.candidate();
       if (isPredecessor && candidate.tail() != null) {
         file.putWriter(
@@ -188,10 +188,10 @@ public final class WriterRegistry {
 
     private void sendVote() {
       Grant state =
-          equals(election.holder) && grant != null
+          equals(election.grantee) && grant != null
               ? grant
               : new Grant(0, newestMarkers.apply(election.agent), file.findWriter(election.agent));
-      Member holder = election.holder;
+      Member grantee = election.grantee;
       WriterVote vote =
           new WriterVote(
               getClaim().round(),
@@ -205,7 +205,7 @@ public final class WriterRegistry {
                       other ->
                           new CompetingClaim(other.id, other.getCandidate(), other.isRunning()))
                   .toList(),
-              holder != null && holder.getClaim().seenCompetitorIds().contains(id));
+              grantee != null && grantee.getClaim().seenCompetitorIds().contains(id));
       if (!vote.equals(sentVote) && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
         sentVote = vote;
         connection.send(vote);

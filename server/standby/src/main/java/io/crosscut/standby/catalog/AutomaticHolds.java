@@ -44,8 +44,8 @@ final class AutomaticHolds {
     }
     IntervalSet savedEpochs = host.getWatermark().savedEpochs();
     long newestEpoch = findNewestThrough(savedEpochs, closedEpoch);
-    // A new leader may know no closedEpoch yet. The preceding floor needed no hold, so it is
-    // closed.
+    // A new leader may know no closedEpoch yet. The previous floor needed no hold, so the cut at
+    // that floor is closed.
     long epoch = Math.max(newestEpoch, savedEpochs.findFirstPresent(retention.floorEpoch()));
     return epoch >= floorEpoch
             || retention.heldEpochs().contains(newestEpoch)

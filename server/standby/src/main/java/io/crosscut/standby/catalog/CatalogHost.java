@@ -55,7 +55,7 @@ public interface CatalogHost {
 
   /**
    * Sets a flag that a restart clears. An agent seals its source while any standby requests it, and
-   * unseals it when it hears two standbys and none requests it.
+   * unseals it when it has recent acknowledgements from two standbys and none requests it.
    */
   void setSealRequested(boolean requested);
 

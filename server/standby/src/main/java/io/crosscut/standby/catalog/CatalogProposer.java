@@ -95,7 +95,7 @@ final class CatalogProposer {
       abortRequests();
     }
     if (hasNewCommand && proposal != null) {
-      // The time in its own command came from catalogClock, which therefore runs on unchanged.
+      // The time in its own command came from catalogClock, which therefore needs no adjustment.
       proposal.callback().accept(proposal.rejection().orElseGet(state::createView));
       proposal = null;
     } else if (hasNewCommand) {

@@ -39,7 +39,7 @@ public final class CatalogService {
   private static final Unavailable RECOVERING =
       new Unavailable(
           "is recovering, and needs both peers if its disk is empty, old or damaged (if one is lost"
-              + " for good, use 'crosscut restore')");
+              + " permanently, use 'crosscut restore')");
 
   private final CatalogHost host;
   private final FenceController fenceController;
@@ -125,7 +125,7 @@ public final class CatalogService {
           callback.accept(
               host.storesCut(epoch)
                   ? new Confirmed()
-                  : new Unavailable("does not hold cut " + epoch));
+                  : new Unavailable("does not store cut " + epoch));
       case CheckPromotion(int timeline) ->
           callback.accept(
               host.getWatermark().timeline() >= timeline

@@ -21,8 +21,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One node's seal request and fence. The request lapses unless an operator renews it, so production
- * resumes when a planned switchover dies. The node confirms a fence that names its seal only if
- * that seal lasted until it was fenced, by whomever. A restart forgets this proof.
+ * resumes if the switchover command ends early. The node confirms a fence that names its seal only
+ * if that seal lasted until the node was fenced, by any operator. This proof is not stored, so a
+ * restart discards it.
  */
 final class FenceController {
   private static final Logger LOGGER = LoggerFactory.getLogger(FenceController.class);

@@ -38,8 +38,8 @@ final class CompactionPacer {
             + Math.max(0, deltaBytes - storedBytes) / AVERAGING_SECONDS;
     storedBytes = deltaBytes;
     sampledAtNanos = nowNanos;
-    // Old bases are read, and new ones are written. The runs stand for what the new ones still
-    // lack.
+    // Old bases are read, and new ones are written. The size of the sorted runs estimates what
+    // remains to be written.
     double workPerIngestedByte = 1 + Math.min(4, liveBytes / (expiredBytes + 1.0));
     bytesPerSecond =
         Math.max(MIN_BYTES_PER_SECOND, SPEED_MARGIN * workPerIngestedByte * ingestBytesPerSecond);

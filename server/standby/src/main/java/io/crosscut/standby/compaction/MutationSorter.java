@@ -27,7 +27,9 @@ final class MutationSorter implements Closeable {
   private static final int MAX_MERGED_RUNS = 64;
   private static final int MAX_READ_AHEAD_BYTES = 768 << 10;
 
-  /** A merge holds one block of each run, and a block is at least as large as its largest entry. */
+  /**
+   * A merge buffers one block of each run, and a block is at least as large as its largest entry.
+   */
   private static final int MAX_MERGE_BYTES = 9 << 20;
 
   private static final LZ4CompressorWithLength COMPRESSOR =

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 final class FrameForwarder {
   private static final int CONNECTION_COUNT = 4;
 
-  /** Takes the frames that arrive before the agents have noticed the forwarding delay. */
+  /** Has space for the frames that arrive before the agents have noticed the forwarding delay. */
   private static final long MAX_QUEUED_BYTES = 40 << 20;
 
   private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
@@ -33,7 +33,7 @@ final class FrameForwarder {
 
   private static final long OVERLOAD_QUEUEING_NANOS = MILLISECONDS.toNanos(10);
 
-  /** The sockets hold about this much once frames queue before them. */
+  /** About the time for which the socket buffers delay a frame when they are full. */
   private static final long OVERLOAD_DURATION_NANOS = MILLISECONDS.toNanos(100);
 
   private record QueuedFrame(Frame frame, long queuedAtNanos) {}

@@ -148,7 +148,7 @@ public final class Peer implements RepairSource {
             || (hasFailed() && forwarder.getDelayNanos() > Repairer.TARGET_FORWARDING_DELAY_NANOS));
   }
 
-  /** Returns whether the node is silent, or has not caught up since it was. */
+  /** Returns whether the node is unresponsive, or has not caught up since it last was. */
   private boolean hasFailed() {
     return isUnresponsive() || clock.getMonotonicNanos() - failedAtNanos < FAILURE_EXPIRY_NANOS;
   }

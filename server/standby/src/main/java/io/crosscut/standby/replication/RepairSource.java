@@ -8,9 +8,11 @@ import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
 public interface RepairSource {
   String getName();
 
-  /** Returns whether an open connection owes a reply for the stripe of {@code request}. */
+  /**
+   * Returns whether a reply is outstanding on an open connection for the stripe of {@code request}.
+   */
   boolean isRepairPending(RepairRequest request);
 
-  /** Returns false if the node is unreachable, or still owes a reply for the same stripe. */
+  /** Returns false if the node is unreachable, or a reply for the same stripe is outstanding. */
   boolean tryRequestRepair(RepairRequest request);
 }

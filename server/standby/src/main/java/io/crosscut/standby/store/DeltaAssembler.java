@@ -179,7 +179,7 @@ final class DeltaAssembler {
     return entry.sets().stream().allMatch(set -> hasFrames(set.set(), set.positions().length));
   }
 
-  /** Forgets the frames that {@code entry} now locates, and other sessions' frames of its epoch. */
+  /** Removes the frames that {@code entry} now locates, and other sessions' frames of its epoch. */
   void markComplete(DeltaEntry entry) {
     DeltaManifest manifest = entry.delta().manifest();
     long epoch = manifest.getEpoch();
@@ -219,7 +219,7 @@ final class DeltaAssembler {
     }
   }
 
-  /** Forgets the deltas up to {@code epoch}, complete or not. */
+  /** Removes the deltas up to {@code epoch}, complete or not. */
   void expireThrough(long epoch) {
     expiredThrough = Math.max(expiredThrough, epoch);
     completeEpochs = completeEpochs.unite(IntervalSet.ofRange(1, epoch));
@@ -239,7 +239,10 @@ final class DeltaAssembler {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Forgets the chunks of uploads before {@code position}. The agent resends them if need be. */
+  /**
+   * Removes the chunks of uploads before {@code position}. The agent resends them if a record
+   * commits the upload.
+   */
   void discardFramesBefore(long position) {
     List<SavedSet> sets = saveSets();
     openSets.clear();

@@ -173,7 +173,7 @@ public final class FrameStore implements Closeable {
   }
 
   /**
-   * Forgets each sequence's deltas up to the given epoch, and the whole sequence for {@code
+   * Removes each sequence's deltas up to the given epoch, and the whole sequence for {@code
    * Long.MAX_VALUE}. The result makes that durable, and frees their log segments.
    */
   public DeferredWrite expireDeltas(Map<SequenceId, Long> lastEpochs) throws IOException {
@@ -271,8 +271,8 @@ public final class FrameStore implements Closeable {
 
   /**
    * Skips damage, and each delta that has lost a frame to it. The lost entries may include a
-   * watermark, so the disk then counts as old. So it does if it has neither its checkpoint nor its
-   * whole log.
+   * watermark, so the disk then counts as old. It also counts as old if it has neither its
+   * checkpoint nor its whole log.
    */
   private RecordLog recoverLog(long segmentBytes, long replayPosition, boolean isCheckpointMissing)
       throws IOException {

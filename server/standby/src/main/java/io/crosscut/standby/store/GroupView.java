@@ -20,8 +20,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * What a topology asks of one replica group. It is immutable, and no query visits the sources of
- * other groups.
+ * The part of a topology that one replica group must store. It is immutable, and no query visits
+ * the sources of other groups.
  */
 public final class GroupView {
   /**
@@ -122,7 +122,7 @@ public final class GroupView {
         .filter(source -> source.timeline() == timeline);
   }
 
-  /** Returns the cuts for which each group of the cluster has to hold something. */
+  /** Returns the cuts for which each group of the cluster has a share. */
   public Map<Integer, IntervalSet> getEpochsByGroup() {
     return epochsByGroup;
   }

@@ -9,7 +9,8 @@ import java.util.Map;
  * @param timeline the node refuses data and watermarks of earlier timelines
  * @param needsBothPeers the disk is empty or known to be old, and the node has not yet learned both
  *     peers' watermarks
- * @param peerWatermarks the highest watermark that each peer has reported, to expose its old disk
+ * @param peerWatermarks the highest watermark that each peer has reported, to detect a rollback of
+ *     its disk
  */
 public record NodeState(
     int timeline, Watermark watermark, boolean needsBothPeers, Map<String, Long> peerWatermarks) {

@@ -192,7 +192,7 @@ public final class StoreReader implements Closeable {
         .add(new FrameLocation(frame.index(), position, frame.payload().length));
   }
 
-  /** Rethrows a failure that says nothing about the data, such as a lack of file descriptors. */
+  /** Rethrows a failure that does not indicate damage, such as a lack of file descriptors. */
   private static String describeDamage(IOException failure) throws IOException {
     if (failure instanceof FileSystemException && !(failure instanceof NoSuchFileException)) {
       throw failure;

@@ -45,7 +45,7 @@ final class LocalCommand {
         names = "--dir",
         required = true,
         paramLabel = "DIR",
-        description = "Holds crosscut.toml, the data and the logs.")
+        description = "Contains crosscut.toml, the data and the logs.")
     Path directory;
 
     @Option(

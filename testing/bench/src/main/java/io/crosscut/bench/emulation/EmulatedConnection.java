@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A connection whose messages, and whose close by either side, pass through an {@link EventQueue}.
- * As in TCP, a partition loses nothing: what it held arrives when it ends.
+ * As in TCP, a partition loses nothing: what it delayed arrives when it ends.
  */
 final class EmulatedConnection implements Connection, ConnectionHandler {
   /** What a socket accepts while nothing is acknowledged. */
   private static final long SEND_BUFFER_BYTES = 256 << 10;
 
-  /** What may be in flight on a delayed connection. Twice as much held input closes it. */
+  /** What may be in flight on a delayed connection. Twice as much delayed input closes it. */
   private static final long WINDOW_BYTES = 32 << 20;
 
   private final EventLoop loop;

@@ -13,7 +13,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** One direction of a connection. It runs its events in order, when no effect holds them. */
+/** One direction of a connection. It runs its events in order, when no effect delays them. */
 final class EventQueue {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
@@ -24,7 +24,7 @@ final class EventQueue {
   private final String sender;
   private final String receiver;
   private final Queue<Event> events = new ArrayDeque<>();
-  private long heldBytes;
+  private long delayedBytes;
   private boolean isPollScheduled;
 
   EventQueue(Platform platform, EffectTable table, String sender, String receiver) {
@@ -34,7 +34,7 @@ final class EventQueue {
     this.receiver = receiver;
   }
 
-  /** A held message is encoded, because its sender may reuse its arrays. */
+  /** A delayed message is encoded, because its sender may reuse its arrays. */
   void submitMessage(Message message, Consumer<Message> destination) {
     if (isIdle()) {
       destination.accept(message);
@@ -53,7 +53,7 @@ final class EventQueue {
   }
 
   long getDelayedBytes() {
-    return heldBytes;
+    return delayedBytes;
   }
 
   boolean isBlocked() {
@@ -74,7 +74,7 @@ final class EventQueue {
   private void delayEvent(int byteCount, Runnable action) {
     events.add(
         new Event(platform.clock().getMonotonicNanos() + getDelayNanos(), byteCount, action));
-    heldBytes += byteCount;
+    delayedBytes += byteCount;
     schedulePoll();
   }
 
@@ -93,7 +93,7 @@ final class EventQueue {
     long nowNanos = platform.clock().getMonotonicNanos();
     while (!events.isEmpty() && events.element().dueNanos() <= nowNanos && !isBlocked()) {
       Event event = events.remove();
-      heldBytes -= event.byteCount();
+      delayedBytes -= event.byteCount();
       event.action().run();
     }
     schedulePoll();

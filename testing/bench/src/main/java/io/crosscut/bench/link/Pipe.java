@@ -56,7 +56,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     source.pipeline().addLast(this);
   }
 
-  /** Starts or suspends the pipe. Chunks held while suspended cross the link again, as in TCP. */
+  /** Starts or suspends the pipe. Chunks queued while suspended cross the link again, as in TCP. */
   void setRunning(boolean newRunning) {
     if (running == newRunning) {
       return;

@@ -4,7 +4,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * The scheduling model of one direction: a FIFO queue in front of a transmitter of fixed rate,
- * followed by a propagation delay. It holds times only, and is safe to call from any thread.
+ * followed by a propagation delay. It stores times only, and is safe to call from any thread.
  *
  * <p>A full queue drops nothing. It makes the sender of each chunk wait until that chunk is within
  * {@code bufferMs} of the transmitter, so backlogged connections take turns, and the queue exceeds

@@ -109,7 +109,8 @@ public final class LocalClusterControl {
   }
 
   /**
-   * Returns the current directory if it holds a cluster, else that of this checkout's last start.
+   * Returns the current directory if it contains a cluster, else that of this checkout's last
+   * start.
    */
   public static Path findDefaultDirectory() throws IOException {
     Path currentDirectory = Path.of("").toAbsolutePath();

@@ -18,7 +18,7 @@ class StatusLogTest {
   @Test
   void streamIsNamedOnlyWithAReason() {
     log.addStatus(0, createStatus(""));
-    log.addStatus(2 * SECOND, createStatus("its agent is not heard"));
+    log.addStatus(2 * SECOND, createStatus("its agent is unreachable"));
 
     assertThat(
             log.findIntervals(

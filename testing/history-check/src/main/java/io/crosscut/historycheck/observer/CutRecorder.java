@@ -24,7 +24,7 @@ final class CutRecorder {
     this.log = log;
   }
 
-  /** Also shows an earlier cut again, to expose cuts that change. */
+  /** Also shows an earlier cut again, to detect cuts that change. */
   void recordNewCuts() throws IOException, InterruptedException {
     Thread.sleep(LISTING_INTERVAL_MS);
     try {

@@ -44,7 +44,7 @@ public final class RestoreCommand extends OperatorCommand {
       names = "--scratch",
       required = true,
       paramLabel = "DIR",
-      description = "An existing directory that holds each restore until it is dumped.")
+      description = "An existing directory that stores each restore until it is dumped.")
   Path scratchDirectory;
 
   @Option(

@@ -204,7 +204,7 @@ final class SimulatedSystem {
     return latestReading;
   }
 
-  /** Runs until all standbys hold cut {@code epoch} and a reader has returned it. */
+  /** Runs until all standbys store cut {@code epoch} and a reader has returned it. */
   void runUntilReplicated(long epoch, Duration timeout) {
     runUntil(
         "cut " + epoch + " is announced and on all standbys",

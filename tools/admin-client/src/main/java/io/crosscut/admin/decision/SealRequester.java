@@ -103,7 +103,8 @@ public final class SealRequester {
   }
 
   /**
-   * Agents cannot hear a fenced node, so a request that has lasted until its fence is permanent.
+   * A fenced node refuses the agents' connections, so a request that has lasted until its fence is
+   * permanent.
    */
   private void recordFence(String node, Fenced fenced) {
     fencedAtNanos = requireNonNullElse(fencedAtNanos, platform.clock().getMonotonicNanos());

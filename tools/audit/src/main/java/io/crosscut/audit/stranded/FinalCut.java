@@ -94,7 +94,7 @@ public record FinalCut(
     return List.copyOf(sourcesByName.values());
   }
 
-  /** Returns whether the cut is known to hold nothing of the log of {@code source}. */
+  /** Returns whether the cut is known to contain nothing of the log of {@code source}. */
   boolean excludesSource(String source) {
     return topology != null
         && topology.listSourcesAt(epoch).stream()

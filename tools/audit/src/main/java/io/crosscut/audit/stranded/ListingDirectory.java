@@ -31,7 +31,7 @@ record ListingDirectory(Disk disk, Path path) {
   private static final String SUMMARY_FILE = "summary.json";
   private static final String BLOB_DIRECTORY = "blobs";
 
-  /** Creates the directory, or throws a {@link UsageException} if it holds anything. */
+  /** Creates the directory, or throws a {@link UsageException} if it is not empty. */
   static ListingDirectory create(Disk disk, Path path) throws IOException {
     if (Files.exists(path) && (!Files.isDirectory(path) || !disk.listNames(path).isEmpty())) {
       throw new UsageException("--output " + path + " is not an empty directory; choose a new one");

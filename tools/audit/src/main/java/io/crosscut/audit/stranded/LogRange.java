@@ -77,7 +77,7 @@ record LogRange(
               LogHistory.read(disk, standin.dataDirectory()),
               reader
                   .findNextSegment(-1)
-                  .orElseThrow(() -> new IOException(logDirectory + " holds no log")));
+                  .orElseThrow(() -> new IOException(logDirectory + " contains no log")));
       if (lastMarker != null && log.contradictsMarker(lastMarker)) {
         problems.add(describeMissingRecords(lastMarker));
       }

@@ -128,8 +128,8 @@ public final class StrandedLister {
         return createEmptySource(
             State.ABSENT,
             directory
-                + " does not hold its data; run this command on its host, and pass that output to"
-                + " --merge");
+                + " does not contain its data; run this command on its host, and pass that output"
+                + " to --merge");
       }
       LogRange range = LogRange.locateCut(disk, config, standin, cut);
       return (values, visitor) ->

@@ -8,7 +8,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cut that a directory holds, and the identity that its services get.
+ * The cut that a directory contains, and the identity that its services get.
  *
  * @param digest null for a promotion, which does not read the data
  */

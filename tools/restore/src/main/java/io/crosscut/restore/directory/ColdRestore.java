@@ -30,7 +30,7 @@ public record ColdRestore(
     if (!request.selection().equals(selection.formatOption())
         && !Objects.equals(selection.epoch(), request.epoch())) {
       throw directory.createRefusal(
-          "holds an unfinished restore of another cut; finish it with --cut "
+          "contains an unfinished restore of another cut; finish it with --cut "
               + request.epoch()
               + ", or choose another directory");
     }

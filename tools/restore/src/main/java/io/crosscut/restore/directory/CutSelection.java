@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects a cut by its epoch or by a time, or the newest if both are null.
  *
- * @param time selects the newest cut that is certain to hold no write issued after it
+ * @param time selects the newest cut that is certain to contain no write issued after it
  */
 public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
   /** A cut that precedes the requested time by more than this and its resolution gets a warning. */

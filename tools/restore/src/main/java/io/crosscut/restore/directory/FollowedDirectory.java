@@ -35,7 +35,7 @@ final class FollowedDirectory implements Closeable {
    * Stops the follower of {@code outputDirectory}, waits for any concurrent promotion, and locks
    * the directory. An absent or empty directory is a copy that lacks everything.
    *
-   * @throws UsageException if the directory holds something else
+   * @throws UsageException if the directory contains anything else
    */
   static FollowedDirectory takeOver(Path outputDirectory, ClusterConfig production)
       throws IOException {

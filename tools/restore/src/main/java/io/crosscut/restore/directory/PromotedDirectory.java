@@ -60,14 +60,14 @@ final class PromotedDirectory implements Closeable {
       throw new UsageException(
           "--output "
               + directory
-              + " holds services that do not belong to timeline "
+              + " contains services that do not belong to timeline "
               + timeline
               + "; choose an empty directory or the output of 'crosscut follow'");
     }
     copy = FollowedDirectory.takeOver(directory, production);
   }
 
-  /** Returns the durable id by which the catalog tells this directory from any other. */
+  /** Returns the durable id by which the catalog identifies this directory. */
   UUID getOrCreateOwnerId() throws IOException {
     Disk disk = new SystemDisk();
     Path file = directory.resolve(OWNER_FILE);

@@ -3,7 +3,7 @@ package io.crosscut.restore.directory;
 import io.crosscut.restore.Restorer;
 import java.io.Closeable;
 
-/** Shows the course of a restore or a promotion to the operator. */
+/** Shows the progress of a restore or a promotion to the operator. */
 public interface RecoveryListener {
   void printProgress(String line);
 

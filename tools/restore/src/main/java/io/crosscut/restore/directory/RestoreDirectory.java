@@ -76,12 +76,12 @@ public final class RestoreDirectory implements Closeable {
       }
     } else if (!state.get().clusterId().equals(clusterId)) {
       throw createRefusal(
-          "holds a copy of cluster " + state.get().clusterId() + "; choose another directory");
+          "contains a copy of cluster " + state.get().clusterId() + "; choose another directory");
     } else if (isWarmCopy != (state.get().request() == null)) {
       throw createRefusal(
           isWarmCopy
-              ? "holds an unfinished restore; finish it with 'crosscut restore', or choose another"
-                  + " directory"
+              ? "contains an unfinished restore; finish it with 'crosscut restore', or choose"
+                  + " another directory"
               : "belongs to 'crosscut follow' and 'crosscut promote'; choose another directory");
     }
     return state;
@@ -137,7 +137,7 @@ public final class RestoreDirectory implements Closeable {
     return target;
   }
 
-  /** Records that every source holds {@code cut} durably. */
+  /** Records that every source has durably applied {@code cut}. */
   void writeAppliedCut(AppliedCut cut) throws IOException {
     new RestoreState(clusterId, readState().orElseThrow().request(), cut).writeTo(disk, directory);
   }

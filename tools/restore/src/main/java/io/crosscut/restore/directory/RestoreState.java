@@ -10,13 +10,13 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an output directory of {@code restore} or {@code follow} is meant to become. How far each
- * source has got is stored with that source.
+ * What an output directory of {@code restore} or {@code follow} is meant to become. Each source's
+ * progress is stored with that source.
  *
  * @param clusterId the cluster that is backed up
  * @param request null for a warm copy
- * @param finalCut set once every source holds that cut durably. Nothing is applied after that,
- *     because resolving transactions makes the state differ from the cut
+ * @param finalCut set once every source has durably applied that cut. Nothing is applied after
+ *     that, because resolving transactions makes the state differ from the cut
  */
 record RestoreState(UUID clusterId, @Nullable Request request, @Nullable AppliedCut finalCut) {
   static final String FILE_NAME = "restore.state";

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 
 /**
  * One of the workload's {@code client_processes}, emulated in this JVM: a pause or a partition
- * holds its requests and replies, and a kill replaces its library instance. Thread-safe.
+ * delays its requests and replies, and a kill replaces its library instance. Thread-safe.
  */
 public final class ClientProcess {
   /** A direction of the traffic between a client and a stream's server. */
@@ -55,7 +55,7 @@ public final class ClientProcess {
       library.getCausalContext().importToken(sender.library.getCausalContext().exportToken());
     }
 
-    /** Runs {@code task}, on any thread, once no fault holds that traffic or this is killed. */
+    /** Runs {@code task}, on any thread, once no fault blocks that traffic or this is killed. */
     void runWhenUnblocked(Direction direction, String stream, Runnable task) {
       if (hasFault) {
         synchronized (ClientProcess.this) {
@@ -94,7 +94,7 @@ public final class ClientProcess {
     changeFaults(() -> isPaused = paused);
   }
 
-  /** Holds the traffic in {@code direction} for {@code streams} until {@link #unblockTraffic}. */
+  /** Blocks the traffic in {@code direction} for {@code streams} until {@link #unblockTraffic}. */
   public void blockTraffic(Direction direction, List<String> streams) {
     changeFaults(() -> streams.forEach(stream -> blockedRoutes.add(new Route(direction, stream))));
   }
@@ -136,7 +136,7 @@ public final class ClientProcess {
     changeFaults(() -> {});
   }
 
-  /** Applies {@code change}, and evaluates the held tasks again. */
+  /** Applies {@code change}, and evaluates the deferred tasks again. */
   private void changeFaults(Runnable change) {
     List<Runnable> tasks;
     synchronized (this) {

@@ -14,7 +14,7 @@ import java.util.Map;
 final class KeyLocks {
   private final Map<String, Deque<Runnable>> waitersByKey = new HashMap<>();
 
-  /** Runs {@code onAcquired}, which must not block, once the caller holds {@code key}. */
+  /** Runs {@code onAcquired}, which must not block, once the caller has acquired {@code key}. */
   synchronized void acquireKey(String key, Runnable onAcquired) {
     Deque<Runnable> waiters = waitersByKey.get(key);
     if (waiters == null) {

@@ -78,8 +78,8 @@ final class LoadWorker {
   }
 
   /**
-   * Sends a request that holds {@code payloadBytes}, again after each refusal, and passes the reply
-   * to {@code onReply} on a connection's thread. A refused request has changed nothing.
+   * Sends a request that contains {@code payloadBytes}, again after each refusal, and passes the
+   * reply to {@code onReply} on a connection's thread. A refused request has changed nothing.
    */
   <T> void sendWithRetries(
       Channel channel,
@@ -88,7 +88,7 @@ final class LoadWorker {
       Consumer<T> onReply) {
     // The caller keeps the payload for a retry, and the client keeps its frame.
     Call<T> call = new Call<>(channel, REQUEST_OVERHEAD_BYTES + 2 * payloadBytes, request, onReply);
-    // A request that a fault holds in its client must not use up the limit of the other clients.
+    // A request that a fault blocks in its client must not use up the limit of the other clients.
     if (channel.client().hasFault()) {
       channel.runWhenUnblocked(Direction.REQUESTS, call::start);
     } else {
