@@ -47,9 +47,10 @@ public final class DamagedLogStart {
                 .formatted(damage.getMessage(), name, OPTION, position),
             damage);
       }
-      Path directory = config.getStandin(name).dataDirectory();
+      Path directory = config.getSource(name, StandinConfig.class).dataDirectory();
       try (Closeable _ =
-          DataDirectory.lock(disk, directory, config.getIdentity(config.getStandin(name)))) {
+          DataDirectory.lock(
+              disk, directory, config.getIdentity(config.getSource(name, StandinConfig.class)))) {
         LogTruncation.truncateLog(disk, CommitLog.getLogDirectory(directory), position);
       }
       LOGGER.error(

@@ -4,7 +4,6 @@ import io.crosscut.platform.Disk;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.store.LogApplier;
 import io.crosscut.standin.store.StateStore;

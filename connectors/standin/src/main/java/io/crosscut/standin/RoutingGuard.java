@@ -4,7 +4,6 @@ import io.crosscut.platform.Disk;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.standinclient.ServiceDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,7 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Refuses a configuration under which clients would route an existing key to another stream. */
-public final class RoutingGuard {
+final class RoutingGuard {
   private static final FileFormat FORMAT = new FileFormat("XRTE", 1);
   private static final String FILE_NAME = "routing";
 
@@ -23,7 +22,7 @@ public final class RoutingGuard {
   private RoutingGuard() {}
 
   /** Throws {@link UsageException} unless {@code directory} routes like {@code previousStreams}. */
-  public static void checkRouting(Collection<String> previousStreams, ServiceDirectory directory) {
+  static void checkRouting(Collection<String> previousStreams, ServiceDirectory directory) {
     checkCounts(ServiceDirectory.countHashedStreams(previousStreams), directory);
   }
 

@@ -1,8 +1,7 @@
 package io.crosscut.standin;
 
+import io.crosscut.connector.config.ClusterView;
 import io.crosscut.platform.UsageException;
-import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig;
 import io.crosscut.standinclient.ServiceDirectory;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -12,10 +11,13 @@ import java.util.Map;
 public final class ServiceDirectories {
   private ServiceDirectories() {}
 
-  /** Returns the directory of all stand-ins, or throws what {@link #validateConfig} throws. */
-  public static ServiceDirectory fromConfig(ClusterConfig config) {
+  /**
+   * Returns the directory of all stand-ins, or throws a {@link UsageException} if a {@code service}
+   * or a stream name is invalid.
+   */
+  public static ServiceDirectory fromConfig(ClusterView config) {
     Map<String, InetSocketAddress> addressesByStream = new HashMap<>();
-    for (NodeConfig.StandinConfig standin : config.standins()) {
+    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
       ServiceType.fromConfig(standin).validateStandin(standin);
       InetSocketAddress address =
           InetSocketAddress.createUnresolved(standin.address().host(), standin.address().port());
@@ -26,10 +28,5 @@ public final class ServiceDirectories {
     } catch (IllegalArgumentException e) {
       throw new UsageException(String.valueOf(e.getMessage()), e);
     }
-  }
-
-  /** Throws {@link UsageException} if a stand-in's {@code service} or stream names are invalid. */
-  public static void validateConfig(ClusterConfig config) {
-    fromConfig(config);
   }
 }

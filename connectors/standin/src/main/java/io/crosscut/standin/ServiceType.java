@@ -1,7 +1,6 @@
 package io.crosscut.standin;
 
 import io.crosscut.platform.UsageException;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;

@@ -10,7 +10,6 @@ import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.standin.service.InDoubtResolver;
 import io.crosscut.standin.store.RestoredStore;
 import io.crosscut.standin.store.StateStore;
@@ -106,7 +105,7 @@ public final class StandinRestoreTarget implements RestoreTarget, Closeable {
    */
   public void completeRestore(ClusterConfig config) throws IOException {
     Map<String, InDoubtResolver.Shard> shardsByStream = new HashMap<>();
-    for (StandinConfig standin : config.standins()) {
+    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
       StateStore store = openSource(standin.toSourceTopology()).getStore();
       for (int index = 0; index < standin.streams().size(); index++) {
         shardsByStream.put(standin.streams().get(index), new InDoubtResolver.Shard(store, index));
@@ -116,7 +115,7 @@ public final class StandinRestoreTarget implements RestoreTarget, Closeable {
         ServiceDirectories.fromConfig(config).getShardStreams().stream()
             .map(stream -> requireNonNull(shardsByStream.get(stream)))
             .toList());
-    for (StandinConfig standin : config.standins()) {
+    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
       DataDirectory.writeIdentity(disk, resolveSource(standin.name()), config.getIdentity(standin));
     }
   }

@@ -5,7 +5,6 @@ import io.crosscut.platform.Disk;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.standin.backlog.Trimmer;
 import io.crosscut.standin.log.ClientEvidence;
 import io.crosscut.standin.log.CommitLog;
@@ -71,7 +70,7 @@ public final class StandinServer implements Closeable {
     this.name = name;
     this.disk = disk;
     this.resources = resources;
-    StandinConfig standin = config.getStandin(name);
+    StandinConfig standin = config.getSource(name, StandinConfig.class);
     ServiceDirectory serviceDirectory = ServiceDirectories.fromConfig(config);
     Path directory = standin.dataDirectory();
     resources.add(DataDirectory.lock(disk, directory, config.getIdentity(standin)));
@@ -165,8 +164,8 @@ public final class StandinServer implements Closeable {
    * @throws UsageException without any effect, if the edit is invalid or needs a restart
    */
   public synchronized void updateConfig(ClusterConfig edited) {
-    StandinConfig previous = config.getStandin(name);
-    StandinConfig standin = edited.getStandin(name);
+    StandinConfig previous = config.getSource(name, StandinConfig.class);
+    StandinConfig standin = edited.getSource(name, StandinConfig.class);
     ServiceDirectory serviceDirectory = ServiceDirectories.fromConfig(edited);
     if (edited.getTimeline() != config.getTimeline()
         || !edited.getControlDirectory().equals(config.getControlDirectory())
@@ -212,7 +211,8 @@ public final class StandinServer implements Closeable {
   private void serveStreams() throws IOException {
     ClusterConfig current = config;
     log.serveStreams(
-        current.getStandin(name).streams().size(), current.findAgentOf(name).isPresent());
+        current.getSource(name, StandinConfig.class).streams().size(),
+        current.findAgentOf(name).isPresent());
   }
 
   private void indexStreams(List<String> streams, ServiceDirectory directory) {
@@ -223,7 +223,8 @@ public final class StandinServer implements Closeable {
   private void trimBacklog() throws IOException {
     ClusterConfig current = config;
     trimmer.trimBacklog(
-        current.findAgentOf(name).isPresent(), current.getStandin(name).getBacklogLimitBytes());
+        current.findAgentOf(name).isPresent(),
+        current.getSource(name, StandinConfig.class).getBacklogLimitBytes());
   }
 
   private static void bindSocket(ServerSocket serverSocket, StandinConfig standin)

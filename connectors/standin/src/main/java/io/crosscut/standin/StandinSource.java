@@ -2,6 +2,7 @@ package io.crosscut.standin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.connector.config.ClusterView;
 import io.crosscut.connector.source.BlobObject;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.LostWrites;
@@ -17,14 +18,11 @@ import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
-import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.standin.backlog.SnapshotPin;
 import io.crosscut.standin.backlog.StateReader;
 import io.crosscut.standin.log.ControlBlock;
 import io.crosscut.standin.log.ControlBlockDirectory;
 import io.crosscut.standin.log.HistoryConfirmation;
-import io.crosscut.standin.log.MappedControlBlockDirectory;
 import io.crosscut.standin.log.PublishedLog;
 import io.crosscut.standin.store.BlobFiles;
 import io.crosscut.standin.store.FlushedStateReader;
@@ -36,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The backup's view of one stand-in: its log, state, blobs and control block. */
@@ -46,10 +45,12 @@ public final class StandinSource implements Source {
   private final String name;
   private final Clock clock;
   private final Disk disk;
-  private final Function<ClusterConfig, ControlBlockDirectory> controlBlocks;
+  private final Function<ClusterView, ControlBlockDirectory> controlBlocks;
   private final StateReader.Factory stateReaders;
   private final String blockName;
-  private volatile ClusterConfig config;
+
+  /** Follows edits of {@code control_directory} and of the stand-in's {@code data_directory}. */
+  private final Supplier<? extends ClusterView> config;
 
   /** The table with which {@link #log} and {@link #blobs} were opened. */
   private StandinConfig standin;
@@ -63,7 +64,7 @@ public final class StandinSource implements Source {
 
   /** Creates a source without touching any file, so the service need not have started yet. */
   public StandinSource(
-      ClusterConfig config,
+      ClusterView config,
       String standinName,
       Clock clock,
       Disk disk,
@@ -73,67 +74,49 @@ public final class StandinSource implements Source {
 
   /** Creates a source whose snapshots read the state through {@code stateReaders}. */
   public StandinSource(
-      ClusterConfig config,
+      ClusterView config,
       String standinName,
       Clock clock,
       Disk disk,
       ControlBlockDirectory controlBlocks,
       StateReader.Factory stateReaders) {
-    this(config, standinName, clock, disk, stateReaders, _ -> controlBlocks);
+    this(() -> config, standinName, clock, disk, stateReaders, _ -> controlBlocks);
   }
 
-  private StandinSource(
-      ClusterConfig config,
+  StandinSource(
+      Supplier<? extends ClusterView> config,
       String standinName,
       Clock clock,
       Disk disk,
       StateReader.Factory stateReaders,
-      Function<ClusterConfig, ControlBlockDirectory> controlBlocks) {
+      Function<ClusterView, ControlBlockDirectory> controlBlocks) {
     this.config = config;
     name = standinName;
-    standin = config.getStandin(standinName);
+    standin = config.get().getSource(standinName, StandinConfig.class);
     this.clock = clock;
     this.stateReaders = stateReaders;
     this.disk = disk;
     this.controlBlocks = controlBlocks;
-    blockName = ControlBlockDirectory.getBlockName(config, standinName, clock);
+    blockName = ControlBlockDirectory.getBlockName(config.get(), standinName, clock);
     blobs = new BlobFiles(disk, standin.dataDirectory());
   }
 
   /** Creates a source that uses the memory-mapped control block. */
-  public static StandinSource open(
-      ClusterConfig config, String standinName, Clock clock, Disk disk) {
-    return new StandinSource(
-        config,
-        standinName,
-        clock,
-        disk,
-        FlushedStateReader::open,
-        current -> new MappedControlBlockDirectory(current.getControlDirectory()));
-  }
-
-  /**
-   * Follows an edit of {@code control_directory} or of the stand-in's {@code data_directory}. Any
-   * thread may call it.
-   *
-   * @throws io.crosscut.platform.UsageException if {@code edited} lacks the stand-in
-   */
-  public void updateConfig(ClusterConfig edited) {
-    var _ = edited.getStandin(name);
-    config = edited;
+  public static StandinSource open(ClusterView config, String standinName, Clock clock, Disk disk) {
+    return new StandinConnector().createSource(() -> config, standinName, clock, disk);
   }
 
   /** Also returns false while the control block is not that of the service's last run. */
   @Override
   public boolean isReady() throws IOException {
     if (log == null || hasMovedDirectory() || !log.isCurrent()) {
-      ClusterConfig current = config;
+      ClusterView current = config.get();
       Optional<ControlBlock> control = controlBlocks.apply(current).findBlock(blockName);
       if (control.isEmpty() || control.get().load(ControlBlock.Field.READY) == 0) {
         return false;
       }
       close();
-      standin = current.getStandin(name);
+      standin = current.getSource(name, StandinConfig.class);
       blobs = new BlobFiles(disk, standin.dataDirectory());
       controlBlock = control.get();
       log = new PublishedLog(standin, disk, controlBlock);
@@ -143,7 +126,11 @@ public final class StandinSource implements Source {
   }
 
   private boolean hasMovedDirectory() {
-    return !config.getStandin(name).dataDirectory().equals(standin.dataDirectory());
+    return !config
+        .get()
+        .getSource(name, StandinConfig.class)
+        .dataDirectory()
+        .equals(standin.dataDirectory());
   }
 
   @Override

@@ -130,7 +130,8 @@ final class AdmissionTest {
   void editThatReordersStreamsIsRefused() throws IOException {
     cluster.startServers("queue");
     ClusterConfig edited =
-        cluster.replaceStreams("queue", cluster.config.getStandin("queue").streams().reversed());
+        cluster.replaceStreams(
+            "queue", cluster.config.getSource("queue", StandinConfig.class).streams().reversed());
     assertThatThrownBy(() -> cluster.updateConfig(edited))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining("in this order");
@@ -197,7 +198,8 @@ final class AdmissionTest {
   }
 
   private void appendStream(String name, String stream) {
-    List<String> streams = new ArrayList<>(cluster.config.getStandin(name).streams());
+    List<String> streams =
+        new ArrayList<>(cluster.config.getSource(name, StandinConfig.class).streams());
     streams.add(stream);
     cluster.updateConfig(cluster.replaceStreams(name, streams));
   }

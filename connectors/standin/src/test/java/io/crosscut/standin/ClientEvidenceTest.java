@@ -59,7 +59,7 @@ final class ClientEvidenceTest {
         writeRow(client, "row-" + index);
       }
     }
-    Address address = cluster.config.getStandin(NAME).address();
+    Address address = cluster.config.getSource(NAME, StandinConfig.class).address();
     try (Socket socket = new Socket(address.host(), address.port())) {
       SignedProof invented = new SignedProof(1, Long.MAX_VALUE, 1, EPOCH, 0, 1);
       new Handshake(cluster.config.clusterId(), 1, 1, 0, 0, true, List.of(invented))

@@ -18,7 +18,6 @@ import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.marker.MarkerJournal;
-import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.simulation.Simulation;
@@ -46,7 +45,7 @@ final class CutRulesTest {
 
   private record Acknowledgement(long position, HybridTimestamp replyClock) {}
 
-  private final ClusterConfig config = SimulatedClusters.createConfig(1, 2, 100);
+  private final ClusterConfig config = SimulatedStandin.createConfig();
   private final SimulatedHost host = new Simulation(1).getHost(NAME);
   private final MemoryControlBlocks controlBlocks = new MemoryControlBlocks();
   private final List<LogRecord> visibleRecords = new ArrayList<>();
@@ -110,7 +109,8 @@ final class CutRulesTest {
   void damagedEpochOfABlockPlacesNoMarkerBeforeIt() throws IOException {
     commitWrite(HybridTimestamp.ZERO);
     commitWrite(new HybridTimestamp(2, 0, 0));
-    Path logDirectory = CommitLog.getLogDirectory(config.getStandin(NAME).dataDirectory());
+    Path logDirectory =
+        CommitLog.getLogDirectory(config.getSource(NAME, StandinConfig.class).dataDirectory());
     Path segment =
         logDirectory.resolve(host.getDisk().openDirectly().listNames(logDirectory).getFirst());
     // After the file's header, the previous fingerprint and the entry's length.
@@ -263,7 +263,7 @@ final class CutRulesTest {
   @Test
   void sourceIsNotReadyWithCopyOfDataDirectoryThatServiceNoLongerUses() throws IOException {
     Disk disk = host.getDisk().openDirectly();
-    Path directory = config.getStandin(NAME).dataDirectory();
+    Path directory = config.getSource(NAME, StandinConfig.class).dataDirectory();
     LogHistory copy = LogHistory.read(disk, directory).orElseThrow();
     startService();
     AtomicFiles.writeValue(disk, directory.resolve("history"), new FileFormat("XHIS", 1), copy);
@@ -345,7 +345,8 @@ final class CutRulesTest {
   void shorterLogInSameBootDivergesWhileServiceKeepsServing() throws IOException {
     commitWrite(HybridTimestamp.ZERO);
     Disk disk = host.getDisk().openDirectly();
-    Path logDirectory = CommitLog.getLogDirectory(config.getStandin(NAME).dataDirectory());
+    Path logDirectory =
+        CommitLog.getLogDirectory(config.getSource(NAME, StandinConfig.class).dataDirectory());
     disk.deleteRecursively(logDirectory);
     startService();
     commitWrite(HybridTimestamp.ZERO);
@@ -443,7 +444,7 @@ final class CutRulesTest {
   }
 
   private Path getPlacedEpochFile() {
-    return config.getStandin(NAME).dataDirectory().resolve("placed-epoch");
+    return config.getSource(NAME, StandinConfig.class).dataDirectory().resolve("placed-epoch");
   }
 
   private StandinSource createSource() {

@@ -128,7 +128,8 @@ final class DatabaseTest {
   @Test
   void refusesClientOfAnotherCluster() {
     ClusterConfig foreignConfig =
-        TestCluster.createConfig(UUID.randomUUID(), directory, cluster.config.standins());
+        TestCluster.createConfig(
+            UUID.randomUUID(), directory, cluster.config.listSources(StandinConfig.class));
     try (StandinClient client = new StandinClient(ServiceDirectories.fromConfig(foreignConfig))) {
       assertFailsWith(client.getDatabase().put("k", new byte[0]), Code.INVALID_REQUEST);
     }

@@ -28,7 +28,7 @@ final class RawClient implements Closeable {
 
   RawClient(ClusterConfig config, String name, long sessionId) throws IOException {
     shardStreams = ServiceDirectories.fromConfig(config).getShardStreams();
-    Address address = config.getStandin(name).address();
+    Address address = config.getSource(name, StandinConfig.class).address();
     socket = new FrameSocket(new Socket(address.host(), address.port()));
     new Handshake(config.clusterId(), config.getTimeline(), sessionId).performOn(socket);
   }

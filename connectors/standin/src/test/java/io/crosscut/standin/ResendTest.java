@@ -205,7 +205,7 @@ final class ResendTest {
             TestCluster.createConfig(
                 cluster.config.clusterId(),
                 second.config.getControlDirectory(),
-                second.config.standins()),
+                second.config.listSources(StandinConfig.class)),
             1 << 30));
     return second.startServers(SERVER);
   }
@@ -226,6 +226,6 @@ final class ResendTest {
   }
 
   private static Address getAddress(TestCluster owner, String name) {
-    return owner.config.getStandin(name).address();
+    return owner.config.getSource(name, StandinConfig.class).address();
   }
 }

@@ -13,7 +13,6 @@ import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.platform.UsageException;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.standinclient.Row;
 import io.crosscut.standinclient.StandinClient;
 import java.io.ByteArrayOutputStream;
@@ -151,7 +150,9 @@ final class RestoreTest {
     try (StandinRestoreTarget target =
         new StandinRestoreTarget(restored.disk, directory.resolve("restored"), true)) {
       for (SourceTopology topology :
-          primary.config.standins().stream().map(StandinConfig::toSourceTopology).toList()) {
+          primary.config.listSources(StandinConfig.class).stream()
+              .map(StandinConfig::toSourceTopology)
+              .toList()) {
         Source source = primary.openSource(topology.name());
         SourceWriter writer = target.openSource(topology);
         for (String name :

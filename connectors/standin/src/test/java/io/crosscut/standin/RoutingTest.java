@@ -18,7 +18,7 @@ class RoutingTest {
           TestCluster.createConfig(
               cluster.config.clusterId(),
               cluster.config.getControlDirectory(),
-              List.of(cluster.config.getStandin("db-0")));
+              List.of(cluster.config.getSource("db-0", StandinConfig.class)));
       try (StandinClient client = new StandinClient(ServiceDirectories.fromConfig(twoShards))) {
         assertThatThrownBy(client.getDatabase().put("key", new byte[1])::join)
             .hasMessageContaining("hashes keys over 4 streams, but the client over 2");

@@ -10,7 +10,6 @@ import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceReplacedException;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.standin.log.ControlBlockDirectory;
 import io.crosscut.standinclient.DatabaseClient;
 import io.crosscut.standinclient.PublishResult;
@@ -26,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -161,20 +161,21 @@ final class ServerRulesTest {
   @Test
   void sourceRefusesMarkersOfAbandonedControlDirectoryAndFollowsTheEdit() throws IOException {
     cluster.startServers("db-0");
-    StandinSource source = cluster.openSource("db-0");
+    AtomicReference<ClusterConfig> agentConfig = new AtomicReference<>(cluster.config);
+    StandinSource source = cluster.openSource(agentConfig::get, "db-0");
     cluster.stopServer("db-0");
     cluster.updateConfig(
         TestCluster.createConfig(
             cluster.config.clusterId(),
             directory.resolve("other-control"),
-            cluster.config.standins()));
+            cluster.config.listSources(StandinConfig.class)));
     cluster.startServers("db-0");
     WriteResult write = cluster.createClient().getDatabase().put(0, "k", new byte[1]).join();
 
     assertThatThrownBy(() -> source.placeMarker(1, null))
         .isInstanceOf(SourceReplacedException.class);
     assertThat(source.isReady()).isFalse();
-    source.updateConfig(cluster.config);
+    agentConfig.set(cluster.config);
     assertThat(source.isReady()).isTrue();
     assertThat(source.placeMarker(1, null).positions()[0]).isGreaterThanOrEqualTo(write.position());
   }
@@ -182,10 +183,11 @@ final class ServerRulesTest {
   @Test
   void sourceRefusesMarkersOfAbandonedDataDirectory() throws IOException {
     cluster.startServers("db-0");
-    StandinSource source = cluster.openSource("db-0");
+    AtomicReference<ClusterConfig> agentConfig = new AtomicReference<>(cluster.config);
+    StandinSource source = cluster.openSource(agentConfig::get, "db-0");
     cluster.stopServer("db-0");
     try (TestCluster moved = new TestCluster(directory.resolve("moved"))) {
-      source.updateConfig(moved.config);
+      agentConfig.set(moved.config);
     }
 
     assertThatThrownBy(() -> source.placeMarker(1, null))
@@ -225,7 +227,7 @@ final class ServerRulesTest {
         new StandinConfig(
             "db-0",
             service,
-            cluster.config.getStandin("db-0").address(),
+            cluster.config.getSource("db-0", StandinConfig.class).address(),
             cluster.getDirectory("db-0"),
             List.of(streams.split(" ")),
             null);

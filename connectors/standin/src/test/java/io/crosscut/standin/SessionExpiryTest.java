@@ -81,7 +81,8 @@ final class SessionExpiryTest {
     // The client's next attempt shows that it has noticed the end of its connection.
     try (ServerSocket listener = new ServerSocket()) {
       listener.setReuseAddress(true);
-      listener.bind(cluster.config.getStandin(SERVER).address().toSocketAddress());
+      listener.bind(
+          cluster.config.getSource(SERVER, StandinConfig.class).address().toSocketAddress());
       listener.accept().close();
     }
     return result;

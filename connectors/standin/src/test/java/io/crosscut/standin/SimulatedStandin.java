@@ -33,9 +33,8 @@ final class SimulatedStandin {
 
   private static final String NAME = "source-0";
 
-  final ClusterConfig config =
-      TestCluster.limitBacklog(SimulatedClusters.createConfig(1, 2, 100), BACKLOG_LIMIT_BYTES);
-  final Path directory = config.getStandin(NAME).dataDirectory();
+  final ClusterConfig config = TestCluster.limitBacklog(createConfig(), BACKLOG_LIMIT_BYTES);
+  final Path directory = config.getSource(NAME, StandinConfig.class).dataDirectory();
   final MemoryControlBlocks controlBlocks = new MemoryControlBlocks();
   final Simulation simulation;
   final SimulatedHost host;
@@ -207,5 +206,22 @@ final class SimulatedStandin {
       previous.kill();
     }
     return host.startProcess(NAME, _ -> {});
+  }
+
+  /** Returns a cluster with one database stand-in of two streams. */
+  static ClusterConfig createConfig() {
+    ClusterConfig config = SimulatedClusters.createConfig(1, 2, 100);
+    return config.withSources(
+        config.sources().stream()
+            .map(
+                source ->
+                    new StandinConfig(
+                        source.name(),
+                        source.service(),
+                        SimulatedClusters.getAddress(source.name()),
+                        SimulatedClusters.getDataDirectory(source.name()),
+                        source.streams(),
+                        null))
+            .toList());
   }
 }

@@ -110,7 +110,8 @@ final class SnapshotTest {
     ConfigFiles.write(
         cluster.disk,
         configFile,
-        TestCluster.replaceNodes(cluster.config, cluster.config.standins(), List.of()));
+        TestCluster.replaceNodes(
+            cluster.config, cluster.config.listSources(StandinConfig.class), List.of()));
     for (int round = 0; round < 2; round++) {
       long startPosition = readSnapshotPosition(source);
       Process server = ServerProcess.startProcess(configFile, "queue");

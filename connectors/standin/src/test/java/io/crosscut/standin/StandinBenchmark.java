@@ -9,7 +9,6 @@ import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.standinclient.StandinClient;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -64,7 +63,7 @@ final class StandinBenchmark {
       StandinBenchmark benchmark = new StandinBenchmark(createConfig(directory, ports));
       Path configFile = directory.resolve(ConfigFiles.FILE_NAME);
       ConfigFiles.write(new SystemDisk(), configFile, benchmark.config);
-      for (StandinConfig standin : benchmark.config.standins()) {
+      for (StandinConfig standin : benchmark.config.listSources(StandinConfig.class)) {
         servers.add(
             ServerProcess.startProcess(
                 configFile,
@@ -83,7 +82,7 @@ final class StandinBenchmark {
         servers.forEach(Process::destroyForcibly);
       }
       if (arguments[1].equals("snapshot")) {
-        for (StandinConfig standin : benchmark.config.standins()) {
+        for (StandinConfig standin : benchmark.config.listSources(StandinConfig.class)) {
           benchmark.measureSnapshot(standin.name());
         }
       }

@@ -11,7 +11,6 @@ import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.StandinException;
 import java.io.Closeable;
@@ -25,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 
 /** Two database servers, a queue server and an object server on loopback, without backup. */
 final class TestCluster implements Closeable {
@@ -110,7 +110,7 @@ final class TestCluster implements Closeable {
   static ClusterConfig limitBacklog(ClusterConfig config, long backlogLimitBytes) {
     List<StandinConfig> standins = new ArrayList<>();
     List<AgentConfig> agents = new ArrayList<>();
-    for (StandinConfig standin : config.standins()) {
+    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
       standins.add(copyStandin(standin, standin.streams(), backlogLimitBytes));
       String name = "agent-" + standin.name();
       agents.add(
@@ -121,8 +121,8 @@ final class TestCluster implements Closeable {
 
   /** Returns the configuration with other streams for stand-in {@code name}. */
   ClusterConfig replaceStreams(String name, List<String> streams) {
-    List<StandinConfig> standins = new ArrayList<>(config.standins());
-    StandinConfig standin = config.getStandin(name);
+    List<StandinConfig> standins = new ArrayList<>(config.listSources(StandinConfig.class));
+    StandinConfig standin = config.getSource(name, StandinConfig.class);
     standins.set(
         standins.indexOf(standin), copyStandin(standin, streams, standin.backlogLimitBytes()));
     return replaceNodes(config, standins, config.agents());
@@ -174,7 +174,7 @@ final class TestCluster implements Closeable {
   }
 
   Path getDirectory(String name) {
-    return config.getStandin(name).dataDirectory();
+    return config.getSource(name, StandinConfig.class).dataDirectory();
   }
 
   StandinClient createClient() {
@@ -190,7 +190,15 @@ final class TestCluster implements Closeable {
 
   /** Returns a source that is ready. */
   StandinSource openSource(String name) throws IOException {
-    StandinSource source = resources.add(StandinSource.open(config, name, clock, new SystemDisk()));
+    ClusterConfig openedConfig = config;
+    return openSource(() -> openedConfig, name);
+  }
+
+  /** Returns a ready source that follows the edits of {@code agentConfig}. */
+  StandinSource openSource(Supplier<ClusterConfig> agentConfig, String name) throws IOException {
+    StandinSource source =
+        resources.add(
+            new StandinConnector().createSource(agentConfig, name, clock, new SystemDisk()));
     assertThat(source.isReady()).isTrue();
     return source;
   }

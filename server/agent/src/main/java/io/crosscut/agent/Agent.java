@@ -8,7 +8,6 @@ import io.crosscut.platform.Role;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.protocol.marker.MarkerJournal;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
@@ -56,12 +55,15 @@ public final class Agent {
     this.source = source;
     hello = Hello.create(config, Role.AGENT, self.name());
     access = new SourceAccess(platform);
-    StandinConfig standin = config.getStandin(self.source());
+
     AgentProcess process =
         new AgentProcess(
             platform.random().nextLong(1, Long.MAX_VALUE),
             "%s (service %s, agent directory %s)"
-                .formatted(hostName, standin.address(), self.dataDirectory()));
+                .formatted(
+                    hostName,
+                    config.getSource(self.source()).describeLocation(),
+                    self.dataDirectory()));
     groups = new ReplicaGroups(platform, config, hello, process, progress);
   }
 

@@ -116,11 +116,8 @@ public final class NodeMonitor implements Closeable {
     observeNode(loop, () -> NodeSample.ofCoordinator(reporter.get()));
   }
 
-  public void observeStandin(LongSupplier backlogBytes) {
-    setSampler(
-        () ->
-            NodeSample.ofStandin(
-                backlogBytes.getAsLong(), config.getStandin(node.name()).getBacklogLimitBytes()));
+  public void observeStandin(LongSupplier backlogBytes, LongSupplier backlogLimitBytes) {
+    setSampler(() -> NodeSample.ofStandin(backlogBytes.getAsLong(), backlogLimitBytes.getAsLong()));
   }
 
   @Override

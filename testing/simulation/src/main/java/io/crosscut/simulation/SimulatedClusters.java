@@ -1,5 +1,6 @@
 package io.crosscut.simulation;
 
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Address;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -7,7 +8,6 @@ import io.crosscut.protocol.config.NodeConfig;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -25,11 +25,24 @@ public final class SimulatedClusters {
 
   private static final int PORT = 7000;
 
+  /** A source without a connector. Its host has its name. */
+  private record SimulatedSource(String name, String service, List<String> streams)
+      implements SourceConfig {
+    @Override
+    public String getHost() {
+      return name;
+    }
+
+    @Override
+    public String describeLocation() {
+      return name;
+    }
+  }
+
   private SimulatedClusters() {}
 
   /**
-   * Returns a cluster of database stand-ins named {@code source-N}, with streams named {@code
-   * db/N}.
+   * Returns a cluster of database sources named {@code source-N}, with streams named {@code db/N}.
    */
   public static ClusterConfig createConfig(
       int sourceCount, int streamsPerSource, int epochIntervalMs) {
@@ -47,10 +60,7 @@ public final class SimulatedClusters {
         epochIntervalMs);
   }
 
-  /**
-   * Returns a cluster with one stand-in for each source, and agents named {@code agent-N} in the
-   * same order.
-   */
+  /** Returns a cluster of {@code sources}, with agents named {@code agent-N} in the same order. */
   public static ClusterConfig createConfig(List<SourceTopology> sources, int epochIntervalMs) {
     return new ClusterConfig(
         new UUID(1, 1),
@@ -60,26 +70,15 @@ public final class SimulatedClusters {
         null,
         null,
         COORDINATORS.stream()
-            .map(
-                name ->
-                    new CoordinatorConfig(name, new Address(name, PORT), getDataDirectory(name)))
+            .map(name -> new CoordinatorConfig(name, getAddress(name), getDataDirectory(name)))
             .toList(),
         STANDBYS.stream()
             .map(
                 name ->
-                    new StandbyConfig(
-                        name, new Address(name, PORT), null, getDataDirectory(name), null))
+                    new StandbyConfig(name, getAddress(name), null, getDataDirectory(name), null))
             .toList(),
         sources.stream()
-            .map(
-                source ->
-                    new StandinConfig(
-                        source.name(),
-                        source.service(),
-                        new Address(source.name(), PORT),
-                        getDataDirectory(source.name()),
-                        source.streams(),
-                        null))
+            .map(source -> new SimulatedSource(source.name(), source.service(), source.streams()))
             .toList(),
         IntStream.range(0, sources.size())
             .mapToObj(
@@ -99,11 +98,15 @@ public final class SimulatedClusters {
 
   /** Returns the hosts of the coordinators and the sources. */
   public static List<String> listPrimaryHosts(ClusterConfig config) {
-    return Stream.concat(COORDINATORS.stream(), config.standins().stream().map(StandinConfig::name))
+    return Stream.concat(COORDINATORS.stream(), config.sources().stream().map(SourceConfig::name))
         .toList();
   }
 
-  private static Path getDataDirectory(String nodeName) {
+  public static Address getAddress(String nodeName) {
+    return new Address(nodeName, PORT);
+  }
+
+  public static Path getDataDirectory(String nodeName) {
     return Path.of("/data", nodeName);
   }
 }

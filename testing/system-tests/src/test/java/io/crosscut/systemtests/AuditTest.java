@@ -42,6 +42,7 @@ import io.crosscut.protocol.config.TlsConfig;
 import io.crosscut.protocol.tls.CertificateAuthority;
 import io.crosscut.protocol.tls.TlsDirectory;
 import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.service.ReservedKey;
 import io.crosscut.standin.store.StateStore;
 import io.crosscut.standinclient.StandinClient;
@@ -526,7 +527,7 @@ class AuditTest {
   }
 
   private String getSourceName(String service) {
-    return config.standins().stream()
+    return config.listSources(StandinConfig.class).stream()
         .filter(standin -> standin.service().equals(service))
         .findFirst()
         .orElseThrow()

@@ -12,9 +12,9 @@ import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.local.Workspace;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.system.SystemDisk;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.store.BlobFiles;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.systemtests.CrosscutProcess.Result;
@@ -65,7 +65,7 @@ class DamageTest {
     client = new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()));
     catalog = new CatalogClient(cluster.getConfig());
     objectStore =
-        cluster.getConfig().standins().stream()
+        cluster.getConfig().listSources(StandinConfig.class).stream()
             .filter(standin -> standin.service().equals("objects"))
             .findFirst()
             .orElseThrow();

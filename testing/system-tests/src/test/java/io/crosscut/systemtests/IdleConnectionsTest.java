@@ -14,6 +14,7 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.tls.TlsDirectory;
 import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standinclient.StandinClient;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -52,7 +53,7 @@ class IdleConnectionsTest {
         for (Address address :
             List.of(
                 config.coordinators().getFirst().address(),
-                config.standins().getFirst().address(),
+                config.listSources(StandinConfig.class).getFirst().address(),
                 standby.address(),
                 standby.waitAddress(),
                 standby.httpAddress())) {

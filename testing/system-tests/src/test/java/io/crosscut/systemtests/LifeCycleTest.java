@@ -21,10 +21,10 @@ import io.crosscut.platform.codec.Json;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.ControlBlockDirectory;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.systemtests.CrosscutProcess.Result;
@@ -102,7 +102,7 @@ class LifeCycleTest {
     client = new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()));
     catalog = new CatalogClient(cluster.getConfig());
     objectStore =
-        cluster.getConfig().standins().stream()
+        cluster.getConfig().listSources(StandinConfig.class).stream()
             .filter(standin -> standin.service().equals("objects"))
             .findFirst()
             .orElseThrow();

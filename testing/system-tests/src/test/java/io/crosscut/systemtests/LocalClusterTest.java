@@ -14,6 +14,7 @@ import io.crosscut.bench.local.ClusterPlan;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.systemtests.CrosscutProcess.Result;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,7 +92,7 @@ class LocalClusterTest {
     List<Integer> primaryPorts =
         Stream.concat(
                 config.coordinators().stream().map(node -> node.address().port()),
-                config.standins().stream().map(node -> node.address().port()))
+                config.listSources(StandinConfig.class).stream().map(node -> node.address().port()))
             .toList();
     for (JsonNode process : processes) {
       Set<Integer> remotePorts = TcpConnections.listRemotePorts(process.path("pid").asLong());
@@ -133,7 +134,8 @@ class LocalClusterTest {
         LocalCluster cluster =
             LocalCluster.create(directory, ClusterPlan.createDefault(), false, launcher)) {
       Files.writeString(
-          Files.createDirectories(cluster.getConfig().getStandin("queue-0").dataDirectory())
+          Files.createDirectories(
+                  cluster.getConfig().getSource("queue-0", StandinConfig.class).dataDirectory())
               .resolve("notes.txt"),
           "unrelated");
     }

@@ -18,10 +18,10 @@ import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.ControlBlockDirectory;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.systemtests.CrosscutProcess.Result;
@@ -216,7 +216,7 @@ class OneWriterTest {
   }
 
   private StandinConfig findStandin(String service) {
-    return config.standins().stream()
+    return config.listSources(StandinConfig.class).stream()
         .filter(standin -> standin.service().equals(service))
         .findFirst()
         .orElseThrow();

@@ -14,6 +14,7 @@ import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.ControlBlockDirectory;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.systemtests.CrosscutProcess.Result;
@@ -56,7 +57,7 @@ class OperatorCommandsTest {
     ClusterReadiness.startAndAwait(cluster, nodes);
     catalog = new CatalogClient(cluster.getConfig());
     source =
-        cluster.getConfig().standins().stream()
+        cluster.getConfig().listSources(StandinConfig.class).stream()
             .filter(standin -> standin.service().equals("database"))
             .findFirst()
             .orElseThrow()
@@ -226,7 +227,12 @@ class OperatorCommandsTest {
     cluster.killNodes(listNodesNamed(agent.name()));
     cluster.killNodes(listNodesNamed(source));
     new SystemDisk().deleteRecursively(agent.dataDirectory());
-    Files.delete(cluster.getConfig().getStandin(source).dataDirectory().resolve("placed-epoch"));
+    Files.delete(
+        cluster
+            .getConfig()
+            .getSource(source, StandinConfig.class)
+            .dataDirectory()
+            .resolve("placed-epoch"));
     Files.delete(
         cluster
             .getConfig()

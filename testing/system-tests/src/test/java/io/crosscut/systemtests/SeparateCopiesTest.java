@@ -18,8 +18,8 @@ import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.StandinRestoreTarget;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -133,7 +133,7 @@ class SeparateCopiesTest {
             LoadGenerator.createWithHistory(workload, ServiceDirectories.fromConfig(config))) {
       listener.bind(config.standbys().getFirst().address().toSocketAddress());
 
-      for (StandinConfig standin : config.standins()) {
+      for (StandinConfig standin : config.listSources(StandinConfig.class)) {
         copies.add(
             new SeparateCopy(
                 config,
@@ -162,13 +162,19 @@ class SeparateCopiesTest {
     try (StandinRestoreTarget target =
             new StandinRestoreTarget(
                 new SystemDisk(),
-                config.standins().getFirst().dataDirectory().resolveSibling("."),
+                config
+                    .listSources(StandinConfig.class)
+                    .getFirst()
+                    .dataDirectory()
+                    .resolveSibling("."),
                 true);
         ExecutorService threads = Executors.newCachedThreadPool()) {
       List<Callable<Void>> tasks = new ArrayList<>();
       for (int index = 0; index < copies.size(); index++) {
         SeparateCopy copy = copies.get(index);
-        SourceWriter writer = target.openSource(config.standins().get(index).toSourceTopology());
+        SourceWriter writer =
+            target.openSource(
+                config.listSources(StandinConfig.class).get(index).toSourceTopology());
         tasks.add(
             () -> {
               copy.restoreTo(writer);

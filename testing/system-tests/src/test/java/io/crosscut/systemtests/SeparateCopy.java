@@ -13,6 +13,7 @@ import io.crosscut.platform.Address;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.StandinSource;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -79,7 +80,8 @@ final class SeparateCopy implements Closeable {
     this.receivedFile = receivedFile;
     source = StandinSource.open(config, standinName, new SystemClock(), new SystemDisk());
     CrosscutProcess.waitUntil(standinName + " has published its log", source::isReady);
-    source.admitStreams(config.getStandin(standinName).streams().size(), FIRST_EPOCH);
+    source.admitStreams(
+        config.getSource(standinName, StandinConfig.class).streams().size(), FIRST_EPOCH);
     source.confirmHistory();
     Address linkAddress = config.standbys().getFirst().getAddressFromPrimary();
     senderSocket = new Socket(linkAddress.host(), linkAddress.port());

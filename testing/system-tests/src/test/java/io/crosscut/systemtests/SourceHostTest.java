@@ -13,8 +13,8 @@ import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.local.Workspace;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.system.SystemDisk;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.systemtests.CrosscutProcess.Result;
 import java.io.IOException;
@@ -58,7 +58,7 @@ class SourceHostTest {
     client = new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()));
     catalog = new CatalogClient(cluster.getConfig());
     database =
-        cluster.getConfig().standins().stream()
+        cluster.getConfig().listSources(StandinConfig.class).stream()
             .filter(standin -> standin.service().equals("database"))
             .findFirst()
             .orElseThrow();

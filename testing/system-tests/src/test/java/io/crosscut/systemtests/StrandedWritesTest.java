@@ -19,13 +19,13 @@ import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.Placement;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.StandinServer;
 import io.crosscut.standin.StandinSource;
 import io.crosscut.standinclient.Row;
@@ -87,7 +87,7 @@ class StrandedWritesTest {
                     stream));
       }
       config = ConfigFiles.read(Files.writeString(directory.resolve("crosscut.toml"), text));
-      for (StandinConfig standin : config.standins()) {
+      for (StandinConfig standin : config.listSources(StandinConfig.class)) {
         servers.add(StandinServer.start(config, standin.name(), clock, disk));
       }
     }
@@ -338,7 +338,7 @@ class StrandedWritesTest {
     return new Topology(
         1,
         11,
-        config.standins().stream()
+        config.listSources(StandinConfig.class).stream()
             .map(
                 standin ->
                     new SourceHistory(
@@ -366,7 +366,7 @@ class StrandedWritesTest {
   }
 
   private void placeMarkers() throws IOException {
-    for (StandinConfig standin : config.standins()) {
+    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
       markersBySource.put(standin.name(), placeMarker(standin.name(), finalEpoch));
     }
   }

@@ -18,6 +18,7 @@ import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.tls.CertificateAuthority;
 import io.crosscut.protocol.topology.Placement;
 import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standinclient.DatabaseClient;
 import io.crosscut.standinclient.ObjectStoreClient;
 import io.crosscut.standinclient.QueueClient;
@@ -148,7 +149,7 @@ class TopologyChangeTest {
 
   /** Returns the first cut that the added group saves. */
   private long moveSourceToAddedGroup() throws Exception {
-    String source = cluster.getConfig().standins().getFirst().name();
+    String source = cluster.getConfig().listSources(StandinConfig.class).getFirst().name();
     cluster.startNodes(cluster.addGroup());
     cluster.setGroup(source, 2);
     runCommand("topology", "apply").requireSuccess();

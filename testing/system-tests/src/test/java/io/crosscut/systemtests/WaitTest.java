@@ -18,11 +18,11 @@ import io.crosscut.client.wait.SavedCut;
 import io.crosscut.client.wait.SavedCutClient;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.protocol.epoch.TopologyClient;
 import io.crosscut.protocol.tls.TlsDirectory;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standinclient.StandinClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,7 +59,7 @@ class WaitTest {
     cluster = workspace.createCluster(SampleData.PLAN, true);
     config = cluster.getConfig();
     database =
-        config.standins().stream()
+        config.listSources(StandinConfig.class).stream()
             .filter(standin -> standin.service().equals("database"))
             .findFirst()
             .orElseThrow();
@@ -177,8 +177,8 @@ class WaitTest {
 
   @Test
   void asksAGroupThatWasAddedAfterTheFirstWait() throws Exception {
-    String source = config.standins().getLast().name();
-    assertThat(config.getStandin(source).service()).isEqualTo("objects");
+    String source = config.listSources(StandinConfig.class).getLast().name();
+    assertThat(config.getSource(source, StandinConfig.class).service()).isEqualTo("objects");
     try (StandinClient client = createClient();
         CatalogClient catalog = new CatalogClient(config)) {
       StandinClient scope = client.createScope();

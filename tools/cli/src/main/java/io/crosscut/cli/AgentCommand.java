@@ -3,15 +3,18 @@ package io.crosscut.cli;
 import io.crosscut.agent.Agent;
 import io.crosscut.agent.AgentWatchdog;
 import io.crosscut.agent.SpareWarmUp;
+import io.crosscut.connector.Connectors;
+import io.crosscut.connector.config.SourceConfig;
+import io.crosscut.connector.source.Source;
 import io.crosscut.monitor.NodeMonitor;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigWatcher;
-import io.crosscut.standin.StandinSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 
 /** {@code crosscut agent}. */
@@ -22,7 +25,10 @@ final class AgentCommand extends NodeCommand {
   @Override
   protected Throwable runNode(ClusterConfig config, Clock clock, Disk disk) throws IOException {
     NodeMonitor monitor = new NodeMonitor(config, name);
-    StandinSource source = StandinSource.open(config, config.getAgent(name).source(), clock, disk);
+    SourceConfig table = config.getSource(config.getAgent(name).source());
+    AtomicReference<ClusterConfig> newestConfig = new AtomicReference<>(config);
+    Source source =
+        Connectors.getByConfig(table).createSource(newestConfig::get, table.name(), clock, disk);
     // InetAddress would wait for DNS.
     String hostName = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
     return runEventLoop(
@@ -39,7 +45,8 @@ final class AgentCommand extends NodeCommand {
               config,
               edited -> {
                 var _ = edited.getAgent(name);
-                source.updateConfig(edited);
+                var _ = edited.getSource(table.name(), table.getClass());
+                newestConfig.set(edited);
                 platform.loop().execute(() -> agent.updateConfig(edited));
               });
         });

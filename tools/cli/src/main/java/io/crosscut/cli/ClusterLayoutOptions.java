@@ -8,7 +8,7 @@ import io.crosscut.protocol.config.HttpAddresses;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.standin.StandinConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -51,7 +51,7 @@ final class ConfigCommand {
       reportOption.printReport(
           new Summary(
               config.listNodes().size(),
-              config.standins().stream().mapToInt(standin -> standin.streams().size()).sum(),
+              config.sources().stream().mapToInt(source -> source.streams().size()).sum(),
               warnings),
           summary ->
               "The configuration is valid: "

@@ -1,11 +1,12 @@
 package io.crosscut.cli;
 
+import io.crosscut.connector.Connectors;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.session.ProcessAddresses;
-import io.crosscut.standin.ServiceDirectories;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -35,7 +36,7 @@ public final class ConfigOption {
     }
     ClusterConfig config = ConfigFiles.read(file);
     try {
-      ServiceDirectories.validateConfig(config);
+      Connectors.validateSources(config, List.of());
     } catch (UsageException e) {
       throw new UsageException(file + ": " + e.getMessage(), e);
     }

@@ -6,11 +6,13 @@ import io.crosscut.platform.Disk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigWatcher;
 import io.crosscut.standin.DamagedLogStart;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.StandinServer;
 import io.crosscut.standin.log.ControlBlockDirectory;
 import io.crosscut.standin.log.MappedControlBlockDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,13 +45,17 @@ final class StandinCommand extends NodeCommand {
     }
     StandinServer server =
         DamagedLogStart.startServer(config, name, clock, disk, blocks, discardedPosition);
-    monitor.observeStandin(server::getBacklogBytes);
+    AtomicLong backlogLimitBytes =
+        new AtomicLong(config.getSource(name, StandinConfig.class).getBacklogLimitBytes());
+    monitor.observeStandin(server::getBacklogBytes, backlogLimitBytes::get);
     try (ConfigWatcher _ =
         new ConfigWatcher(
             configOption.file,
             config,
             edited -> {
               server.updateConfig(edited);
+              backlogLimitBytes.set(
+                  edited.getSource(name, StandinConfig.class).getBacklogLimitBytes());
               monitor.updateConfig(edited);
             })) {
       return server.awaitFailure();

@@ -1,5 +1,6 @@
 package io.crosscut.cli;
 
+import io.crosscut.connector.Connectors;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.epoch.TopologyClient;
 import io.crosscut.protocol.topology.Generation;
@@ -7,8 +8,6 @@ import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
-import io.crosscut.standin.RoutingGuard;
-import io.crosscut.standin.ServiceDirectories;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -123,8 +122,9 @@ final class TopologyCommand {
           coordinatorOptions.commitChange(
               config,
               topology -> {
-                RoutingGuard.checkRouting(
-                    listStreams(topology), ServiceDirectories.fromConfig(config));
+                Connectors.validateSources(
+                    config,
+                    topology.listCurrentSources().stream().map(SourceHistory::definition).toList());
                 return Optional.of(DefineSources.fromConfig(config));
               });
       Set<String> addedStreams = listStreams(result.after());

@@ -6,6 +6,7 @@ import io.crosscut.platform.codec.Json;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -23,7 +24,8 @@ class CertificateCommandsTest {
   @Test
   void initKeepsStandinsOnLoopbackAndOverwritesNothing() {
     runCommand(0, "init", "--coordinators=p1,p2,p3", "--standbys=s1,s2,s3:9000");
-    assertThat(ConfigFiles.read(directory.resolve("crosscut.toml")).standins())
+    assertThat(
+            ConfigFiles.read(directory.resolve("crosscut.toml")).listSources(StandinConfig.class))
         .extracting(standin -> standin.address().host())
         .containsOnly("127.0.0.1");
     assertThat(runCommand(2, "init")).contains("crosscut.toml exists");
@@ -60,7 +62,7 @@ class CertificateCommandsTest {
         .containsExactly("s4", "s5", "[fd00::6]");
     assertThat(config.agents()).extracting(AgentConfig::getGroup).containsExactly(1, 2, 1);
     assertThat(config.getAgent("agent-queue-0").httpAddress().host()).isEqualTo("p2");
-    assertThat(config.getStandin("queue-0").streams())
+    assertThat(config.getSource("queue-0", StandinConfig.class).streams())
         .containsExactly("queue/orders/0", "queue/orders/1");
   }
 

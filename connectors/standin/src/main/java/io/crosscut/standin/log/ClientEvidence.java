@@ -11,6 +11,7 @@ import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.platform.storage.LogReader;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.ControlBlock.Field;
 import io.crosscut.standinclient.wire.SignedProof;
 import java.io.IOException;
@@ -71,7 +72,7 @@ public final class ClientEvidence {
     this.clock = clock;
     this.disk = disk;
     this.log = log;
-    dataDirectory = config.getStandin(name).dataDirectory();
+    dataDirectory = config.getSource(name, StandinConfig.class).dataDirectory();
     savedEpochPath = dataDirectory.resolve("saved-epoch");
     String blockName = ControlBlockDirectory.getBlockName(config, name, clock);
     control =

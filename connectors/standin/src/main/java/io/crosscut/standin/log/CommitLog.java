@@ -12,8 +12,8 @@ import io.crosscut.platform.storage.LogReader;
 import io.crosscut.platform.storage.RecordLog;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.protocol.marker.MarkerJournal;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.ControlBlock.Field;
 import java.io.Closeable;
 import java.io.IOException;
@@ -87,7 +87,7 @@ public final class CommitLog implements Closeable {
     this.name = name;
     this.clock = clock;
     this.disk = disk;
-    StandinConfig standin = config.getStandin(name);
+    StandinConfig standin = config.getSource(name, StandinConfig.class);
     dataDirectory = standin.dataDirectory();
     segmentBytes =
         Math.clamp(standin.getBacklogLimitBytes() / MIN_SEGMENTS_PER_BACKLOG, 1, MAX_SEGMENT_BYTES);

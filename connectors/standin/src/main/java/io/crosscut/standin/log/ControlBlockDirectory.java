@@ -1,7 +1,7 @@
 package io.crosscut.standin.log;
 
+import io.crosscut.connector.config.ClusterView;
 import io.crosscut.platform.Clock;
-import io.crosscut.protocol.config.ClusterConfig;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -18,7 +18,7 @@ public interface ControlBlockDirectory {
    * Returns the name of a stand-in's block. Its last part is the boot id, so no other boot finds
    * it.
    */
-  static String getBlockName(ClusterConfig config, String standinName, Clock clock) {
+  static String getBlockName(ClusterView config, String standinName, Clock clock) {
     return standinName + "." + config.clusterId() + "." + clock.getBootId();
   }
 }

@@ -12,7 +12,7 @@ import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.LogReader;
-import io.crosscut.protocol.config.NodeConfig;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.ControlBlock.Field;
 import java.io.Closeable;
 import java.io.IOException;
@@ -40,7 +40,7 @@ public final class PublishedLog implements Closeable {
   private long observedTrimPosition;
 
   /** Reads the log of {@code standin}, whose service has set {@code READY} in {@code control}. */
-  public PublishedLog(NodeConfig.StandinConfig standin, Disk disk, ControlBlock control) {
+  public PublishedLog(StandinConfig standin, Disk disk, ControlBlock control) {
     name = standin.name();
     this.disk = disk;
     dataDirectory = standin.dataDirectory();

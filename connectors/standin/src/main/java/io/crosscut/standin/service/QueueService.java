@@ -3,7 +3,7 @@ package io.crosscut.standin.service;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.codec.ByteWriter;
-import io.crosscut.protocol.config.NodeConfig;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.store.StateStore;
 import io.crosscut.standin.store.StoredValue;
 import io.crosscut.standinclient.ServiceDirectory;
@@ -31,8 +31,7 @@ public final class QueueService implements Service {
   private final BitSet changedPartitions = new BitSet();
   private long nextExpiryNanos;
 
-  public QueueService(NodeConfig.StandinConfig standin, StateStore store, Clock clock)
-      throws IOException {
+  public QueueService(StandinConfig standin, StateStore store, Clock clock) throws IOException {
     this.store = store;
     this.clock = clock;
     Double retentionS = standin.retentionS();

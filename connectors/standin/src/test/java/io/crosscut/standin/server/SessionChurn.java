@@ -5,7 +5,7 @@ import io.crosscut.platform.Clock;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.MappedControlBlockDirectory;
 import io.crosscut.standin.service.QueueService;
 import io.crosscut.standin.service.Service;
@@ -33,7 +33,7 @@ public final class SessionChurn {
    */
   public static void fillGeneration(ClusterConfig config, String name, long firstId)
       throws IOException {
-    StandinConfig standin = config.getStandin(name);
+    StandinConfig standin = config.getSource(name, StandinConfig.class);
     Clock clock = new SystemClock();
     try (StateStore store = StateStore.open(standin.dataDirectory(), false);
         WritePipeline pipeline =

@@ -3,13 +3,15 @@ package io.crosscut.protocol.config;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.crosscut.connector.config.ClusterView;
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -21,8 +23,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The content of {@code crosscut.toml}. A file with stand-ins only describes services without
- * backup, such as a restored copy. {@link ConfigFiles} reads and validates it.
+ * The content of {@code crosscut.toml}. A file with sources only describes services without backup,
+ * such as a restored copy. {@link ConfigFiles} reads and validates it.
+ *
+ * @param sources the tables of all connectors, which {@link SourceTables} reads and writes
  */
 public record ClusterConfig(
     UUID clusterId,
@@ -33,10 +37,11 @@ public record ClusterConfig(
     @Nullable Path controlDirectory,
     @JsonProperty("coordinator") List<CoordinatorConfig> coordinators,
     @JsonProperty("standby") List<StandbyConfig> standbys,
-    @JsonProperty("standin") List<StandinConfig> standins,
+    @JsonIgnore List<? extends SourceConfig> sources,
     @JsonProperty("agent") List<AgentConfig> agents,
     @Nullable LinkConfig link,
-    @Nullable TlsConfig tls) {
+    @Nullable TlsConfig tls)
+    implements ClusterView {
 
   /** The replica group that keeps the catalog, and the default of every {@code group} key. */
   public static final int CATALOG_GROUP = 1;
@@ -52,10 +57,10 @@ public record ClusterConfig(
       UUID id,
       List<CoordinatorConfig> coordinators,
       List<StandbyConfig> standbys,
-      List<StandinConfig> standins,
+      List<? extends SourceConfig> sources,
       List<AgentConfig> agents) {
     return new ClusterConfig(
-        id, null, null, null, null, null, coordinators, standbys, standins, agents, null, null);
+        id, null, null, null, null, null, coordinators, standbys, sources, agents, null, null);
   }
 
   public ClusterConfig withTls(TlsConfig newTls) {
@@ -68,10 +73,26 @@ public record ClusterConfig(
         controlDirectory,
         coordinators,
         standbys,
-        standins,
+        sources,
         agents,
         link,
         newTls);
+  }
+
+  public ClusterConfig withSources(List<? extends SourceConfig> newSources) {
+    return new ClusterConfig(
+        clusterId,
+        timeline,
+        epochIntervalMs,
+        maxClockErrorMs,
+        retentionS,
+        controlDirectory,
+        coordinators,
+        standbys,
+        newSources,
+        agents,
+        link,
+        tls);
   }
 
   /** Returns the directory of keys and certificates. {@link ConfigFiles#read} sets its default. */
@@ -84,6 +105,7 @@ public record ClusterConfig(
     return requireNonNullElse(tls == null ? null : tls.operator(), "admin");
   }
 
+  @Override
   public int getTimeline() {
     return requireNonNullElse(timeline, 1);
   }
@@ -104,25 +126,34 @@ public record ClusterConfig(
         : Duration.ofMillis(Math.round(retentionS * 1000));
   }
 
-  /** Returns the directory for control blocks, which should be on tmpfs. */
+  @Override
   public Path getControlDirectory() {
     // Promoted services can share a host with those of an earlier timeline.
     String name = "crosscut-" + clusterId + (getTimeline() == 1 ? "" : "-" + getTimeline());
     return requireNonNullElse(controlDirectory, Path.of("/dev/shm", name));
   }
 
+  /** Returns the sources whose service is a {@code crosscut} process. */
+  public List<NodeConfig> listSourceNodes() {
+    return sources.stream()
+        .filter(NodeConfig.class::isInstance)
+        .map(NodeConfig.class::cast)
+        .toList();
+  }
+
   public List<NodeConfig> listNodes() {
-    return Stream.<List<? extends NodeConfig>>of(coordinators, standbys, standins, agents)
+    return Stream.<List<? extends NodeConfig>>of(coordinators, standbys, listSourceNodes(), agents)
         .<NodeConfig>flatMap(List::stream)
         .toList();
   }
 
-  /** Returns each node's host by node name. An agent runs on the host of its source. */
+  /** Returns the host of each node and source by name. An agent runs on the host of its source. */
   public Map<String, String> indexHostsByNode() {
     Map<String, String> hosts = new HashMap<>();
     for (NodeConfig node : listNodes()) {
       node.findAddress().ifPresent(address -> hosts.put(node.name(), address.host()));
     }
+    sources.forEach(source -> hosts.put(source.name(), source.getHost()));
     agents.forEach(agent -> hosts.put(agent.name(), requireNonNull(hosts.get(agent.source()))));
     return hosts;
   }
@@ -151,15 +182,11 @@ public record ClusterConfig(
         .toList();
   }
 
-  public StandinConfig getStandin(String name) {
-    return getNode(standins, "[[standin]]", name);
-  }
-
   public AgentConfig getAgent(String name) {
     return getNode(agents, "[[agent]]", name);
   }
 
-  /** Returns the agent that backs up the stand-in named {@code source}, if there is one. */
+  /** Returns the agent that backs up {@code source}, if there is one. */
   public Optional<AgentConfig> findAgentOf(String source) {
     return agents.stream().filter(agent -> agent.source().equals(source)).findFirst();
   }

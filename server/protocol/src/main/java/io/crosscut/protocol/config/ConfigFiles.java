@@ -3,14 +3,21 @@ package io.crosscut.protocol.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import io.crosscut.connector.Connector;
+import io.crosscut.connector.Connectors;
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Reads and writes {@code crosscut.toml}. */
 public final class ConfigFiles {
@@ -27,14 +34,19 @@ public final class ConfigFiles {
     Thread.ofPlatform()
         .name("config-loader")
         .daemon()
-        .start(new FutureTask<>(() -> TomlFiles.MAPPER.readerFor(ClusterConfig.class)));
+        .start(new FutureTask<>(ConfigFiles::createReaders));
+  }
+
+  private static ObjectReader createReaders() {
+    for (Connector connector : Connectors.listInstalled()) {
+      var _ = TomlFiles.MAPPER.readerFor(connector.getConfigType().arrayType());
+    }
+    return TomlFiles.MAPPER.readerFor(ClusterConfig.class);
   }
 
   /** Returns a valid configuration, or throws a {@link UsageException} that names the key. */
   public static ClusterConfig read(Path file) {
-    ClusterConfig config =
-        TomlFiles.read(
-            file, ClusterConfig.class, DurationKey::convertDurations, ConfigValidator::validate);
+    ClusterConfig config = TomlFiles.parseFile(file, ClusterConfig.class, ConfigFiles::parseConfig);
     TlsConfig tls = requireNonNullElse(config.tls(), new TlsConfig(null, null));
     Path defaultTlsDirectory =
         file.toAbsolutePath().normalize().resolveSibling(DEFAULT_TLS_DIRECTORY);
@@ -42,10 +54,22 @@ public final class ConfigFiles {
         new TlsConfig(requireNonNullElse(tls.directory(), defaultTlsDirectory), tls.operator()));
   }
 
+  private static ClusterConfig parseConfig(ObjectNode root, ObjectReader reader) {
+    DurationKey.convertDurations(root);
+    List<SourceConfig> sources = SourceTables.removeSources(root, reader);
+    ClusterConfig config = reader.<ClusterConfig>readValue(root).withSources(sources);
+    ConfigValidator.validate(config);
+    return config;
+  }
+
   /** Writes {@code config} with one table for each node, for operators to edit. */
   public static void write(Disk disk, Path file, ClusterConfig config) throws IOException {
     StringBuilder text = new StringBuilder();
-    appendTable(text, TomlFiles.MAPPER.valueToTree(config));
+    ObjectNode root = TomlFiles.MAPPER.valueToTree(config);
+    SourceTables.addSources(root, config.sources());
+    // The agents follow the sources that they name.
+    Stream.of("agent", "link", "tls").forEach(table -> root.set(table, root.remove(table)));
+    appendTable(text, root);
     AtomicFiles.replace(disk, file, UTF_8.encode(text.toString()));
   }
 

@@ -1,30 +1,29 @@
 package io.crosscut.protocol.config;
 
+import static io.crosscut.connector.config.KeyConstraints.MIN_LIMIT_BYTES;
+import static io.crosscut.connector.config.KeyConstraints.require;
+import static io.crosscut.connector.config.KeyConstraints.requireAtLeast;
+import static io.crosscut.connector.config.KeyConstraints.validateRetention;
+
+import io.crosscut.connector.config.InvalidKeyException;
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.platform.Names;
-import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
-import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The constraints on the values of a {@link ClusterConfig}. Each throws {@link
  * InvalidKeyException}.
  */
 final class ConfigValidator {
-
-  private static final long MIN_LIMIT_BYTES = 1_000_000;
-
-  private static final long MAX_RETENTION_S = DurationKey.RETENTION.maxMs / 1000;
 
   private final ClusterConfig config;
   private final Map<String, String> keysByName = new HashMap<>();
@@ -38,10 +37,14 @@ final class ConfigValidator {
   static void validate(ClusterConfig config) {
     ConfigValidator validator = new ConfigValidator(config);
     validator.validateTopLevel();
-    Map<String, NodeConfig> nodesByTable = indexByTable(config);
+    Map<String, NodeConfig> nodesByTable =
+        indexByTable(config.listNodes(), node -> node.getRole().toString());
+    Map<String, SourceConfig> sourcesByTable =
+        indexByTable(config.sources(), SourceTables::getTableName);
     nodesByTable.forEach(validator::validateNode);
-    if (nodesByTable.size() > config.standins().size()) {
-      validator.validateBackup(nodesByTable);
+    sourcesByTable.forEach(validator::validateSource);
+    if (nodesByTable.size() > config.listSourceNodes().size()) {
+      validator.validateBackup(nodesByTable, sourcesByTable);
     }
     if (config.link() != null) {
       validator.validateLink(config.link());
@@ -49,15 +52,17 @@ final class ConfigValidator {
     HostResources.requireNoCollision(config, nodesByTable);
   }
 
-  /** Returns the nodes by the key of their table, such as {@code standby[2]}. */
-  private static Map<String, NodeConfig> indexByTable(ClusterConfig config) {
-    Map<String, NodeConfig> nodesByTable = new LinkedHashMap<>();
-    Map<Role, Integer> nodeCounts = new EnumMap<>(Role.class);
-    for (NodeConfig node : config.listNodes()) {
-      int index = nodeCounts.merge(node.getRole(), 1, Integer::sum) - 1;
-      nodesByTable.put(node.getRole() + "[" + index + "]", node);
+  /** Returns {@code elements} by the key of their table, such as {@code standby[2]}. */
+  private static <T> Map<String, T> indexByTable(
+      List<? extends T> elements, Function<T, String> tableNameAccessor) {
+    Map<String, T> elementsByTable = new LinkedHashMap<>();
+    Map<String, Integer> tableCounts = new HashMap<>();
+    for (T element : elements) {
+      String tableName = tableNameAccessor.apply(element);
+      int index = tableCounts.merge(tableName, 1, Integer::sum) - 1;
+      elementsByTable.put(tableName + "[" + index + "]", element);
     }
-    return nodesByTable;
+    return elementsByTable;
   }
 
   private void validateTopLevel() {
@@ -67,17 +72,38 @@ final class ConfigValidator {
         "max_clock_error_ms", config.maxClockErrorMs(), DurationKey.MAX_CLOCK_ERROR.minMs);
     validateRetention("retention_s", config.retentionS());
     validateName("tls.operator", config.getOperatorName());
-    require(
-        !config.standins().isEmpty(),
-        "standin",
-        "is missing; add a [[standin]] table for each source host");
+    if (config.sources().isEmpty()) {
+      throw new InvalidKeyException(
+          String.join(" or ", SourceTables.listTableNames()),
+          "is missing; add a " + formatSourceTables() + " table for each source host");
+    }
+  }
+
+  private static String formatSourceTables() {
+    return SourceTables.listTableNames().stream()
+        .map("[[%s]]"::formatted)
+        .collect(Collectors.joining(" or "));
+  }
+
+  private void validateSource(String table, SourceConfig source) {
+    // validateNode has checked the name of a node.
+    if (!(source instanceof NodeConfig)) {
+      validateName(table + ".name", source.name());
+      requireUnique(keysByName, table + ".name", source.name());
+    }
+    require(!source.streams().isEmpty(), table + ".streams", "is empty; list at least one stream");
+    source.streams().forEach(stream -> requireUnique(keysByStream, table + ".streams", stream));
+    try {
+      source.validateKeys();
+    } catch (InvalidKeyException e) {
+      throw e.prependTable(table);
+    }
   }
 
   private void validateNode(String table, NodeConfig node) {
     validateName(table + ".name", node.name());
     requireUnique(keysByName, table + ".name", node.name());
     switch (node) {
-      case CoordinatorConfig _ -> {}
       case AgentConfig agent -> requireUnique(keysByAgentSource, table + ".source", agent.source());
       case StandbyConfig standby -> {
         requireAtLeast(table + ".group", standby.group(), 1);
@@ -87,20 +113,12 @@ final class ConfigValidator {
             table + ".link_address",
             "is missing, so traffic would bypass [link]; add it");
       }
-      case StandinConfig standin -> {
-        require(
-            !standin.streams().isEmpty(), table + ".streams", "is empty; list at least one stream");
-        standin
-            .streams()
-            .forEach(stream -> requireUnique(keysByStream, table + ".streams", stream));
-        requireAtLeast(
-            table + ".backlog_limit_bytes", standin.backlogLimitBytes(), MIN_LIMIT_BYTES);
-        validateRetention(table + ".retention_s", standin.retentionS());
-      }
+      default -> {}
     }
   }
 
-  private void validateBackup(Map<String, NodeConfig> nodesByTable) {
+  private void validateBackup(
+      Map<String, NodeConfig> nodesByTable, Map<String, SourceConfig> sourcesByTable) {
     require(
         config.coordinators().size() == ClusterConfig.GROUP_SIZE,
         "coordinator",
@@ -119,8 +137,8 @@ final class ConfigValidator {
                 group,
                 ClusterConfig.GROUP_SIZE));
     Set<String> sources =
-        config.standins().stream()
-            .map(StandinConfig::name)
+        config.sources().stream()
+            .map(SourceConfig::name)
             .collect(Collectors.toCollection(TreeSet::new));
     nodesByTable.forEach(
         (table, node) -> {
@@ -128,8 +146,9 @@ final class ConfigValidator {
             require(
                 sources.contains(agent.source()),
                 table + ".source",
-                "'%s' names no [[standin]]; use one of %s",
+                "'%s' names no %s; use one of %s",
                 agent.source(),
+                formatSourceTables(),
                 sources);
             require(
                 groups.containsKey(agent.getGroup()),
@@ -139,13 +158,13 @@ final class ConfigValidator {
                 groups.keySet());
           }
         });
-    nodesByTable.forEach(
-        (table, node) ->
+    sourcesByTable.forEach(
+        (table, source) ->
             require(
-                node.getRole() != Role.STANDIN || keysByAgentSource.containsKey(node.name()),
+                keysByAgentSource.containsKey(source.name()),
                 table,
                 "has no agent; add an [[agent]] with source = \"%s\"",
-                node.name()));
+                source.name()));
   }
 
   private void validateLink(LinkConfig link) {
@@ -164,41 +183,11 @@ final class ConfigValidator {
     require(Names.SYNTAX.matcher(name).matches(), key, "'%s' is invalid; %s", name, Names.REMEDY);
   }
 
-  private static void validateRetention(String key, @Nullable Double seconds) {
-    if (seconds != null) {
-      require(
-          seconds >= 0.001 && seconds <= MAX_RETENTION_S,
-          key,
-          "is %s; set it to between 0.001 and %s",
-          seconds,
-          MAX_RETENTION_S);
-    }
-  }
-
-  private static void requireAtLeast(String key, @Nullable Number value, long minimum) {
-    if (value != null) {
-      require(Double.isFinite(value.doubleValue()), key, "is %s; set it to a finite number", value);
-      require(
-          value.doubleValue() >= (double) minimum,
-          key,
-          "is %s; set it to %s or more",
-          value,
-          minimum);
-    }
-  }
-
   private static void requireUnique(Map<String, String> keysByValue, String key, String value) {
     String firstKey = keysByValue.putIfAbsent(value, key);
     if (firstKey != null) {
       throw new InvalidKeyException(
           key, "repeats '" + value + "' of " + firstKey + "; make each unique");
-    }
-  }
-
-  @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency for one method.
-  private static void require(boolean condition, String key, String format, Object... arguments) {
-    if (!condition) {
-      throw new InvalidKeyException(key, String.format(format, arguments));
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.crosscut.protocol.config;
 
+import io.crosscut.connector.config.InvalidKeyException;
+import io.crosscut.connector.config.KeyConstraints;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -13,8 +15,8 @@ import tools.jackson.databind.node.ObjectNode;
 enum DurationKey {
   EPOCH_INTERVAL("epoch_interval", "ms", 10, Integer.MAX_VALUE),
   MAX_CLOCK_ERROR("max_clock_error", "ms", 0, Integer.MAX_VALUE),
-  /** The maximum is 100 years, which a count of nanoseconds can still represent. */
-  RETENTION("retention", "s", 1, 3_155_760_000_000L);
+
+  RETENTION("retention", "s", 1, KeyConstraints.MAX_RETENTION_S * 1000);
 
   final String key;
   final String numericKey;
@@ -40,9 +42,16 @@ enum DurationKey {
    */
   static void convertDurations(JsonNode root) {
     Stream.of(values()).forEach(duration -> duration.convertValue(root, ""));
-    JsonNode standins = root.path("standin");
-    for (int index = 0; index < standins.size(); index++) {
-      RETENTION.convertValue(standins.path(index), "standin[" + index + "].");
+  }
+
+  /** Acts like {@link #convertDurations} on the durations that are components of {@code type}. */
+  static void convertTables(JsonNode tables, String tableName, Class<?> type) {
+    for (DurationKey duration : values()) {
+      if (TomlFiles.hasKey(type, duration.numericKey)) {
+        for (int index = 0; index < tables.size(); index++) {
+          duration.convertValue(tables.path(index), tableName + "[" + index + "].");
+        }
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.crosscut.protocol.config;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.connector.config.InvalidKeyException;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;

@@ -2,7 +2,6 @@ package io.crosscut.protocol.config;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.UsageException;
@@ -15,7 +14,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the configuration of every node with a data directory has. */
-public sealed interface NodeConfig {
+public interface NodeConfig {
   String name();
 
   Path dataDirectory();
@@ -24,23 +23,9 @@ public sealed interface NodeConfig {
   @Nullable Address httpAddress();
 
   /** Returns where the node accepts connections. An agent accepts none. */
-  default Optional<Address> findAddress() {
-    return switch (this) {
-      case CoordinatorConfig coordinator -> Optional.of(coordinator.address());
-      case AgentConfig _ -> Optional.empty();
-      case StandbyConfig standby -> Optional.of(standby.address());
-      case StandinConfig standin -> Optional.of(standin.address());
-    };
-  }
+  Optional<Address> findAddress();
 
-  default Role getRole() {
-    return switch (this) {
-      case CoordinatorConfig _ -> Role.COORDINATOR;
-      case AgentConfig _ -> Role.AGENT;
-      case StandbyConfig _ -> Role.STANDBY;
-      case StandinConfig _ -> Role.STANDIN;
-    };
-  }
+  Role getRole();
 
   /** A {@code [[coordinator]]} table. */
   record CoordinatorConfig(
@@ -50,12 +35,22 @@ public sealed interface NodeConfig {
     public CoordinatorConfig(String name, Address address, Path dataDirectory) {
       this(name, address, dataDirectory, null);
     }
+
+    @Override
+    public Optional<Address> findAddress() {
+      return Optional.of(address);
+    }
+
+    @Override
+    public Role getRole() {
+      return Role.COORDINATOR;
+    }
   }
 
   /**
    * An {@code [[agent]]} table.
    *
-   * @param source the name of the stand-in on the same host
+   * @param source the name of a source on the same host
    * @param group the replica group that is to save the source
    */
   record AgentConfig(
@@ -68,6 +63,16 @@ public sealed interface NodeConfig {
     /** Creates a table without the optional keys. */
     public AgentConfig(String name, String source, Path dataDirectory) {
       this(name, source, dataDirectory, null, null);
+    }
+
+    @Override
+    public Optional<Address> findAddress() {
+      return Optional.empty();
+    }
+
+    @Override
+    public Role getRole() {
+      return Role.AGENT;
     }
 
     public int getGroup() {
@@ -102,6 +107,16 @@ public sealed interface NodeConfig {
       this(name, address, linkAddress, dataDirectory, diskLimitBytes, null, null, null);
     }
 
+    @Override
+    public Optional<Address> findAddress() {
+      return Optional.of(address);
+    }
+
+    @Override
+    public Role getRole() {
+      return Role.STANDBY;
+    }
+
     /** Throws a {@link UsageException} if {@code standbys} is empty. */
     public static void requireNonEmpty(List<StandbyConfig> standbys) {
       if (standbys.isEmpty()) {
@@ -126,44 +141,6 @@ public sealed interface NodeConfig {
     /** Returns the address that agents and coordinators connect to. */
     public Address getAddressFromPrimary() {
       return requireNonNullElse(linkAddress, address);
-    }
-  }
-
-  /**
-   * A {@code [[standin]]} table.
-   *
-   * @param service {@code database}, {@code queue} or {@code objects}
-   * @param streams names of the form {@code db/N}, {@code queue/TOPIC/N} or {@code objects/N}
-   * @param retentionS how long a queue keeps a message; without limit if null
-   * @param backlogLimitBytes the most log and deleted blobs to keep for the backup
-   */
-  record StandinConfig(
-      String name,
-      String service,
-      Address address,
-      Path dataDirectory,
-      List<String> streams,
-      @Nullable Double retentionS,
-      @Nullable Long backlogLimitBytes,
-      @Nullable Address httpAddress)
-      implements NodeConfig {
-    /** Creates a table with the default {@code backlog_limit_bytes} and {@code http_address}. */
-    public StandinConfig(
-        String name,
-        String service,
-        Address address,
-        Path dataDirectory,
-        List<String> streams,
-        @Nullable Double retentionS) {
-      this(name, service, address, dataDirectory, streams, retentionS, null, null);
-    }
-
-    public long getBacklogLimitBytes() {
-      return requireNonNullElse(backlogLimitBytes, 100_000_000_000L);
-    }
-
-    public SourceTopology toSourceTopology() {
-      return new SourceTopology(name, service, streams);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.crosscut.protocol.config;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ public final class SharedHosts {
                     TreeMap::new,
                     Collectors.toList()));
     List<String> warnings = new ArrayList<>();
-    nodesByHost.forEach((host, nodes) -> addWarnings(warnings, host, nodes));
+    nodesByHost.forEach((host, nodes) -> addWarnings(warnings, host, nodes, config.sources()));
     return warnings;
   }
 
@@ -38,14 +39,22 @@ public final class SharedHosts {
     return LOOPBACK.matcher(host).matches();
   }
 
-  private static void addWarnings(List<String> warnings, String host, List<NodeConfig> nodes) {
+  private static void addWarnings(
+      List<String> warnings,
+      String host,
+      List<NodeConfig> nodes,
+      List<? extends SourceConfig> sources) {
     List<StandbyConfig> standbys =
         nodes.stream()
             .filter(StandbyConfig.class::isInstance)
             .map(StandbyConfig.class::cast)
             .toList();
     List<NodeConfig> coordinators = selectByRole(nodes, Role.COORDINATOR);
-    List<NodeConfig> standins = selectByRole(nodes, Role.STANDIN);
+    List<String> sourceNames =
+        sources.stream()
+            .filter(source -> normalizeHost(source.getHost()).equals(host))
+            .map(SourceConfig::name)
+            .toList();
     StandbyConfig.indexByGroup(standbys)
         .forEach(
             (group, members) -> {
@@ -60,10 +69,10 @@ public final class SharedHosts {
           "%s share host %s, whose loss stops the backup; give each coordinator its own host"
               .formatted(formatNames(coordinators), host));
     }
-    if (!standbys.isEmpty() && !standins.isEmpty()) {
+    if (!standbys.isEmpty() && !sourceNames.isEmpty()) {
       warnings.add(
           "%s and production's %s share host %s, whose loss destroys data together with its backup; move the standbys to another region"
-              .formatted(formatNames(standbys), formatNames(standins), host));
+              .formatted(formatNames(standbys), String.join(", ", sourceNames), host));
     }
   }
 

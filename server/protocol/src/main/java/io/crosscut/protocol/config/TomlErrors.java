@@ -1,5 +1,6 @@
 package io.crosscut.protocol.config;
 
+import io.crosscut.connector.config.InvalidKeyException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.exc.InputCoercionException;
 import tools.jackson.databind.exc.MismatchedInputException;
-import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.exc.PropertyBindingException;
 
 /** Describes the errors in one TOML text, each with its line, key, cause and remedy. */
 final class TomlErrors {
@@ -72,7 +73,7 @@ final class TomlErrors {
       return describeSyntaxError(error);
     }
     return formatLocation(key)
-        + (error instanceof UnrecognizedPropertyException unknown
+        + (error instanceof PropertyBindingException unknown
             ? "unknown key " + key + "; " + suggestKey(unknown, rootType)
             : describeValueError(key, error));
   }
@@ -81,22 +82,21 @@ final class TomlErrors {
     return keyLines.findLineNumber(key).map(number -> "line " + number + ": ").orElse("");
   }
 
-  private static String suggestKey(UnrecognizedPropertyException error, Class<?> rootType) {
+  private static String suggestKey(PropertyBindingException error, Class<?> rootType) {
     String name = error.getPropertyName();
     // Only the cluster's configuration has durations with units.
     Function<String, Optional<DurationKey>> findDuration =
         key -> DurationKey.findByName(key).filter(_ -> rootType == ClusterConfig.class);
-    String componentName =
-        findDuration.apply(name).map(duration -> duration.numericKey).orElse(name).replace("_", "");
+    String numericKey = findDuration.apply(name).map(duration -> duration.numericKey).orElse(name);
     // A key that is appended to the file belongs to the last table.
-    if (error.getPath().size() > 1
-        && Arrays.stream(rootType.getRecordComponents())
-            .anyMatch(component -> component.getName().equalsIgnoreCase(componentName))) {
+    if (error.getPath().size() > 1 && TomlFiles.hasKey(rootType, numericKey)) {
       return name + " is a top-level key, so move it above the first table";
     }
+    boolean acceptsSourceTables = rootType == ClusterConfig.class && error.getPath().size() == 1;
     List<String> validKeys =
-        error.getKnownPropertyIds().stream()
-            .map(String::valueOf)
+        Stream.concat(
+                error.getKnownPropertyIds().stream().map(String::valueOf),
+                acceptsSourceTables ? SourceTables.listTableNames().stream() : Stream.empty())
             .map(key -> findDuration.apply(key).map(duration -> duration.key).orElse(key))
             .sorted()
             .toList();
@@ -104,7 +104,10 @@ final class TomlErrors {
             .map(key -> "did you mean " + key + "? The")
             .orElse("the")
         + " valid keys there are "
-        + String.join(", ", validKeys);
+        + String.join(", ", validKeys)
+        + (acceptsSourceTables
+            ? "; the table of another connector needs its jar (docs/connectors.md)"
+            : "");
   }
 
   private String describeValueError(String key, JacksonException error) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.crosscut.connector.config.InvalidKeyException;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.RecordComponents;
 import java.io.IOException;
@@ -15,14 +16,16 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.cfg.CoercionAction;
@@ -32,6 +35,7 @@ import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.ser.std.ToStringSerializer;
 import tools.jackson.dataformat.toml.TomlMapper;
 
@@ -53,6 +57,7 @@ public final class TomlFiles {
           .annotationIntrospector(new RequiredKeyIntrospector())
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_IGNORED_PROPERTIES)
           .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .withCoercionConfigDefaults(
@@ -83,27 +88,34 @@ public final class TomlFiles {
    * @param validator throws {@link InvalidKeyException} to refuse the content
    */
   public static <T> T read(Path file, Class<T> type, Consumer<T> validator) {
-    return read(file, type, _ -> {}, validator);
+    return parseFile(
+        file,
+        type,
+        (tree, reader) -> {
+          T content = reader.readValue(tree);
+          validator.accept(content);
+          return content;
+        });
   }
 
-  /** Lets {@code converter} edit the parsed tree first. It can refuse it like {@code validator}. */
-  static <T> T read(Path file, Class<T> type, Consumer<JsonNode> converter, Consumer<T> validator) {
+  /** Lets {@code parser} convert the file's tree, with a reader for {@code type}. */
+  static <T> T parseFile(Path file, Class<T> type, BiFunction<ObjectNode, ObjectReader, T> parser) {
     String text = readText(file);
     try {
-      JsonNode tree = MAPPER.readTree(text);
-      converter.accept(tree);
-      T content =
-          MAPPER
-              .readerFor(type)
-              .withAttribute(BASE_DIRECTORY, file.toAbsolutePath().getParent())
-              .readValue(tree);
-      validator.accept(content);
-      return content;
+      return parser.apply(
+          MAPPER.readTree(text).asObject(),
+          MAPPER.readerFor(type).withAttribute(BASE_DIRECTORY, file.toAbsolutePath().getParent()));
     } catch (JacksonException e) {
       throw new UsageException(file + ": " + new TomlErrors(text).describeError(e, type), e);
     } catch (InvalidKeyException e) {
       throw new UsageException(file + ": " + new TomlErrors(text).describeError(e), e);
     }
+  }
+
+  /** Returns whether the record {@code type} has a component for the snake_case {@code key}. */
+  static boolean hasKey(Class<?> type, String key) {
+    return Stream.of(type.getRecordComponents())
+        .anyMatch(component -> component.getName().equalsIgnoreCase(key.replace("_", "")));
   }
 
   private static String readText(Path file) {

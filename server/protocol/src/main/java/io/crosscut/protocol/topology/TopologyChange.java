@@ -23,7 +23,7 @@ public sealed interface TopologyChange {
               .map(
                   agent ->
                       new SourceDefinition(
-                          config.getStandin(agent.source()).toSourceTopology(),
+                          config.getSource(agent.source()).toSourceTopology(),
                           agent.name(),
                           agent.getGroup()))
               .toList());

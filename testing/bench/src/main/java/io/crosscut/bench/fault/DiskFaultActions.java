@@ -15,6 +15,7 @@ import io.crosscut.platform.Role;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.standin.ServiceType;
+import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -175,7 +176,8 @@ final class DiskFaultActions {
     if (sources.stream()
         .anyMatch(
             source ->
-                ServiceType.fromConfig(context.cluster().getConfig().getStandin(source))
+                ServiceType.fromConfig(
+                        context.cluster().getConfig().getSource(source, StandinConfig.class))
                     == ServiceType.QUEUE)) {
       context.generator().restartConsumers();
     }

@@ -11,6 +11,7 @@ import io.crosscut.bench.workload.Workload;
 import io.crosscut.bench.workload.generator.LoadGenerator;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.standin.StandinConfig;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,7 @@ public record FaultContext(
 
   /** Returns the streams of those of {@code hosts} that have a stand-in. */
   public List<String> listStreams(List<String> hosts) {
-    return cluster.getConfig().standins().stream()
+    return cluster.getConfig().listSources(StandinConfig.class).stream()
         .filter(standin -> hosts.contains(standin.name()))
         .flatMap(standin -> standin.streams().stream())
         .toList();

@@ -9,12 +9,12 @@ import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.run.BackgroundTasks.Task;
 import io.crosscut.bench.run.BackupObserver;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.protocol.epoch.TopologyClient;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange;
 import io.crosscut.standin.ServiceDirectories;
 import io.crosscut.standin.ServiceType;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standinclient.ServiceDirectory;
 import java.io.IOException;
 import java.time.Duration;
@@ -50,7 +50,7 @@ final class OperatorActions {
               prefix,
               (int) context.streams().stream().filter(name -> name.startsWith(prefix)).count());
       StandinConfig server =
-          cluster.getConfig().standins().stream()
+          cluster.getConfig().listSources(StandinConfig.class).stream()
               .filter(standin -> ServiceType.fromConfig(standin) == ServiceType.QUEUE)
               .min(Comparator.comparingInt(standin -> standin.streams().size()))
               .orElseThrow();

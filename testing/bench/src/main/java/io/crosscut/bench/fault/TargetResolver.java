@@ -7,6 +7,7 @@ import io.crosscut.bench.workload.FaultTarget;
 import io.crosscut.bench.workload.FaultTarget.Kind;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.standin.StandinConfig;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -111,11 +112,11 @@ final class TargetResolver {
               .map(
                   agent ->
                       new Candidate(
-                          config.getStandin(agent.source()).streams(),
+                          config.getSource(agent.source(), StandinConfig.class).streams(),
                           getProcesses(agent.name()).stream().filter(isSpare.negate()).toList()))
               .toList();
       case SOURCE_HOST ->
-          config.standins().stream()
+          config.listSources(StandinConfig.class).stream()
               .map(
                   standin ->
                       new Candidate(
@@ -137,7 +138,7 @@ final class TargetResolver {
   private List<Candidate> listStreams(String prefix) {
     Map<String, LocalNode> nodesByStream = new HashMap<>();
     config
-        .standins()
+        .listSources(StandinConfig.class)
         .forEach(
             standin ->
                 standin
@@ -161,7 +162,7 @@ final class TargetResolver {
             node ->
                 new Candidate(
                     node.role() == Role.STANDIN
-                        ? config.getStandin(node.name()).streams()
+                        ? config.getSource(node.name(), StandinConfig.class).streams()
                         : List.of(),
                     getProcesses(node.name())))
         .toList();

@@ -3,7 +3,7 @@ package io.crosscut.bench.local;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.bench.workload.Workload;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.standin.StandinConfig;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -13,8 +13,8 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.protocol.tls.CertificateAuthority;
+import io.crosscut.standin.StandinConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -116,13 +116,15 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
     ConfigFiles.write(
         new SystemDisk(),
         standinConfigFile,
-        isHidden ? deriveConfig(List.of(), getConfig().standins(), List.of()) : getConfig());
+        isHidden
+            ? deriveConfig(List.of(), getConfig().listSources(StandinConfig.class), List.of())
+            : getConfig());
   }
 
   /** Appends {@code stream} to the table of the stand-in {@code name} in the configuration file. */
   public synchronized void addStream(String name, String stream) throws IOException {
-    StandinConfig standin = getConfig().getStandin(name);
-    List<StandinConfig> standins = new ArrayList<>(getConfig().standins());
+    StandinConfig standin = getConfig().getSource(name, StandinConfig.class);
+    List<StandinConfig> standins = new ArrayList<>(getConfig().listSources(StandinConfig.class));
     standins.set(
         standins.indexOf(standin),
         new StandinConfig(
@@ -149,7 +151,8 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
             standbys.getFirst().diskLimitBytes(),
             getDirectory().resolve(DATA_DIRECTORY),
             ports));
-    ClusterConfig extended = deriveConfig(standbys, getConfig().standins(), getConfig().agents());
+    ClusterConfig extended =
+        deriveConfig(standbys, getConfig().listSources(StandinConfig.class), getConfig().agents());
     CertificateAuthority.issueMissing(extended);
     List<LocalNode> earlierNodes = listNodes();
     replaceConfig(extended);
@@ -164,7 +167,7 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
     replaceConfig(
         deriveConfig(
             getConfig().standbys(),
-            getConfig().standins(),
+            getConfig().listSources(StandinConfig.class),
             getConfig().agents().stream()
                 .map(
                     agent ->

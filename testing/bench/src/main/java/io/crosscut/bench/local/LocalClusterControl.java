@@ -10,6 +10,7 @@ import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.config.HttpAddresses;
+import io.crosscut.standin.StandinConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -177,7 +178,7 @@ public final class LocalClusterControl {
 
   private static void requireStreams(LocalCluster cluster, ClusterPlan plan) {
     Set<String> streams =
-        cluster.getConfig().standins().stream()
+        cluster.getConfig().listSources(StandinConfig.class).stream()
             .flatMap(standin -> standin.streams().stream())
             .collect(Collectors.toSet());
     if (!streams.equals(Set.copyOf(plan.listStreams()))) {

@@ -3,6 +3,7 @@ package io.crosscut.bench.run;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.ControlBlock;
 import io.crosscut.standin.log.ControlBlockDirectory;
 import io.crosscut.standin.log.MappedControlBlockDirectory;
@@ -24,7 +25,7 @@ final class EpochEnds {
   /** Maps the blocks of the running stand-ins. Those of later boots are not observed. */
   EpochEnds(ClusterConfig config) throws IOException {
     ControlBlockDirectory directory = new MappedControlBlockDirectory(config.getControlDirectory());
-    for (NodeConfig standin : config.standins()) {
+    for (NodeConfig standin : config.listSources(StandinConfig.class)) {
       directory
           .findBlock(ControlBlockDirectory.getBlockName(config, standin.name(), new SystemClock()))
           .ifPresent(blocks::add);

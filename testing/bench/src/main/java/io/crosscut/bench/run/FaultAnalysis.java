@@ -12,6 +12,7 @@ import io.crosscut.bench.workload.history.History;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig;
+import io.crosscut.standin.StandinConfig;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -124,7 +125,7 @@ final class FaultAnalysis {
   private List<Requirement> checkBlockedHosts(AppliedFault applied, Interval period) {
     List<String> hosts = applied.listNames(Role.STANDIN);
     List<String> otherHosts =
-        config.standins().stream()
+        config.listSources(StandinConfig.class).stream()
             .map(NodeConfig::name)
             .filter(name -> !hosts.contains(name))
             .toList();

@@ -5,17 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.admin.process.Launcher;
 import io.crosscut.bench.workload.Workload;
+import io.crosscut.connector.Connectors;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
-import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,17 +50,20 @@ class ClusterPlanTest {
     try (Launcher launcher = new Launcher(Launcher.Lifetime.ATTACHED);
         LocalCluster cluster = LocalCluster.create(directory, plan, true, launcher)) {
       ClusterConfig config = cluster.getConfig();
-      ServiceDirectories.validateConfig(config);
-      assertThat(config.standins().stream().flatMap(standin -> standin.streams().stream()))
+      Connectors.validateSources(config, List.of());
+      assertThat(
+              config.listSources(StandinConfig.class).stream()
+                  .flatMap(standin -> standin.streams().stream()))
           .hasSize(112)
           .containsExactlyInAnyOrderElementsOf(plan.listStreams());
       assertThat(config.getEpochInterval()).hasMillis(20);
-      assertThat(config.getStandin("queue-0").retentionS()).isEqualTo(9);
+      assertThat(config.getSource("queue-0", StandinConfig.class).retentionS()).isEqualTo(9);
       assertThat(config.standbys())
           .allSatisfy(
               standby ->
                   assertThat(standby.getAddressFromPrimary()).isNotEqualTo(standby.address()));
-      assertThat(cluster.listNodes(Role.AGENT)).hasSize(2 * config.standins().size());
+      assertThat(cluster.listNodes(Role.AGENT))
+          .hasSize(2 * config.listSources(StandinConfig.class).size());
     }
   }
 

@@ -19,7 +19,7 @@ import io.crosscut.bench.workload.history.Payloads;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Source;
 import io.crosscut.platform.UsageException;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standinclient.ObjectInfo;
 import io.crosscut.standinclient.QueueMessage;
 import io.crosscut.standinclient.Row;

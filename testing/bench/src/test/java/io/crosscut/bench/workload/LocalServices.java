@@ -5,8 +5,8 @@ import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.StandinServer;
 import io.crosscut.standin.StandinSource;
 import io.crosscut.standinclient.ServiceDirectory;
@@ -68,7 +68,7 @@ final class LocalServices implements Closeable {
   }
 
   List<StandinConfig> getStandins() {
-    return config.standins();
+    return config.listSources(StandinConfig.class);
   }
 
   ServiceDirectory getDirectory() {

@@ -7,6 +7,7 @@ import io.crosscut.admin.process.Launcher;
 import io.crosscut.bench.local.ClusterPlan;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.workload.Workload;
+import io.crosscut.connector.Connectors;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.DataDirectory;
@@ -85,7 +86,7 @@ class FileFuzzTest {
             file,
             () -> {
               ClusterConfig config = ConfigFiles.read(file);
-              ServiceDirectories.validateConfig(config);
+              Connectors.validateSources(config, List.of());
               return ServiceDirectories.fromConfig(config);
             });
     fuzzDecoder("configurations", 30, UsageException.class, _ -> sample);

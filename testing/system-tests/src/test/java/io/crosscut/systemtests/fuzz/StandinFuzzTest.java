@@ -10,6 +10,7 @@ import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.StandinServer;
 import io.crosscut.standinclient.StandinException;
 import io.crosscut.standinclient.wire.FrameReader;
@@ -129,7 +130,7 @@ class StandinFuzzTest {
 
   /** Uses a new session, so that no write is answered as the retry of an earlier one. */
   private Reply sendRequest(byte[] body, int timeoutMs) throws IOException {
-    Address address = config.getStandin("server").address();
+    Address address = config.getSource("server", StandinConfig.class).address();
     try (Socket socket = new Socket(address.host(), address.port())) {
       socket.setSoLinger(true, 0);
       exchangeFrames(

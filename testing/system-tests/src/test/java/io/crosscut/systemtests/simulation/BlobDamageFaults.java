@@ -9,6 +9,7 @@ import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.protocol.topology.Generation;
+import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -51,7 +52,11 @@ final class BlobDamageFaults {
     }
 
     Path getBlobDirectory() {
-      return region.config.getStandin(source.name).dataDirectory().resolve("blobs");
+      return region
+          .config
+          .getSource(source.name, StandinConfig.class)
+          .dataDirectory()
+          .resolve("blobs");
     }
 
     void flipBit(Path path) throws IOException {

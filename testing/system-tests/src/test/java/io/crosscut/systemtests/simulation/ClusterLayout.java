@@ -4,6 +4,7 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.codec.Json;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.simulation.SimulatedClusters;
+import io.crosscut.standin.StandinConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -86,7 +87,8 @@ record ClusterLayout(int streamsPerSource, int groupCount, List<Integer> sourceG
       SystemParameters parameters, List<SourceTopology> sources, int timeline) {
     ObjectNode tree =
         Json.MAPPER.valueToTree(
-            SimulatedClusters.createConfig(sources, parameters.epochIntervalMs()));
+            convertToStandins(
+                SimulatedClusters.createConfig(sources, parameters.epochIntervalMs())));
     tree.put("timeline", timeline).put("retention_s", parameters.retentionS());
     tree.get("standin")
         .forEach(
@@ -119,5 +121,20 @@ record ClusterLayout(int streamsPerSource, int groupCount, List<Integer> sourceG
 
   private static int parseIndex(String source) {
     return Integer.parseInt(source.substring(SOURCE_PREFIX.length()));
+  }
+
+  private static ClusterConfig convertToStandins(ClusterConfig config) {
+    return config.withSources(
+        config.sources().stream()
+            .map(
+                source ->
+                    new StandinConfig(
+                        source.name(),
+                        source.service(),
+                        SimulatedClusters.getAddress(source.name()),
+                        SimulatedClusters.getDataDirectory(source.name()),
+                        source.streams(),
+                        null))
+            .toList());
   }
 }

@@ -14,6 +14,7 @@ import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.topology.Generation;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.store.BlobFiles;
 import io.crosscut.systemtests.simulation.LogImage.FrameKey;
 import java.io.IOException;
@@ -345,7 +346,7 @@ final class DamageScenarioTest extends Scenario {
   }
 
   private Path getDataDirectory() {
-    return system.getPrimary().config.getStandin("source-0").dataDirectory();
+    return system.getPrimary().config.getSource("source-0", StandinConfig.class).dataDirectory();
   }
 
   private Path getBlobPath() {

@@ -9,8 +9,8 @@ import io.crosscut.connector.source.BlobReference;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Worker;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.simulation.Simulation;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.log.ControlBlock;
 import io.crosscut.standin.log.ControlBlockDirectory;
@@ -74,7 +74,7 @@ final class ModelService {
     this.history = history;
     connectionIdBase = simulation.getRandom().nextLong();
     commitThread = platform.loop().createWorker("commit");
-    standin = config.getStandin(history.name);
+    standin = config.getSource(history.name, StandinConfig.class);
     blobs = new BlobFiles(platform.disk(), standin.dataDirectory());
     commitThread.submit(
         () -> FlushedState.read(platform.disk(), standin.dataDirectory(), history),

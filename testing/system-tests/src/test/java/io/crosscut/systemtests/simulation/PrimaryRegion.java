@@ -8,12 +8,12 @@ import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.protocol.marker.MarkerJournal;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.simulation.SharedLink;
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.simulation.Simulation;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.StandinSource;
 import io.crosscut.standin.log.ControlBlockDirectory;
 import io.crosscut.standin.store.BlobFiles;
@@ -75,11 +75,12 @@ final class PrimaryRegion {
     hosts =
         Stream.concat(
                 coordinatorHosts.stream(),
-                config.standins().stream().map(standin -> standin.address().host()))
+                config.listSources(StandinConfig.class).stream()
+                    .map(standin -> standin.address().host()))
             .toList();
     link = simulation.getNetwork().createLink(parameters.linkBytesPerSecond());
     connectStandbys(config.standbys().stream().map(StandbyConfig::name).toList());
-    for (StandinConfig standin : config.standins()) {
+    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
       addSource(
           standin, restoredCut.isEmpty() ? List.of() : restoredCut.get(standin.name()).getWrites());
     }
@@ -122,7 +123,7 @@ final class PrimaryRegion {
     BlobFiles files =
         new BlobFiles(
             getHost(source).getDisk().openDirectly(),
-            config.getStandin(source.name).dataDirectory());
+            config.getSource(source.name, StandinConfig.class).dataDirectory());
     for (BlobReference blob :
         new Lineage.Prefix(source.firstLineage, source.firstLineage.restoredCount).listBlobs()) {
       files.createDirectories();
@@ -211,7 +212,7 @@ final class PrimaryRegion {
   }
 
   SimulatedHost getHost(ExpectedSource source) {
-    return simulation.getHost(config.getStandin(source.name).address().host());
+    return simulation.getHost(config.getSource(source.name, StandinConfig.class).address().host());
   }
 
   private void addSource(StandinConfig standin, List<Write> restoredWrites) {

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Worker;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.protocol.topology.Generation;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.backlog.ObsoleteBlob;
 import io.crosscut.standin.backlog.TrimmableState;
 import io.crosscut.standin.backlog.Trimmer;

@@ -5,9 +5,9 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.codec.Json;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.simulation.Simulation;
 import io.crosscut.standby.Standby;
+import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -116,7 +116,9 @@ final class SimulatedSystem {
     primary.config =
         layout.createConfig(
             parameters,
-            primary.config.standins().stream().map(StandinConfig::toSourceTopology).toList(),
+            primary.config.listSources(StandinConfig.class).stream()
+                .map(StandinConfig::toSourceTopology)
+                .toList(),
             primary.config.getTimeline());
     distribution.announceEdit();
     if (addsGroup) {

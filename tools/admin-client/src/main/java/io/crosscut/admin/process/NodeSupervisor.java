@@ -200,7 +200,7 @@ public class NodeSupervisor {
     List<Closeable> locks = new ArrayList<>();
     try {
       for (NodeConfig node :
-          Stream.<NodeConfig>concat(config.standins().stream(), config.agents().stream())
+          Stream.<NodeConfig>concat(config.listSourceNodes().stream(), config.agents().stream())
               .toList()) {
         if (Files.isDirectory(node.dataDirectory())) {
           Optional<Closeable> lock = DataDirectory.tryLock(new SystemDisk(), node.dataDirectory());

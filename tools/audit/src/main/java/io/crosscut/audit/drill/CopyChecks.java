@@ -6,8 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crosscut.audit.StreamName;
 import io.crosscut.audit.drill.ReservedState.PreparedRow;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.service.ReservedKey;
 import io.crosscut.standinclient.QueueMessage;
 import io.crosscut.standinclient.ServiceDirectory;
@@ -45,10 +45,11 @@ final class CopyChecks {
       throw new IOException(
           "the copy has production's cluster_id, or a control_directory that it may share");
     }
-    if (copy.listNodes().size() != copy.standins().size() || Files.exists(copy.getTlsDirectory())) {
+    if (copy.listNodes().size() != copy.listSources(StandinConfig.class).size()
+        || Files.exists(copy.getTlsDirectory())) {
       throw new IOException("the copy's configuration names backup nodes or a directory with keys");
     }
-    for (StandinConfig standin : copy.standins()) {
+    for (StandinConfig standin : copy.listSources(StandinConfig.class)) {
       if (!InetAddress.getByName(standin.address().host()).isLoopbackAddress()
           || !standin.dataDirectory().startsWith(directory)) {
         throw new IOException(
@@ -69,14 +70,15 @@ final class CopyChecks {
         new StandinClient(
             new ServiceDirectory(
                 production.clusterId(), production.getTimeline(), copyAddresses))) {
-      for (StandinConfig standin : copy.standins()) {
+      for (StandinConfig standin : copy.listSources(StandinConfig.class)) {
         StreamName stream = StreamName.parse(standin.streams().getFirst());
         if (!isServed(client, stream) || isServed(foreignClient, stream)) {
           throw new IOException("'" + standin.name() + "' does not serve the copy's clients alone");
         }
       }
     }
-    return copy.standins().size() + " servers answer the copy's identity and refuse production's";
+    return copy.listSources(StandinConfig.class).size()
+        + " servers answer the copy's identity and refuse production's";
   }
 
   private static boolean isServed(StandinClient client, StreamName stream) throws IOException {

@@ -14,9 +14,9 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.restore.directory.AppliedCut;
 import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.StandinException;
 import java.io.IOException;
@@ -171,7 +171,7 @@ public final class Drill {
   /** Messages would otherwise expire while they are read back. */
   private static ClusterConfig removeQueueRetention(ClusterConfig copy) {
     List<StandinConfig> standins =
-        copy.standins().stream()
+        copy.listSources(StandinConfig.class).stream()
             .map(
                 standin ->
                     new StandinConfig(

@@ -9,10 +9,10 @@ import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
+import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -84,7 +84,7 @@ public record FinalCut(
           .filter(source -> source.timeline() == config.getTimeline())
           .forEach(source -> sourcesByName.put(source.getName(), source.definition()));
     }
-    for (StandinConfig standin : config.standins()) {
+    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
       sourcesByName.merge(
           standin.name(),
           standin.toSourceTopology(),

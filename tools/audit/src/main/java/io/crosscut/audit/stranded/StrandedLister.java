@@ -13,7 +13,7 @@ import io.crosscut.platform.codec.Json;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
+import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -116,11 +116,12 @@ public final class StrandedLister {
   }
 
   private WriteSource openLog(SourceTopology source) {
-    if (config.standins().stream().noneMatch(standin -> standin.name().equals(source.name()))) {
+    if (config.listSources(StandinConfig.class).stream()
+        .noneMatch(standin -> standin.name().equals(source.name()))) {
       return createEmptySource(
           State.ABSENT, "the backup covered it, but this configuration has no such [[standin]]");
     }
-    StandinConfig standin = config.getStandin(source.name());
+    StandinConfig standin = config.getSource(source.name(), StandinConfig.class);
     Path directory = standin.dataDirectory();
     try {
       if (!DataDirectory.readIdentity(disk, directory)

@@ -21,6 +21,7 @@ import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standinclient.StandinException;
 import io.crosscut.standinclient.wire.FrameSocket;
 import io.crosscut.standinclient.wire.Handshake;
@@ -132,7 +133,7 @@ final class PromotedDirectory implements Closeable {
 
   /** A service listens before it has opened its store, but answers only afterwards. */
   private static void awaitHandshake(ClusterConfig config, String service) throws IOException {
-    Address address = config.getStandin(service).address();
+    Address address = config.getSource(service, StandinConfig.class).address();
     try (Socket socket = new Socket(address.host(), address.port());
         FrameSocket frames = new FrameSocket(socket)) {
       socket.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
@@ -157,7 +158,9 @@ final class PromotedDirectory implements Closeable {
                         standby.waitAddress()))
             .toList();
     List<AgentConfig> agents =
-        services.standins().stream().map(standin -> createAgent(standin.name())).toList();
+        services.listSources(StandinConfig.class).stream()
+            .map(standin -> createAgent(standin.name()))
+            .toList();
     return new ClusterConfig(
         services.clusterId(),
         services.timeline(),
@@ -167,7 +170,7 @@ final class PromotedDirectory implements Closeable {
         null,
         coordinators,
         standbys,
-        services.standins(),
+        services.listSources(StandinConfig.class),
         agents,
         null,
         production.tls());

@@ -10,8 +10,8 @@ import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
-import io.crosscut.protocol.config.NodeConfig.StandinConfig;
 import io.crosscut.restore.Restorer;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.StandinRestoreTarget;
 import java.io.Closeable;
 import java.io.IOException;
@@ -168,7 +168,7 @@ public final class RestoreDirectory implements Closeable {
     List<StandinConfig> standins = new ArrayList<>();
     for (SourceTopology source : cut.sources()) {
       Optional<StandinConfig> original =
-          production.standins().stream()
+          production.listSources(StandinConfig.class).stream()
               .filter(standin -> standin.name().equals(source.name()))
               .findFirst();
       standins.add(

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.standin.StandinConfig;
+import io.crosscut.standin.StandinConnector;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.nio.charset.Charset;
@@ -51,7 +53,8 @@ class ConfigFilesTest {
     assertThat(config.getEpochInterval()).hasMillis(50);
     assertThat(config.getTimeline()).isEqualTo(1);
     assertThat(config.standbys()).isEmpty();
-    assertThat(config.getStandin("db-0").dataDirectory()).isEqualTo(directory.resolve("data/db-0"));
+    assertThat(config.getSource("db-0", StandinConfig.class).dataDirectory())
+        .isEqualTo(directory.resolve("data/db-0"));
   }
 
   @ParameterizedTest
@@ -87,7 +90,7 @@ class ConfigFilesTest {
 
     assertThat(config.getEpochInterval()).hasSeconds(1);
     assertThat(config.getMaxClockError()).hasMillis(500);
-    assertThat(config.getStandin("db-0").retentionS()).isEqualTo(60);
+    assertThat(config.getSource("db-0", StandinConfig.class).retentionS()).isEqualTo(60);
   }
 
   @Test
@@ -199,7 +202,18 @@ class ConfigFilesTest {
                 .formatted(dataDirectory, httpAddress);
     assertThatThrownBy(() -> readText(text.replace("HOST", host)))
         .hasMessageContaining(expectedMessage);
-    assertThat(readText(text.replace("HOST", "p2")).standins()).hasSize(2);
+    assertThat(readText(text.replace("HOST", "p2")).listSources(StandinConfig.class)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "standins, did you mean standin?",
+    "postgres, needs its jar",
+    "sources, needs its jar"
+  })
+  void explainsATableThatNoConnectorDefines(String tableName, String expectedRemedy) {
+    assertThatThrownBy(() -> readText(VALID.replace("[[standin]]", "[[" + tableName + "]]")))
+        .hasMessageContainingAll("line 4: unknown key " + tableName, expectedRemedy);
   }
 
   @Test
@@ -232,7 +246,7 @@ class ConfigFilesTest {
         ClusterConfig.class,
         NodeConfig.CoordinatorConfig.class,
         NodeConfig.StandbyConfig.class,
-        NodeConfig.StandinConfig.class,
+        StandinConfig.class,
         NodeConfig.AgentConfig.class,
         LinkConfig.class,
         TlsConfig.class
@@ -262,6 +276,9 @@ class ConfigFilesTest {
 
   private static String getKey(RecordComponent component) {
     JsonProperty property = component.getAccessor().getAnnotation(JsonProperty.class);
+    if (component.getName().equals("sources")) {
+      return new StandinConnector().getTableName();
+    }
     return property != null
         ? property.value()
         : component.getName().replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT);
