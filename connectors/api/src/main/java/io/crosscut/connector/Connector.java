@@ -2,6 +2,7 @@ package io.crosscut.connector;
 
 import io.crosscut.connector.config.ClusterView;
 import io.crosscut.connector.config.SourceConfig;
+import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Clock;
@@ -36,6 +37,12 @@ public interface Connector {
    *     to replace; otherwise empty
    */
   default void validateSources(ClusterView cluster, List<SourceTopology> committedSources) {}
+
+  /**
+   * Returns {@code position} as commands print it: a {@code Long}, a {@code String} or another
+   * value with a JSON form.
+   */
+  Object describePosition(Position position);
 
   /**
    * Creates the source for an agent. This must neither contact nor change the service, because a

@@ -2,6 +2,8 @@ package io.crosscut.standin;
 
 import io.crosscut.connector.Connector;
 import io.crosscut.connector.config.ClusterView;
+import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
@@ -40,6 +42,11 @@ public final class StandinConnector implements Connector {
     RoutingGuard.checkRouting(
         committedSources.stream().flatMap(source -> source.streams().stream()).toList(),
         ServiceDirectories.fromConfig(cluster));
+  }
+
+  @Override
+  public Long describePosition(Position position) {
+    return LogPosition.decode(position).offset();
   }
 
   @Override

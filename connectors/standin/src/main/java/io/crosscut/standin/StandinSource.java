@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.connector.config.ClusterView;
 import io.crosscut.connector.source.BlobObject;
 import io.crosscut.connector.source.EpochKey;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.Source.Upload;
@@ -176,7 +178,7 @@ public final class StandinSource implements Source {
       StateReader state =
           resources.add(stateReaders.openReader(standin.dataDirectory(), pin.createDirectory()));
       long position = state.getPosition();
-      long fingerprint = getLog().createMarker(0, position).fingerprints()[0];
+      long fingerprint = LogPosition.fromMarker(getLog().createMarker(0, position)).fingerprint();
       pin.writePosition(position);
       retainPosition = Math.min(retainPosition, position);
       neededPosition = position;
@@ -207,11 +209,13 @@ public final class StandinSource implements Source {
   /** All streams share one log, so one entry suffices. */
   @Override
   public Marker readTail() throws IOException {
-    long position = getLog().getCommittedPosition();
-    return new Marker(
-        0,
-        new long[] {position},
-        new long[] {getLog().createMarker(0, position).fingerprints()[0]});
+    Marker tail = getLog().createMarker(0, getLog().getCommittedPosition());
+    return LogPosition.fromMarker(tail).toMarker(0, 1);
+  }
+
+  @Override
+  public int comparePositions(Position left, Position right) {
+    return Long.compare(LogPosition.decode(left).offset(), LogPosition.decode(right).offset());
   }
 
   @Override

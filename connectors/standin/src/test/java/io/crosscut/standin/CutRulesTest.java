@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.RecordSink;
@@ -196,7 +197,8 @@ final class CutRulesTest {
     controlBlocks.deleteBlocks();
     startService();
     Acknowledgement write = commitWrite(HybridTimestamp.ZERO);
-    assertThat(write.position()).isGreaterThan(lastMarker.positions()[1]);
+    assertThat(write.position())
+        .isGreaterThan(LogPosition.decode(lastMarker.positions().get(1)).offset());
     assertClosed(write);
   }
 
@@ -380,7 +382,7 @@ final class CutRulesTest {
    * does.
    */
   private void assertClosed(Acknowledgement write) {
-    if (write.position() > lastMarker.positions()[1]) {
+    if (write.position() > LogPosition.decode(lastMarker.positions().get(1)).offset()) {
       assertThat(write.replyClock().epoch()).isGreaterThan(lastMarker.epoch());
     }
   }
@@ -491,7 +493,7 @@ final class CutRulesTest {
   private long placeMarker() {
     try {
       lastMarker = source.placeMarker(lastMarker == null ? 1 : lastMarker.epoch() + 1, lastMarker);
-      return lastMarker.positions()[1];
+      return LogPosition.decode(lastMarker.positions().get(1)).offset();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -4,6 +4,7 @@ import static io.crosscut.standin.TestCluster.TOPIC;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.standinclient.DatabaseClient;
 import io.crosscut.standinclient.MessageBatch;
@@ -69,7 +70,7 @@ final class ProcessKillTest {
           assertThat(message.key()).isEqualTo(String.valueOf(offset++));
         }
       }
-      assertThat(cluster.openSource("queue").placeMarker(1, null).positions()[0])
+      assertThat(LogPosition.fromMarker(cluster.openSource("queue").placeMarker(1, null)).offset())
           .isGreaterThanOrEqualTo(results.getLast().join().position());
     }
   }

@@ -4,6 +4,7 @@ import static io.crosscut.standin.TestCluster.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.standin.log.RequestIdentity;
 import io.crosscut.standinclient.MessageBatch;
@@ -143,6 +144,6 @@ final class SealTest {
 
   private static void assertLogEndsAtMarker(SimulatedStandin standin) {
     assertThat(standin.log.getCheckpoint().position())
-        .isEqualTo(standin.retainedMarker.positions()[0]);
+        .isEqualTo(LogPosition.fromMarker(standin.retainedMarker).offset());
   }
 }

@@ -4,6 +4,7 @@ import static io.crosscut.standin.TestCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceDivergedException;
@@ -109,8 +110,8 @@ final class ServerRulesTest {
     second.getCausalContext().importToken(first.getCausalContext().exportToken());
     PublishResult effect = second.getQueue().publish(TOPIC, 0, "k", new byte[1]).join();
 
-    assertThat(cause.position()).isGreaterThan(databaseMarker.positions()[0]);
-    assertThat(cluster.openSource("queue").placeMarker(1, null).positions()[0])
+    assertThat(cause.position()).isGreaterThan(LogPosition.fromMarker(databaseMarker).offset());
+    assertThat(LogPosition.fromMarker(cluster.openSource("queue").placeMarker(1, null)).offset())
         .isBetween(independent.position(), effect.position() - 1);
   }
 
@@ -135,7 +136,7 @@ final class ServerRulesTest {
     } finally {
       syncAllowed.complete(null);
     }
-    assertThat(write.join().position()).isGreaterThan(marker.positions()[0]);
+    assertThat(write.join().position()).isGreaterThan(LogPosition.fromMarker(marker).offset());
     assertThat(writer.getCausalContext().getTimestamp().epoch()).isEqualTo(2);
   }
 
@@ -155,7 +156,8 @@ final class ServerRulesTest {
     assertThatThrownBy(() -> source.placeMarker(1, null))
         .hasMessageContaining("deleted or replaced");
     assertThat(source.isReady()).isTrue();
-    assertThat(source.placeMarker(1, null).positions()[0]).isGreaterThanOrEqualTo(write.position());
+    assertThat(LogPosition.fromMarker(source.placeMarker(1, null)).offset())
+        .isGreaterThanOrEqualTo(write.position());
   }
 
   @Test
@@ -177,7 +179,8 @@ final class ServerRulesTest {
     assertThat(source.isReady()).isFalse();
     agentConfig.set(cluster.config);
     assertThat(source.isReady()).isTrue();
-    assertThat(source.placeMarker(1, null).positions()[0]).isGreaterThanOrEqualTo(write.position());
+    assertThat(LogPosition.fromMarker(source.placeMarker(1, null)).offset())
+        .isGreaterThanOrEqualTo(write.position());
   }
 
   @Test

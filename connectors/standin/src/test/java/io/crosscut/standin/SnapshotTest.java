@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
@@ -79,7 +80,8 @@ final class SnapshotTest {
       client.getQueue().commitOffset(TestCluster.TOPIC, 1, "group-" + random.nextInt(9), 0).join();
       List<String> files = listTableFiles();
       SourceSnapshot snapshot = source.openSnapshot();
-      if (snapshot.getMarker(1).positions()[0] > PublishedLog.getPosition(marker)) {
+      if (LogPosition.fromMarker(snapshot.getMarker(1)).offset()
+          > PublishedLog.getPosition(marker)) {
         expected.applyDelta(source, marker, snapshot.getMarker(1));
         expectedValues.put(snapshot, Map.copyOf(expected.values));
         seenFiles.addAll(files);
@@ -277,7 +279,7 @@ final class SnapshotTest {
 
   private static long readSnapshotPosition(Source source) throws IOException {
     try (SourceSnapshot snapshot = source.openSnapshot()) {
-      return snapshot.getMarker(1).positions()[0];
+      return LogPosition.fromMarker(snapshot.getMarker(1)).offset();
     } catch (SourceTrimmedException trimmedByServerWithoutAgent) {
       return 0;
     }

@@ -3,6 +3,7 @@ package io.crosscut.standin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceDivergedException;
@@ -85,9 +86,9 @@ final class TrimmerTest {
       standin.writeBlob();
       standin.flushAndTrim(true);
 
-      assertThat(standin.log.getTrimPosition()).isEqualTo(marker.positions()[0]);
-      assertThat(standin.source.placeMarker(marker.epoch() + 1, marker).fingerprints())
-          .isEqualTo(marker.fingerprints());
+      assertThat(standin.log.getTrimPosition()).isEqualTo(LogPosition.fromMarker(marker).offset());
+      assertThat(standin.source.placeMarker(marker.epoch() + 1, marker).positions())
+          .isEqualTo(marker.positions());
     }
   }
 
@@ -145,7 +146,8 @@ final class TrimmerTest {
       standin.writeAndTrim(1);
       standin.flushAndTrim(true);
       Marker neededMarker = index < 10 ? savedMarker : shippedMarker;
-      assertThat(standin.log.getTrimPosition()).isLessThanOrEqualTo(neededMarker.positions()[0]);
+      assertThat(standin.log.getTrimPosition())
+          .isLessThanOrEqualTo(LogPosition.fromMarker(neededMarker).offset());
     }
 
     assertTrimmed(() -> standin.source.openCursor(savedMarker));
@@ -214,7 +216,8 @@ final class TrimmerTest {
     standin.rebootHost();
     standin.writeAndTrim(50);
 
-    assertThat(standin.log.getTrimPosition()).isGreaterThan(standin.retainedMarker.positions()[0]);
+    assertThat(standin.log.getTrimPosition())
+        .isGreaterThan(LogPosition.fromMarker(standin.retainedMarker).offset());
     assertDiverged(() -> standin.source.openCursor(standin.retainedMarker));
     assertDiverged(standin::placeMarker);
   }
@@ -240,7 +243,8 @@ final class TrimmerTest {
     Marker olderMarker = standin.retainedMarker;
     var _ = standin.source.openCursor(olderMarker);
     writeAndRelease(standin);
-    assertThat(standin.log.getTrimPosition()).isGreaterThan(olderMarker.positions()[0]);
+    assertThat(standin.log.getTrimPosition())
+        .isGreaterThan(LogPosition.fromMarker(olderMarker).offset());
     if (restartsAgent) {
       standin.restartAgent();
       var _ = standin.source.openCursor(standin.retainedMarker);

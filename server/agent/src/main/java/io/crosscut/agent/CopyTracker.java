@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.agent.SourceInspection.ComparedClaim;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Position;
 import io.crosscut.platform.Clock;
 import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
@@ -13,12 +14,14 @@ import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
 import io.crosscut.protocol.topology.TopologyChange.WithdrawBreak;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the logs of the processes that compete with the writer. A copy of the source that has
@@ -43,8 +46,8 @@ final class CopyTracker {
 
     boolean ranConcurrentlyWithWriter;
 
-    /** The greatest tail that this source lacks; negative if there is none. */
-    long foreignPosition = -1;
+    /** The greatest tail that this source lacks; null if there is none. */
+    @Nullable Position foreignPosition;
 
     boolean needsReport;
 
@@ -53,12 +56,14 @@ final class CopyTracker {
   }
 
   private final Clock clock;
+  private final Comparator<Position> positionOrder;
 
   private final Map<CopyId, Copy> copies = new LinkedHashMap<>();
   private long nextRepetitionAtNanos;
 
-  CopyTracker(Clock clock) {
+  CopyTracker(Clock clock, Comparator<Position> positionOrder) {
     this.clock = clock;
+    this.positionOrder = positionOrder;
 
     nextRepetitionAtNanos = clock.getMonotonicNanos();
   }
@@ -66,7 +71,7 @@ final class CopyTracker {
   /** Takes a comparison with the log of the writer. */
   void recordCompetitor(ComparedClaim compared, SourceHistory history) {
     Candidate candidate = compared.rival().candidate();
-    long position = compared.tail().positions()[0];
+    Position position = compared.tail().positions().getFirst();
     Copy copy = copies.computeIfAbsent(CopyId.fromCandidate(candidate), _ -> new Copy());
     copy.outdated |= candidate.priority().compareTo(Priority.OUTDATED) <= 0;
     copy.ranConcurrentlyWithWriter |= candidate.ranConcurrentlyWithWriter();
@@ -76,13 +81,14 @@ final class CopyTracker {
         Math.max(
             candidate.trimmedEpoch(),
             start != null && compared.containsStart() ? start.epoch() : 0);
-    if (copy.foreignPosition < 0) {
+    if (copy.foreignPosition == null) {
       copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, unwrittenEpoch);
     }
     // A source may be unable to tell a trimmed position from that of a clone of its memory.
     if (compared.containsTail() && !candidate.hasOwnWrites()) {
       copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, candidate.savedEpoch());
-    } else if (position > copy.foreignPosition) {
+    } else if (copy.foreignPosition == null
+        || positionOrder.compare(position, copy.foreignPosition) > 0) {
       copy.foreignPosition = position;
       copy.replacedEpoch = findReportEpoch(history, candidate.location());
       copy.needsReport |= copy.replacedEpoch == 0 || compared.rival().running();
@@ -160,7 +166,7 @@ final class CopyTracker {
         .map(
             id -> {
               Copy copy = copies.get(id);
-              return new RefusedCopy(id.location(), copy != null && copy.foreignPosition >= 0);
+              return new RefusedCopy(id.location(), copy != null && copy.foreignPosition != null);
             })
         .toList();
   }

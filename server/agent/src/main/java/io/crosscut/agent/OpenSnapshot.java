@@ -41,7 +41,7 @@ record OpenSnapshot(
           id,
           cause,
           highestEpoch,
-          marker.positions().length,
+          marker.positions().size(),
           snapshot.getEstimatedBytes());
     } catch (IOException e) {
       snapshot.close();

@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,9 +100,14 @@ record SourceInspection(
     }
   }
 
-  /** Returns whether the log has grown beyond {@code position}, if that is present. */
-  boolean isPast(OptionalLong position) {
-    return tail != null && tail.positions()[0] > position.orElse(Long.MAX_VALUE);
+  /**
+   * Returns whether the log of {@code source} has grown beyond {@code earlierTail}, if not null.
+   */
+  boolean isPast(Source source, @Nullable Marker earlierTail) {
+    return tail != null
+        && earlierTail != null
+        && source.comparePositions(tail.positions().getFirst(), earlierTail.positions().getFirst())
+            > 0;
   }
 
   /** A reseed accepts the loss of what the processes of earlier generations had. */

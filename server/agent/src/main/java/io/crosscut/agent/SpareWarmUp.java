@@ -2,7 +2,7 @@ package io.crosscut.agent;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.EventLoop;
 import io.crosscut.platform.Message;
@@ -62,8 +62,7 @@ public final class SpareWarmUp {
     for (int epoch = 1; epoch <= DELTA_COUNT; epoch++) {
       addRecords(encoder);
       EpochRecord nextEpoch = new EpochRecord(epoch + 1, 0, 0, List.of());
-      MarkerEntry entry =
-          new MarkerEntry(1, new Marker(epoch, new long[1], new long[1]), nextEpoch, 0);
+      MarkerEntry entry = new MarkerEntry(1, LogPosition.START.toMarker(epoch, 1), nextEpoch, 0);
       encoder.finishDelta(
           BinaryCodec.decode(BinaryCodec.encode(entry, MarkerEntry.class), MarkerEntry.class),
           DeltaManifest.Context.NONE,

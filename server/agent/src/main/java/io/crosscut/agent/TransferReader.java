@@ -1,5 +1,6 @@
 package io.crosscut.agent;
 
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.platform.UsageException;
@@ -52,9 +53,8 @@ final class TransferReader {
                 ? journal.readEntry(sequence.generation() - 1)
                 : null;
     cursor = source.openCursor(start == null ? null : start.marker());
-    encoder.acceptCommit(
-        start == null ? 0 : start.marker().positions()[0],
-        start == null ? 0 : start.marker().fingerprints()[0]);
+    LogPosition startPosition = LogPosition.fromMarker(start == null ? null : start.marker());
+    encoder.acceptCommit(startPosition.offset(), startPosition.fingerprint());
   }
 
   TransferBatch readBatch() throws IOException {
@@ -84,7 +84,7 @@ final class TransferReader {
   }
 
   private void finishDelta(MarkerEntry entry) throws IOException {
-    int servedCount = entry.marker().positions().length;
+    int servedCount = entry.marker().positions().size();
     if (servedCount > progress.streamCount) {
       throw new UsageException(
           "the service has "

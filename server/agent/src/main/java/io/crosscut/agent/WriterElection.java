@@ -69,7 +69,7 @@ final class WriterElection {
   private boolean ranConcurrentlyWithWriter;
 
   /** The end of the log when it was found to lack a writer's tail. */
-  private OptionalLong forkPosition = OptionalLong.empty();
+  private @Nullable Marker forkTail;
 
   private String competitorLocation = "";
   private boolean hasBeenWriter;
@@ -88,7 +88,7 @@ final class WriterElection {
     this.listener = listener;
     clock = context.platform().clock();
     process = groups.getProcess();
-    copies = new CopyTracker(clock);
+    copies = new CopyTracker(clock, context.source()::comparePositions);
     MarkerEntry lastEntry = context.journal().getLastEntry();
     startMarker = lastEntry == null ? null : lastEntry.marker();
     uncontestedSinceNanos = clock.getMonotonicNanos();
@@ -159,7 +159,7 @@ final class WriterElection {
                         && former.sequence().equals(history.getCurrentSequence())
                         && former.location().equals(process.location)
                         && inspection != null
-                        && inspection.isPast(OptionalLong.of(former.tail().positions()[0])))
+                        && inspection.isPast(context.source(), former.tail()))
             .mapToLong(LastWriter::savedEpoch);
     return LongStream.concat(lastIntactEpoch.stream(), replacedEpochs).min();
   }
@@ -295,12 +295,12 @@ final class WriterElection {
     Marker tail = result.tail();
     for (LastWriter lost : result.lostPredecessors()) {
       lastIntactEpoch = OptionalLong.of(Math.max(lost.savedEpoch(), lastIntactEpoch.orElse(0)));
-      if (forkPosition.isEmpty() && tail != null) {
-        forkPosition = OptionalLong.of(tail.positions()[0]);
+      if (forkTail == null) {
+        forkTail = tail;
       }
     }
     if (context.access().getDivergence().isEmpty()) {
-      forkPosition = OptionalLong.empty();
+      forkTail = null;
     }
     if (result.isMarkerMissing() || context.access().getDivergence().isEmpty()) {
       lastIntactEpoch = OptionalLong.empty();
@@ -383,7 +383,7 @@ final class WriterElection {
                 savedEpoch,
                 priority == Priority.WRITER ? null : startMarker,
                 inspection.trimmedEpoch(),
-                inspection.isPast(forkPosition),
+                inspection.isPast(context.source(), forkTail),
                 ranConcurrentlyWithWriter));
   }
 

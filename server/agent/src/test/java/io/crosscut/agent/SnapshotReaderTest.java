@@ -3,6 +3,7 @@ package io.crosscut.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.RecordSink;
@@ -108,7 +109,7 @@ class SnapshotReaderTest {
 
     @Override
     public Marker getMarker(long epoch) {
-      return new Marker(epoch, new long[1], new long[1]);
+      return LogPosition.START.toMarker(epoch, 1);
     }
 
     @Override

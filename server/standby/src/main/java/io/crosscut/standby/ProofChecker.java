@@ -1,5 +1,6 @@
 package io.crosscut.standby;
 
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceRun;
 import io.crosscut.protocol.frame.CommitIndex;
@@ -53,9 +54,10 @@ final class ProofChecker {
     if (position == 0) {
       return Verdict.MATCHES;
     }
-    if (position >= cutMarker.positions()[0]) {
-      return position == cutMarker.positions()[0]
-          ? compareFingerprint(proof, OptionalLong.of(cutMarker.fingerprints()[0]))
+    if (position >= LogPosition.fromMarker(cutMarker).offset()) {
+      return position == LogPosition.fromMarker(cutMarker).offset()
+          ? compareFingerprint(
+              proof, OptionalLong.of(LogPosition.fromMarker(cutMarker).fingerprint()))
           : Verdict.ABSENT;
     }
     if (!lastIndex.covers(position)) {
@@ -82,7 +84,9 @@ final class ProofChecker {
     for (long step = 1; lowEpoch < highEpoch; step *= 2) {
       step = Math.min(step, (highEpoch - lowEpoch + 1) / 2);
       long epoch = highEpoch - step;
-      if (reader.readDelta(sequence, epoch).manifest().markerEntry().marker().positions()[0]
+      if (LogPosition.fromMarker(
+                  reader.readDelta(sequence, epoch).manifest().markerEntry().marker())
+              .offset()
           >= position) {
         highEpoch = epoch;
       } else {

@@ -2,7 +2,7 @@ package io.crosscut.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.SourceRun;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.DeltaEncoder;
@@ -53,8 +53,7 @@ final class ProofCheckerTest {
       encoder.acceptCommit(position, -position);
       encoder.setRuns(List.of(new SourceRun(1, 1_000), new SourceRun(2, position)));
       encoder.finishDelta(
-          new MarkerEntry(
-              1, new Marker(epoch, new long[] {position}, new long[] {-position}), null, 0),
+          new MarkerEntry(1, new LogPosition(position, -position).toMarker(epoch, 1), null, 0),
           DeltaManifest.Context.NONE,
           null);
     }

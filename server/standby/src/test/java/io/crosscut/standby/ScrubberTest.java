@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.connector.source.BlobReference;
-import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.Hashes;
@@ -103,7 +103,7 @@ class ScrubberTest {
 
   private static void finishDelta(DeltaEncoder encoder, long epoch) {
     encoder.finishDelta(
-        new MarkerEntry(1, new Marker(epoch, new long[1], new long[1]), null, 0),
+        new MarkerEntry(1, LogPosition.START.toMarker(epoch, 1), null, 0),
         DeltaManifest.Context.NONE,
         null);
   }

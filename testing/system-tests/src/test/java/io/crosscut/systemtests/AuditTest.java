@@ -158,7 +158,7 @@ class AuditTest {
             .anyMatch(
                 marker ->
                     marker.stream().equals(write.stream())
-                        && marker.position() >= write.position());
+                        && (Long) marker.position() >= write.position());
       }
     }
     assertThat(

@@ -9,6 +9,7 @@ import io.crosscut.audit.stranded.FinalCut;
 import io.crosscut.audit.stranded.StrandedLister;
 import io.crosscut.audit.stranded.StrandedReport;
 import io.crosscut.bench.local.Directories;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
@@ -204,7 +205,7 @@ class StrandedWritesTest {
     assertThat(writeListing("merged", "first-host", "second-host").complete()).isTrue();
     assertThat(readLines("merged")).isEqualTo(lines);
 
-    markersBySource.put("db-0", new Marker(finalEpoch, new long[1], new long[1]));
+    markersBySource.put("db-0", LogPosition.START.toMarker(finalEpoch, 1));
     assertThat(writeListing("other-marker", "first-host").formatText())
         .contains("db-0: its agent's journal does not match", "INCOMPLETE");
 

@@ -1,6 +1,9 @@
 package io.crosscut.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.crosscut.connector.Connector;
+import io.crosscut.connector.Connectors;
+import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.marker.MarkerEntry;
@@ -12,6 +15,7 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +37,13 @@ public record Cut(
     long compressedBytes,
     boolean sealed,
     List<StreamMarker> streams) {
-  /** A record of {@code stream} is in the cut if its position is at most {@code position}. */
-  public record StreamMarker(String stream, long position, String chain) {}
+  /**
+   * The end of the cut in one stream.
+   *
+   * @param position see {@link io.crosscut.connector.Connector#describePosition}; in hexadecimal if
+   *     the source's connector is not installed
+   */
+  public record StreamMarker(String stream, Object position, String chain) {}
 
   /**
    * Returns a time that follows every write of the cut by its source's clock, in whole
@@ -53,11 +62,15 @@ public record Cut(
     deltasBySource.forEach(
         (source, delta) -> {
           DeltaManifest manifest = delta.manifest();
+          Optional<Connector> connector = Connectors.findByService(source.service());
           for (int stream = 0; stream < source.streams().size(); stream++) {
+            Position position = manifest.markerEntry().marker().positions().get(stream);
             streams.add(
                 new StreamMarker(
                     source.streams().get(stream),
-                    manifest.markerEntry().marker().positions()[stream],
+                    connector.isPresent()
+                        ? connector.get().describePosition(position)
+                        : position.toString(),
                     HexFormat.of().toHexDigits(manifest.chains()[stream])));
           }
         });

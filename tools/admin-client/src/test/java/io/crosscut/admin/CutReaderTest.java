@@ -3,7 +3,7 @@ package io.crosscut.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.marker.MarkerEntry;
@@ -36,7 +36,7 @@ class CutReaderTest {
       if (first < baseEpoch || damaged) {
         throw new DataUnavailableException("no intact copy", null);
       }
-      MarkerEntry entry = new MarkerEntry(1, new Marker(first, new long[1], new long[1]), null, 0);
+      MarkerEntry entry = new MarkerEntry(1, LogPosition.START.toMarker(first, 1), null, 0);
       return List.of(
           new Delta(
               new DeltaManifest(

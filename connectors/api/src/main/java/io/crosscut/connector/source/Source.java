@@ -107,6 +107,9 @@ public interface Source extends Closeable {
    */
   Marker readTail() throws IOException;
 
+  /** Orders two positions of one stream by how much history they include. Any thread calls it. */
+  int comparePositions(Position left, Position right);
+
   /** Returns the greatest epoch that is open at the source or that a committed record carries. */
   long getHighestEpoch() throws IOException;
 

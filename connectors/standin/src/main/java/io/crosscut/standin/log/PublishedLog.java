@@ -1,6 +1,7 @@
 package io.crosscut.standin.log;
 
 import io.crosscut.connector.source.EpochKey;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.RecordSink;
@@ -19,7 +20,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -122,11 +122,7 @@ public final class PublishedLog implements Closeable {
     long streamCount =
         Math.max(
             control.load(Field.ADMITTED_STREAM_COUNT), control.load(Field.SERVED_STREAM_COUNT));
-    long[] positions = new long[Math.max(1, (int) streamCount)];
-    long[] fingerprints = new long[positions.length];
-    Arrays.fill(positions, position);
-    Arrays.fill(fingerprints, fingerprint);
-    return new Marker(epoch, positions, fingerprints);
+    return new LogPosition(position, fingerprint).toMarker(epoch, Math.max(1, (int) streamCount));
   }
 
   public long getHighestEpoch() {
@@ -275,7 +271,7 @@ public final class PublishedLog implements Closeable {
 
   /** Returns the log position of {@code marker}, which is the same for all streams; 0 for null. */
   public static long getPosition(@Nullable Marker marker) {
-    return marker == null ? 0 : marker.positions()[0];
+    return LogPosition.fromMarker(marker).offset();
   }
 
   /** Acts like {@link #findLaterEpoch}, also if a part of the range was trimmed. */
@@ -320,7 +316,7 @@ public final class PublishedLog implements Closeable {
   private void verifyPosition(Marker marker, long committedPosition) throws IOException {
     refreshView();
     long position = getPosition(marker);
-    long fingerprint = marker.fingerprints()[0];
+    long fingerprint = LogPosition.fromMarker(marker).fingerprint();
     try {
       if (position > committedPosition
           || !history.matchesRun(position, fingerprint)

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Array;
+import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,6 +59,8 @@ final class ValueCodecs {
           ValueCodec basic = BASIC_CODECS.get(MethodType.methodType(type).wrap().returnType());
           if (basic != null) {
             return basic;
+          } else if (type.isAnnotationPresent(EncodedAs.class)) {
+            return ConvertingCodec.create(type, type.getAnnotation(EncodedAs.class).value());
           } else if (type.isEnum()) {
             return new EnumCodec(type);
           } else if (type.isSealed()) {
@@ -136,6 +139,38 @@ final class ValueCodecs {
     @Override
     public Object readValue(ValueInput input) throws CorruptDataException {
       return input.readNestedValue(getCodec(type));
+    }
+  }
+
+  private record ConvertingCodec(ValueCodec codec, Method encoder, Method decoder)
+      implements ValueCodec {
+    static ConvertingCodec create(Class<?> type, Class<?> encodingType) {
+      try {
+        return new ConvertingCodec(
+            getCodec(encodingType),
+            encodingType.getMethod("fromValue", type),
+            encodingType.getMethod("toValue"));
+      } catch (NoSuchMethodException e) {
+        throw new IllegalArgumentException(e);
+      }
+    }
+
+    @Override
+    public void writeValue(ValueOutput output, Object value) {
+      try {
+        codec.writeValue(output, encoder.invoke(null, value));
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalArgumentException(e);
+      }
+    }
+
+    @Override
+    public Object readValue(ValueInput input) throws CorruptDataException {
+      try {
+        return decoder.invoke(codec.readValue(input));
+      } catch (ReflectiveOperationException e) {
+        throw new CorruptDataException("the encoding is invalid: " + e.getCause());
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.crosscut.protocol.frame;
 
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.protocol.marker.MarkerEntry;
@@ -62,7 +63,7 @@ public final class BaseEncoder implements RecordSink {
 
   private void finishPart(DeltaManifest.@Nullable BaseEnd end) {
     finishedBytes = getByteCount();
-    Marker marker = new Marker(getPartNumber(), new long[streamCount], new long[streamCount]);
+    Marker marker = LogPosition.START.toMarker(getPartNumber(), streamCount);
     encoder.finishDelta(
         new MarkerEntry(base.generation(), marker, null, 0), DeltaManifest.Context.NONE, end);
   }

@@ -2,6 +2,7 @@ package io.crosscut.protocol.frame;
 
 import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.codec.Hashes;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -36,11 +37,13 @@ public final class StreamChains {
 
   /** Adds {@code marker} to every chain and returns a copy of the chains. */
   public long[] addMarker(Marker marker) {
-    addStreams(marker.positions().length);
-    for (int index = 0; index < marker.positions().length; index++) {
-      chains[index] =
-          Hashes.extendChain(
-              chains[index], Hashes.extendChain(marker.epoch(), marker.positions()[index]));
+    addStreams(marker.positions().size());
+    for (int index = 0; index < marker.positions().size(); index++) {
+      // Stored chains cover the first 8 bytes of each position.
+      long prefix =
+          ByteBuffer.wrap(Arrays.copyOf(marker.positions().get(index).bytes(), Long.BYTES))
+              .getLong();
+      chains[index] = Hashes.extendChain(chains[index], Hashes.extendChain(marker.epoch(), prefix));
     }
     return chains.clone();
   }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +104,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
     public boolean hasSameLog(LastWriter other) {
       return location.equals(other.location)
           && sequence.equals(other.sequence)
-          && Arrays.equals(tail.positions(), other.tail.positions());
+          && tail.positions().equals(other.tail.positions());
     }
   }
 

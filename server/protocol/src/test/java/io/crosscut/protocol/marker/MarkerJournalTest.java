@@ -3,12 +3,14 @@ package io.crosscut.protocol.marker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.system.SystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -86,11 +88,19 @@ class MarkerJournalTest {
 
   private static MarkerEntry createSmallEntry(long generation, long epoch) {
     return new MarkerEntry(
-        generation, new Marker(epoch, new long[] {epoch}, new long[] {-epoch}), null, epoch);
+        generation, new LogPosition(epoch, -epoch).toMarker(epoch, 1), null, epoch);
   }
 
   private static MarkerEntry createEntry(long epoch) {
     long[] values = new Random(epoch).longs(64).toArray();
-    return new MarkerEntry(1, new Marker(epoch, values, values), null, epoch);
+    return new MarkerEntry(
+        1,
+        new Marker(
+            epoch,
+            Arrays.stream(values)
+                .mapToObj(position -> new LogPosition(position, position).encode())
+                .toList()),
+        null,
+        epoch);
   }
 }

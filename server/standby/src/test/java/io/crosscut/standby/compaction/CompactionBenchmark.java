@@ -3,6 +3,7 @@ package io.crosscut.standby.compaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.SourceTopology;
@@ -194,7 +195,15 @@ final class CompactionBenchmark {
     }
     long[] positions = new long[load.streamCount()];
     encoder.finishDelta(
-        new MarkerEntry(1, new Marker(epoch, positions, positions), null, 0),
+        new MarkerEntry(
+            1,
+            new Marker(
+                epoch,
+                Arrays.stream(positions)
+                    .mapToObj(position -> new LogPosition(position, position).encode())
+                    .toList()),
+            null,
+            0),
         DeltaManifest.Context.NONE,
         null);
   }

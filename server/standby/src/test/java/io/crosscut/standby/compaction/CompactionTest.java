@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Disk;
@@ -251,11 +251,7 @@ class CompactionTest {
 
   private static void finishDelta(DeltaEncoder encoder) {
     encoder.finishDelta(
-        new MarkerEntry(
-            1,
-            new Marker(encoder.getEpoch(), new long[STREAM_COUNT], new long[STREAM_COUNT]),
-            null,
-            0),
+        new MarkerEntry(1, LogPosition.START.toMarker(encoder.getEpoch(), STREAM_COUNT), null, 0),
         DeltaManifest.Context.NONE,
         null);
   }

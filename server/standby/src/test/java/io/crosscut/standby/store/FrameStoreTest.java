@@ -2,7 +2,7 @@ package io.crosscut.standby.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.storage.LogReader;
 import io.crosscut.platform.system.SystemDisk;
@@ -333,6 +333,6 @@ class FrameStoreTest {
   }
 
   private static MarkerEntry createMarker(long epoch) {
-    return new MarkerEntry(1, new Marker(epoch, new long[] {epoch}, new long[] {epoch}), null, 0);
+    return new MarkerEntry(1, new LogPosition(epoch, epoch).toMarker(epoch, 1), null, 0);
   }
 }

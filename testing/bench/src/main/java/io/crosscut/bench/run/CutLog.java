@@ -159,7 +159,8 @@ final class CutLog {
         cut.epoch(),
         cut.streams().stream()
             .collect(
-                Collectors.toUnmodifiableMap(Cut.StreamMarker::stream, Cut.StreamMarker::position)),
+                Collectors.toUnmodifiableMap(
+                    Cut.StreamMarker::stream, marker -> (Long) marker.position())),
         endedNanos);
   }
 

@@ -16,6 +16,7 @@ import io.crosscut.bench.workload.generator.LoadGenerator;
 import io.crosscut.bench.workload.generator.LoadReport;
 import io.crosscut.bench.workload.history.History;
 import io.crosscut.bench.workload.history.Payloads;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Source;
 import io.crosscut.platform.UsageException;
@@ -202,9 +203,12 @@ class LoadGeneratorTest {
       for (StandinConfig standin : standins) {
         Marker marker = sources.get(standin.name()).placeMarker(epoch, markers.get(standin.name()));
         markers.put(standin.name(), marker);
-        IntStream.range(0, marker.positions().length)
+        IntStream.range(0, marker.positions().size())
             .forEach(
-                stream -> positions.put(standin.streams().get(stream), marker.positions()[stream]));
+                stream ->
+                    positions.put(
+                        standin.streams().get(stream),
+                        LogPosition.decode(marker.positions().get(stream)).offset()));
         Thread.sleep(10);
       }
       cuts.add(new Observations.CutMarkers(epoch, positions));

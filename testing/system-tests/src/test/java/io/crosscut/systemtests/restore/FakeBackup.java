@@ -6,6 +6,7 @@ import io.crosscut.admin.DataUnavailableException;
 import io.crosscut.admin.DeltaRange;
 import io.crosscut.admin.DeltaReader;
 import io.crosscut.connector.source.BlobReference;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.codec.ByteWriter;
@@ -78,7 +79,7 @@ final class FakeBackup implements DeltaReader {
     StreamChains chains = new StreamChains(getRange(sequence, number, number).initialChains());
     writes.forEach(
         write -> chains.addRecord(write.streamIndex(), write.record(), 0, write.record().length));
-    Marker marker = new Marker(number, new long[streamCount], new long[streamCount]);
+    Marker marker = LogPosition.START.toMarker(number, streamCount);
     deltas.put(number, new StoredDelta(writes, marker, chains.addMarker(marker)));
     return getRange(sequence, sequence.getFirstNumber(), number);
   }

@@ -3,6 +3,7 @@ package io.crosscut.systemtests.restore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.admin.TaskScope;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.SourceTopology;
@@ -114,7 +115,15 @@ final class SyntheticBackup {
     long[] positions = new long[streamCount];
     Arrays.fill(positions, epoch * value.length);
     encoder.finishDelta(
-        new MarkerEntry(1, new Marker(epoch, positions, positions), null, wallMicros),
+        new MarkerEntry(
+            1,
+            new Marker(
+                epoch,
+                Arrays.stream(positions)
+                    .mapToObj(position -> new LogPosition(position, position).encode())
+                    .toList()),
+            null,
+            wallMicros),
         DeltaManifest.Context.NONE,
         null);
   }

@@ -3,6 +3,7 @@ package io.crosscut.systemtests.simulation;
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
 import io.crosscut.admin.DeltaRange;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.simulation.ModelState;
@@ -114,7 +115,7 @@ final class GenerationVerifier {
           new DeltaRange(sequence, sequence.generation(), next, new long[0]),
           delta.manifest(),
           delta.frames());
-      long position = delta.manifest().markerEntry().marker().positions()[0];
+      long position = LogPosition.fromMarker(delta.manifest().markerEntry().marker()).offset();
       requireTrue(
           new Lineage.Prefix(lineage, recordCount).endsAt(position),
           "P1: the deltas of %s up to %d have %d records, which do not end at marker position %d",

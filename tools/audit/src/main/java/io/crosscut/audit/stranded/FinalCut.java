@@ -5,6 +5,7 @@ import io.crosscut.admin.CutCaveats;
 import io.crosscut.admin.RestorableCuts;
 import io.crosscut.admin.SavedHistory;
 import io.crosscut.admin.UnsavedMarkerReader;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.UsageException;
@@ -102,7 +103,9 @@ public record FinalCut(
   }
 
   static String formatMarker(Marker marker) {
-    return marker.positions()[0] + ":" + HexFormat.of().toHexDigits(marker.fingerprints()[0]);
+    return LogPosition.fromMarker(marker).offset()
+        + ":"
+        + HexFormat.of().toHexDigits(LogPosition.fromMarker(marker).fingerprint());
   }
 
   /** Adds the problems that only the standbys know, and so a list that was made offline lacks. */

@@ -1,5 +1,6 @@
 package io.crosscut.audit.stranded;
 
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
@@ -137,7 +138,9 @@ record LogRange(
      */
     OptionalLong findRollbackPosition(Marker marker) {
       return history.stream()
-          .flatMapToLong(stored -> stored.findNextRunStart(marker.fingerprints()[0]).stream())
+          .flatMapToLong(
+              stored ->
+                  stored.findNextRunStart(LogPosition.fromMarker(marker).fingerprint()).stream())
           .filter(position -> position < PublishedLog.getPosition(marker))
           .findFirst();
     }
@@ -150,7 +153,7 @@ record LogRange(
                 || history
                         .get()
                         .computeMarkerFingerprint(position, reader.readFingerprint(position))
-                    != marker.fingerprints()[0]);
+                    != LogPosition.fromMarker(marker).fingerprint());
       } catch (CorruptDataException _) {
         return true;
       }

@@ -1,6 +1,7 @@
 package io.crosscut.audit.stranded;
 
 import io.crosscut.audit.stranded.StrandedWrite.Outcome;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.standin.log.LogHistory;
 import io.crosscut.standin.log.PublishedLog;
@@ -45,7 +46,8 @@ public record StrandedReport(
     boolean containsMarker(Marker marker) {
       long position = PublishedLog.getPosition(marker);
       return position <= endPosition
-          && new LogHistory(runs, 0).matchesRun(position, marker.fingerprints()[0]);
+          && new LogHistory(runs, 0)
+              .matchesRun(position, LogPosition.fromMarker(marker).fingerprint());
     }
   }
 
