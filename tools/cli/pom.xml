@@ -35,6 +35,11 @@
     </dependency>
     <dependency>
       <groupId>io.crosscut</groupId>
+      <artifactId>crosscut-standin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.crosscut</groupId>
       <artifactId>crosscut-audit</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -18,10 +18,5 @@
       <artifactId>crosscut-admin-client</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>io.crosscut</groupId>
-      <artifactId>crosscut-standin</artifactId>
-      <version>${project.version}</version>
-    </dependency>
   </dependencies>
 </project>

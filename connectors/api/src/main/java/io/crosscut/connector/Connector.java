@@ -2,11 +2,15 @@ package io.crosscut.connector;
 
 import io.crosscut.connector.config.ClusterView;
 import io.crosscut.connector.config.SourceConfig;
+import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.system.PortReservation;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -14,7 +18,8 @@ import java.util.function.Supplier;
 /**
  * Connects the backup to one family of services. {@link Connectors} finds each implementation
  * through {@code META-INF/services}, so it needs a public constructor without parameters. Every
- * process creates it, also a coordinator or a standby. See docs/connectors.md.
+ * process creates it, also a coordinator or a standby. It can also implement the interfaces of
+ * {@code io.crosscut.connector.audit}. See docs/connectors.md.
  */
 public interface Connector {
   /** Returns NAME of the {@code [[NAME]]} tables that configure this connector's sources. */
@@ -52,4 +57,24 @@ public interface Connector {
    */
   Source createSource(
       Supplier<? extends ClusterView> cluster, String sourceName, Clock clock, Disk disk);
+
+  /**
+   * Opens this connector's part of the output {@code directory}, which no other restore uses. Keeps
+   * each source under its name there, and creates nothing before {@link RestoreTarget#openSource}.
+   *
+   * @param isBulkLoad true for one long load, and false for a warm copy
+   */
+  RestoreTarget openRestoreTarget(Disk disk, Path directory, boolean isBulkLoad) throws IOException;
+
+  /**
+   * Returns the table of a restored source, with paths relative to the output directory, and only
+   * loopback addresses from {@code ports}.
+   *
+   * @param production may lack {@code source}; the result must not refer to its services
+   */
+  SourceConfig createRestoredConfig(
+      SourceTopology source, ClusterView production, PortReservation ports) throws IOException;
+
+  /** Returns when the promoted service of {@code sourceName} accepts requests. */
+  default void awaitService(ClusterView cluster, String sourceName) throws IOException {}
 }

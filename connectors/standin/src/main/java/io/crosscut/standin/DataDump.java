@@ -3,6 +3,7 @@ package io.crosscut.standin;
 import static java.util.Map.entry;
 
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.ResourceStack;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.platform.system.SystemDisk;
@@ -29,18 +30,14 @@ public final class DataDump {
    * Dumps a stopped or restored data directory, or all such directories below {@code dataDirectory}
    * in path order. Streams follow their configured order, keys their byte order.
    *
-   * @throws UsageException before any output if there is none, or one is in use or unfinished
+   * @return false if there is none
+   * @throws UsageException before any output if one is in use or unfinished
    */
-  public static void writeJsonLines(Path dataDirectory, OutputStream output) throws IOException {
+  public static boolean writeJsonLines(Path dataDirectory, OutputStream output) throws IOException {
     Disk disk = new SystemDisk();
     SequencedMap<Path, DirectoryLayout> layouts = new LinkedHashMap<>();
     findDirectories(disk, dataDirectory, MAX_SEARCH_DEPTH, layouts);
-    if (layouts.isEmpty()) {
-      throw new UsageException(
-          dataDirectory
-              + " contains no stand-in data; name a stand-in's data_directory or the output of a"
-              + " restore");
-    }
+
     try (ResourceStack locks = new ResourceStack()) {
       for (Path directory : layouts.keySet()) {
         locks.add(
@@ -62,6 +59,7 @@ public final class DataDump {
       }
       bufferedOutput.flush();
     }
+    return !layouts.isEmpty();
   }
 
   private static void findDirectories(

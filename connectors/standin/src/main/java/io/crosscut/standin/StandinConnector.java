@@ -1,22 +1,42 @@
 package io.crosscut.standin;
 
 import io.crosscut.connector.Connector;
+import io.crosscut.connector.audit.CopyInspector;
+import io.crosscut.connector.audit.DrillSupport;
+import io.crosscut.connector.audit.DumpSupport;
+import io.crosscut.connector.audit.StrandedWriteReader;
+import io.crosscut.connector.audit.StrandedWriteSupport;
 import io.crosscut.connector.config.ClusterView;
+import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.platform.Address;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.system.PortReservation;
+import io.crosscut.standin.audit.StandinCopyInspector;
+import io.crosscut.standin.audit.StandinWriteReader;
 import io.crosscut.standin.log.MappedControlBlockDirectory;
 import io.crosscut.standin.store.FlushedStateReader;
+import io.crosscut.standinclient.StandinException;
+import io.crosscut.standinclient.wire.FrameSocket;
+import io.crosscut.standinclient.wire.Handshake;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The connector of the stand-in database, queue and object store. */
-public final class StandinConnector implements Connector {
+public final class StandinConnector
+    implements Connector, DrillSupport, DumpSupport, StrandedWriteSupport {
+  private static final int HANDSHAKE_TIMEOUT_MS = 180_000;
   private static final Set<String> SERVICES =
       Stream.of(ServiceType.values())
           .map(ServiceType::toString)
@@ -59,5 +79,60 @@ public final class StandinConnector implements Connector {
         disk,
         FlushedStateReader::open,
         current -> new MappedControlBlockDirectory(current.getControlDirectory()));
+  }
+
+  @Override
+  public RestoreTarget openRestoreTarget(Disk disk, Path directory, boolean isBulkLoad)
+      throws IOException {
+    return new StandinRestoreTarget(disk, directory, isBulkLoad);
+  }
+
+  @Override
+  public StandinConfig createRestoredConfig(
+      SourceTopology source, ClusterView production, PortReservation ports) throws IOException {
+    Optional<StandinConfig> original =
+        production
+            .findSource(source.name())
+            .filter(StandinConfig.class::isInstance)
+            .map(StandinConfig.class::cast);
+    return new StandinConfig(
+        source.name(),
+        source.service(),
+        ports.allocateAddress(),
+        Path.of(source.name()),
+        source.streams(),
+        original.map(StandinConfig::retentionS).orElse(null),
+        original.map(StandinConfig::backlogLimitBytes).orElse(null),
+        null);
+  }
+
+  /** A service listens before it has opened its store, but answers a handshake only afterwards. */
+  @Override
+  public void awaitService(ClusterView cluster, String sourceName) throws IOException {
+    Address address = cluster.getSource(sourceName, StandinConfig.class).address();
+    try (Socket socket = new Socket(address.host(), address.port());
+        FrameSocket frames = new FrameSocket(socket)) {
+      socket.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
+      new Handshake(cluster.clusterId(), cluster.getTimeline(), 1).performOn(frames);
+    } catch (StandinException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public CopyInspector inspectCopy(Path directory, List<SourceTopology> sources)
+      throws IOException {
+    return new StandinCopyInspector(directory, sources);
+  }
+
+  @Override
+  public boolean dumpDirectory(Path directory, OutputStream output) throws IOException {
+    return DataDump.writeJsonLines(directory, output);
+  }
+
+  @Override
+  public StrandedWriteReader openWriteReader(ClusterView cluster, Path temporaryDirectory)
+      throws IOException {
+    return new StandinWriteReader(cluster, temporaryDirectory);
   }
 }

@@ -2,18 +2,18 @@ package io.crosscut.standin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.connector.config.ClusterView;
 import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.ResourceStack;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.DataDirectory;
-import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.standin.service.InDoubtResolver;
 import io.crosscut.standin.store.RestoredStore;
 import io.crosscut.standin.store.StateStore;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Restores each source into a stand-in's data directory that has the source's name. */
-public final class StandinRestoreTarget implements RestoreTarget, Closeable {
+public final class StandinRestoreTarget implements RestoreTarget {
   /** A name with a dot cannot be that of a source. */
   private static final String DELETED_SUFFIX = ".deleted";
 
@@ -98,12 +98,9 @@ public final class StandinRestoreTarget implements RestoreTarget, Closeable {
     return rootDirectory.resolve(sourceName);
   }
 
-  /**
-   * Resolves in-doubt transactions, and only then gives each directory the identity that makes it
-   * startable with {@code config}. Every source must have durably applied the cut. After a crash,
-   * call this again without applying anything.
-   */
-  public void completeRestore(ClusterConfig config) throws IOException {
+  /** A directory is startable once it has an identity. */
+  @Override
+  public void completeRestore(ClusterView config) throws IOException {
     Map<String, InDoubtResolver.Shard> shardsByStream = new HashMap<>();
     for (StandinConfig standin : config.listSources(StandinConfig.class)) {
       StateStore store = openSource(standin.toSourceTopology()).getStore();
@@ -116,11 +113,10 @@ public final class StandinRestoreTarget implements RestoreTarget, Closeable {
             .map(stream -> requireNonNull(shardsByStream.get(stream)))
             .toList());
     for (StandinConfig standin : config.listSources(StandinConfig.class)) {
-      DataDirectory.writeIdentity(disk, resolveSource(standin.name()), config.getIdentity(standin));
+      DataDirectory.writeIdentity(disk, resolveSource(standin.name()), standin.getIdentity(config));
     }
   }
 
-  /** Releases the directories without syncing them. No writer may be in use. */
   @Override
   public void close() throws IOException {
     try (ResourceStack resources = new ResourceStack()) {

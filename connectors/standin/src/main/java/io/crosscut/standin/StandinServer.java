@@ -2,6 +2,7 @@ package io.crosscut.standin;
 
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.ResourceStack;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.protocol.config.ClusterConfig;

@@ -20,6 +20,7 @@ import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.ResourceStack;
 import io.crosscut.standin.backlog.SnapshotPin;
 import io.crosscut.standin.backlog.StateReader;
 import io.crosscut.standin.log.ControlBlock;

@@ -1,6 +1,7 @@
 package io.crosscut.standin;
 
 import io.crosscut.platform.Address;
+import io.crosscut.platform.ResourceStack;
 import io.crosscut.standinclient.wire.FrameReader;
 import io.crosscut.standinclient.wire.ProofFrame;
 import io.crosscut.standinclient.wire.Reply;

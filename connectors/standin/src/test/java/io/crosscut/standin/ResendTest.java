@@ -6,6 +6,7 @@ import static io.crosscut.standin.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.platform.Address;
+import io.crosscut.platform.ResourceStack;
 import io.crosscut.standinclient.ServiceDirectory;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.StandinException.Code;

@@ -3,6 +3,7 @@ package io.crosscut.standin;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.platform.ResourceStack;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.standinclient.DatabaseClient;
 import io.crosscut.standinclient.wire.Limits;

@@ -43,20 +43,8 @@ class ArchitectureTest {
           Map.entry("monitor", List.of("platform", "connector", "protocol", "admin")),
           Map.entry(
               "standin", List.of("platform", "connector", "protocol", "client", "standinclient")),
-          Map.entry(
-              "restore",
-              List.of("platform", "connector", "protocol", "admin", "standinclient", "standin")),
-          Map.entry(
-              "audit",
-              List.of(
-                  "platform",
-                  "connector",
-                  "protocol",
-                  "admin",
-                  "restore",
-                  "client",
-                  "standinclient",
-                  "standin")),
+          Map.entry("restore", List.of("platform", "connector", "protocol", "admin")),
+          Map.entry("audit", List.of("platform", "connector", "protocol", "admin", "restore")),
           Map.entry(
               "bench",
               List.of(
@@ -124,6 +112,18 @@ class ArchitectureTest {
             .isEmpty();
       }
     }
+  }
+
+  @Test
+  void commandsOfTheBackupReachSourcesOnlyThroughTheConnectorApi() {
+    noClasses()
+        .that()
+        .haveNameMatching(
+            "io\\.crosscut\\.cli\\.(Agent|Config|Cuts|Drill|Dump|Follow|Promote|Restore|Stranded|Topology).*")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.crosscut.standin..", "io.crosscut.standinclient..")
+        .check(CLASSES);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.platform.Clock;
+import io.crosscut.platform.Futures;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.UsageException;

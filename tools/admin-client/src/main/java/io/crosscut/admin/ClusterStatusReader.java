@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.platform.Clock;
+import io.crosscut.platform.Futures;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.platform.Futures;
 import io.crosscut.protocol.message.CatalogProtocol.Answer;
 import io.crosscut.protocol.message.CatalogProtocol.Query;
 import io.crosscut.protocol.message.CatalogProtocol.ReadFrames;

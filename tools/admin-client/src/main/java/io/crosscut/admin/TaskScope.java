@@ -1,5 +1,6 @@
 package io.crosscut.admin;
 
+import io.crosscut.platform.Futures;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

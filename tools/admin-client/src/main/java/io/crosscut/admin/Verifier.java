@@ -1,5 +1,6 @@
 package io.crosscut.admin;
 
+import io.crosscut.platform.Futures;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CatalogProtocol.Verification;
 import io.crosscut.protocol.message.CatalogProtocol.Verify;

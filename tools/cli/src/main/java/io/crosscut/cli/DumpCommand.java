@@ -1,6 +1,6 @@
 package io.crosscut.cli;
 
-import io.crosscut.standin.DataDump;
+import io.crosscut.audit.DirectoryDump;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "dump",
     description =
-        "Prints a restored directory, or a stopped stand-in's data directory, as JSON Lines.",
+        "Prints a restored directory, or a stopped source's data directory, as JSON Lines.",
     footerHeading = "%nExample:%n",
     footer = "  crosscut dump --data restored | sha256sum")
 final class DumpCommand implements Callable<Integer> {
@@ -32,7 +32,7 @@ final class DumpCommand implements Callable<Integer> {
     // System.out would hide a closed pipe or a full disk.
     OutputStream output = new BufferedOutputStream(new StandardOutput());
     try {
-      DataDump.writeJsonLines(dataDirectory, output);
+      DirectoryDump.writeJsonLines(dataDirectory, output);
       output.flush();
     } catch (IOException e) {
       // Like a process that SIGPIPE ends, fail without a message when the reader has exited.

@@ -2,9 +2,9 @@ package io.crosscut.cli;
 
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.ClusterStatus;
-import io.crosscut.admin.Futures;
 import io.crosscut.monitor.StatusReading;
 import io.crosscut.monitor.StatusText;
+import io.crosscut.platform.Futures;
 import io.crosscut.platform.codec.Json;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigWatcher;

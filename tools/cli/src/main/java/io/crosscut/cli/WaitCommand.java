@@ -1,9 +1,9 @@
 package io.crosscut.cli;
 
 import io.crosscut.admin.CatalogClient;
-import io.crosscut.admin.Futures;
 import io.crosscut.admin.wait.TokenWaiter;
 import io.crosscut.client.wait.WaitResult;
+import io.crosscut.platform.Futures;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import java.io.IOException;

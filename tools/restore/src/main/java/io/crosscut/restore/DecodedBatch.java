@@ -2,9 +2,9 @@ package io.crosscut.restore;
 
 import static java.util.Objects.requireNonNullElseGet;
 
-import io.crosscut.admin.Futures;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.MutationReader;
+import io.crosscut.platform.Futures;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.Cbor;
 import io.crosscut.platform.codec.CorruptDataException;

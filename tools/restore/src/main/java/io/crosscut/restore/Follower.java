@@ -2,9 +2,9 @@ package io.crosscut.restore;
 
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.DataUnavailableException;
-import io.crosscut.admin.Futures;
 import io.crosscut.admin.RestorePlan;
 import io.crosscut.admin.TaskScope;
+import io.crosscut.platform.Futures;
 import io.crosscut.platform.UsageException;
 import java.io.IOException;
 import java.io.InterruptedIOException;

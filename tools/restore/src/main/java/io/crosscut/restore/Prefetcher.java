@@ -1,7 +1,7 @@
 package io.crosscut.restore;
 
-import io.crosscut.admin.Futures;
 import io.crosscut.admin.TaskScope;
+import io.crosscut.platform.Futures;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -2,9 +2,9 @@ package io.crosscut.restore;
 
 import io.crosscut.admin.DataUnavailableException;
 import io.crosscut.admin.DeltaReader;
-import io.crosscut.admin.Futures;
 import io.crosscut.admin.TaskScope;
 import io.crosscut.connector.restore.SourceWriter;
+import io.crosscut.platform.Futures;
 import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.restore.RecordFrameReader.FrameGroup;

@@ -2,12 +2,12 @@ package io.crosscut.restore;
 
 import io.crosscut.admin.DataUnavailableException;
 import io.crosscut.admin.DeltaReader;
-import io.crosscut.admin.Futures;
 import io.crosscut.admin.RestorePlan;
 import io.crosscut.admin.RestorePlan.SourcePlan;
 import io.crosscut.admin.TaskScope;
 import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.restore.SourceWriter;
+import io.crosscut.platform.Futures;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.CorruptDataException;
 import java.io.IOException;

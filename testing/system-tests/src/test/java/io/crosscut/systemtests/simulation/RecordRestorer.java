@@ -3,6 +3,7 @@ package io.crosscut.systemtests.simulation;
 import io.crosscut.admin.DeltaRange;
 import io.crosscut.admin.DeltaReader;
 import io.crosscut.admin.RestorePlan.SourcePlan;
+import io.crosscut.connector.config.ClusterView;
 import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.MutationVisitor;
@@ -123,6 +124,12 @@ final class RecordRestorer implements RestoreTarget, SourceWriter {
   public List<String> listSourceNames() {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public void completeRestore(ClusterView config) {}
+
+  @Override
+  public void close() {}
 
   @Override
   public void deleteSource(String sourceName) {

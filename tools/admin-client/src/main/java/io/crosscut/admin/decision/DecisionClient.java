@@ -1,7 +1,7 @@
 package io.crosscut.admin.decision;
 
-import io.crosscut.admin.Futures;
 import io.crosscut.admin.decision.DecisionSession.PromotionRequest;
+import io.crosscut.platform.Futures;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;

@@ -73,6 +73,11 @@ public class NodeSupervisor {
     return nodes.stream().filter(node -> node.role() == role).toList();
   }
 
+  /** Returns the nodes that serve a source. */
+  public final List<LocalNode> listSourceNodes() {
+    return nodes.stream().filter(node -> config.findSource(node.name()).isPresent()).toList();
+  }
+
   /** Returns the process of {@code node}, if it runs. */
   public final Optional<ProcessHandle> findProcess(LocalNode node) {
     return Optional.ofNullable(processes.get(node)).filter(ProcessInspector::isRunning);

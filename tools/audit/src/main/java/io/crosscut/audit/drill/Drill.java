@@ -10,15 +10,12 @@ import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.NodeSupervisor;
 import io.crosscut.audit.drill.DrillReport.CheckResult;
 import io.crosscut.audit.drill.DrillReport.Result;
+import io.crosscut.connector.audit.CopyInspector;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.restore.directory.AppliedCut;
-import io.crosscut.standin.ServiceDirectories;
-import io.crosscut.standin.StandinConfig;
-import io.crosscut.standinclient.StandinClient;
-import io.crosscut.standinclient.StandinException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -49,8 +46,7 @@ public final class Drill {
   private final Consumer<String> progressListener;
   private final Map<Check, CheckResult> results = new EnumMap<>(Check.class);
   private @Nullable AppliedCut writtenCut;
-  private ReservedState cutState = new ReservedState(Map.of());
-  private ReservedState resolvedState = cutState;
+
   private @Nullable Double restoreTimeS;
 
   private Drill(
@@ -103,8 +99,10 @@ public final class Drill {
     progressListener.accept("Restoring cut " + epoch + " into " + scratch.getDirectory());
 
     runCheck(Check.LOSS_WINDOW, () -> verifyAge(status));
-    if (runCheck(Check.RESTORE, () -> restoreCopy(epoch))) {
-      verifyCopy(startNanos);
+    try (CopyInspection inspection = new CopyInspection(scratch.getDirectory())) {
+      if (runCheck(Check.RESTORE, () -> restoreCopy(epoch, inspection))) {
+        verifyCopy(startNanos, inspection);
+      }
     }
     List<CheckResult> checks =
         Stream.of(Check.values())
@@ -147,7 +145,7 @@ public final class Drill {
         options.maxAge());
   }
 
-  private String restoreCopy(long epoch) throws IOException {
+  private String restoreCopy(long epoch, CopyInspection inspection) throws IOException {
     Path directory = scratch.getDirectory();
     AppliedCut cut = writer.writeCut(epoch, directory);
     writtenCut = cut;
@@ -157,9 +155,8 @@ public final class Drill {
           "the digest is " + cut.digest() + ", but " + expectedDigest + " was expected");
     }
     List<SourceTopology> sources = cut.sources();
-    cutState = ReservedState.readFrom(directory, sources);
-    writer.completeCopy(directory, Drill::removeQueueRetention);
-    resolvedState = ReservedState.readFrom(directory, sources);
+    inspection.openInspectors(sources);
+    writer.completeCopy(directory, inspection::disableExpiry);
     return String.format(
         Locale.ROOT,
         "restored %,d bytes of %d sources%s",
@@ -168,67 +165,26 @@ public final class Drill {
         expectedDigest == null ? "" : ", with the expected digest");
   }
 
-  /** Messages would otherwise expire while they are read back. */
-  private static ClusterConfig removeQueueRetention(ClusterConfig copy) {
-    List<StandinConfig> standins =
-        copy.listSources(StandinConfig.class).stream()
-            .map(
-                standin ->
-                    new StandinConfig(
-                        standin.name(),
-                        standin.service(),
-                        standin.address(),
-                        standin.dataDirectory(),
-                        standin.streams(),
-                        null,
-                        standin.backlogLimitBytes(),
-                        standin.httpAddress()))
-            .toList();
-    return new ClusterConfig(
-        copy.clusterId(),
-        copy.timeline(),
-        null,
-        null,
-        null,
-        copy.controlDirectory(),
-        copy.coordinators(),
-        copy.standbys(),
-        standins,
-        copy.agents(),
-        copy.link(),
-        copy.tls());
-  }
-
-  private void verifyCopy(long startNanos) throws IOException {
+  private void verifyCopy(long startNanos, CopyInspection inspection) throws IOException {
     ClusterConfig copy = ConfigFiles.read(NodeSupervisor.getConfigFile(scratch.getDirectory()));
-    if (!runCheck(
-        Check.ISOLATION,
-        () -> CopyChecks.verifyIsolation(copy, scratch.getDirectory(), production))) {
-      return;
-    }
-    try (StandinClient client = new StandinClient(ServiceDirectories.fromConfig(copy))) {
-      if (runCheck(Check.SERVICES, () -> startServices(client, copy))) {
-        Duration restoreTime = Duration.ofNanos(System.nanoTime() - startNanos);
-        restoreTimeS = restoreTime.toMillis() / 1e3;
-        String digest = requireNonNull(requireNonNull(writtenCut).digest());
-        runCheck(
-            Check.RESTORE_TIME,
-            () -> requireWithinLimit("the restore time", restoreTime, options.maxRestoreTime()));
-        runCheck(
-            Check.TRANSACTIONS,
-            () -> CopyChecks.verifyTransactions(client, cutState, resolvedState));
-        runCheck(Check.READ_BACK, () -> new ServiceReader(client, cutState).verifyDigest(digest));
-        runCheck(
-            Check.PROBE_WRITE,
-            () -> CopyChecks.verifyWrites(client, cutState.entriesByStream().keySet()));
-      }
+    if (runCheck(Check.ISOLATION, () -> inspection.verifyIsolation(copy, production))
+        && runCheck(Check.SERVICES, () -> startServices(inspection))) {
+      Duration restoreTime = Duration.ofNanos(System.nanoTime() - startNanos);
+      restoreTimeS = restoreTime.toMillis() / 1e3;
+      String digest = requireNonNull(requireNonNull(writtenCut).digest());
+      runCheck(
+          Check.RESTORE_TIME,
+          () -> requireWithinLimit("the restore time", restoreTime, options.maxRestoreTime()));
+      runCheck(
+          Check.TRANSACTIONS, () -> inspection.collectFindings(CopyInspector::verifyTransactions));
+      runCheck(Check.READ_BACK, () -> inspection.verifyDigest(digest));
+      runCheck(Check.PROBE_WRITE, () -> inspection.collectFindings(CopyInspector::verifyWrites));
     }
   }
 
-  private String startServices(StandinClient client, ClusterConfig copy)
-      throws IOException, InterruptedException {
+  private String startServices(CopyInspection inspection) throws IOException, InterruptedException {
     ClusterReadiness.startAndAwait(scratch.openCluster());
-    return CopyChecks.verifyIdentity(client, copy, production);
+    return inspection.collectFindings(inspector -> inspector.verifyServices(production));
   }
 
   private static String requireWithinLimit(String subject, Duration value, @Nullable Duration limit)
@@ -250,11 +206,8 @@ public final class Drill {
     CheckResult result;
     try {
       result = check.createResult(Result.PASSED, step.runStep());
-    } catch (IOException
-        | UncheckedIOException
-        | InterruptedException
-        | StandinException
-        | UsageException e) {
+    } catch (IOException | UncheckedIOException | InterruptedException | UsageException e) {
+
       result =
           check.createResult(
               Result.FAILED,

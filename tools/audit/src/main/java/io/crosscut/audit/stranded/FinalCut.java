@@ -5,7 +5,9 @@ import io.crosscut.admin.CutCaveats;
 import io.crosscut.admin.RestorableCuts;
 import io.crosscut.admin.SavedHistory;
 import io.crosscut.admin.UnsavedMarkerReader;
-import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.audit.Coverage;
+import io.crosscut.connector.audit.StrandedWriteReader;
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.UsageException;
@@ -13,11 +15,9 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
-import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -85,10 +85,10 @@ public record FinalCut(
           .filter(source -> source.timeline() == config.getTimeline())
           .forEach(source -> sourcesByName.put(source.getName(), source.definition()));
     }
-    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
+    for (SourceConfig source : config.sources()) {
       sourcesByName.merge(
-          standin.name(),
-          standin.toSourceTopology(),
+          source.name(),
+          source.toSourceTopology(),
           (stored, configured) ->
               stored.streams().size() < configured.streams().size() ? configured : stored);
     }
@@ -96,32 +96,27 @@ public record FinalCut(
   }
 
   /** Returns whether the cut is known to contain nothing of the log of {@code source}. */
-  boolean excludesSource(String source) {
+  private boolean excludesSource(String source) {
     return topology != null
         && topology.listSourcesAt(epoch).stream()
             .noneMatch(stored -> stored.getName().equals(source));
   }
 
-  static String formatMarker(Marker marker) {
-    return LogPosition.fromMarker(marker).offset()
-        + ":"
-        + HexFormat.of().toHexDigits(LogPosition.fromMarker(marker).fingerprint());
+  /** Returns the markers of {@code source}, given those that its agent has journaled. */
+  StrandedWriteReader.FinalMarkers findMarkers(
+      String source, @Nullable Marker journaledMarker, @Nullable Marker lastMarker) {
+    Marker marker = markersBySource.get(source);
+    return new StrandedWriteReader.FinalMarkers(
+        epoch, excludesSource(source), marker == null ? journaledMarker : marker, lastMarker);
   }
 
   /** Adds the problems that only the standbys know, and so a list that was made offline lacks. */
-  StrandedReport.Coverage verifyCoverage(
-      int timeline, String source, StrandedReport.Coverage coverage) {
-    List<String> problems = new ArrayList<>();
-    Marker marker = markersBySource.get(source);
-    if (marker != null
-        && coverage.marker() != null
-        && !formatMarker(marker).equals(coverage.marker())) {
-      problems.add("its agent's journal does not match the marker of cut " + epoch);
-    }
-    Marker shipped = shippedMarkersBySource.get(source);
-    if (shipped != null && coverage.log() != null && !coverage.log().containsMarker(shipped)) {
-      problems.add(LogRange.describeMissingRecords(shipped));
-    }
+  Coverage verifyCoverage(
+      int timeline, String source, Coverage coverage, StrandedWriteReader reader) {
+    List<String> problems =
+        new ArrayList<>(
+            reader.compareMarkers(
+                coverage, markersBySource.get(source), shippedMarkersBySource.get(source)));
     listLaterBreaks(timeline, source)
         .forEach(
             loss ->

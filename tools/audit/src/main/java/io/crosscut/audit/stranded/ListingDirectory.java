@@ -1,9 +1,13 @@
 package io.crosscut.audit.stranded;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
-import io.crosscut.audit.stranded.StrandedReport.Coverage;
 import io.crosscut.audit.stranded.StrandedReport.SourceSummary;
+import io.crosscut.connector.Connector;
+import io.crosscut.connector.audit.Coverage;
+import io.crosscut.connector.audit.StrandedWrite;
+import io.crosscut.connector.audit.WriteSource;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.CorruptDataException;
@@ -26,10 +30,9 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** The output of {@code stranded}. It is finished once it has {@code summary.json}. */
-record ListingDirectory(Disk disk, Path path) {
+record ListingDirectory(Disk disk, Path path) implements WriteSource.ValueDestination {
   private static final String WRITES_FILE = "writes.jsonl";
   private static final String SUMMARY_FILE = "summary.json";
-  private static final String BLOB_DIRECTORY = "blobs";
 
   /** Creates the directory, or throws a {@link UsageException} if it is not empty. */
   static ListingDirectory create(Disk disk, Path path) throws IOException {
@@ -40,21 +43,18 @@ record ListingDirectory(Disk disk, Path path) {
     return new ListingDirectory(disk, path);
   }
 
-  static String getValueFile(String sha256) {
-    return BLOB_DIRECTORY + "/" + sha256;
-  }
-
-  /** Returns the path of {@code valueFile}, after creating its directory. */
-  Path createBlobPath(String valueFile) throws IOException {
-    if (!valueFile.matches(getValueFile("\\p{XDigit}{64}"))) {
+  @Override
+  public Path createBlobPath(String valueFile) throws IOException {
+    if (!valueFile.matches(WriteSource.ValueDestination.getValueFile("\\p{XDigit}{64}"))) {
       throw new CorruptDataException("value_file '" + valueFile + "' is not the name of a blob");
     }
-    disk.createDirectories(path.resolve(BLOB_DIRECTORY));
-    return path.resolve(valueFile);
+    Path file = path.resolve(valueFile);
+    disk.createDirectories(requireNonNull(file.getParent()));
+    return file;
   }
 
-  Path getIndexDirectory() {
-    return path.resolve("transactions.tmp");
+  Path getTemporaryDirectory(Connector connector) {
+    return path.resolve(connector.getTableName() + ".tmp");
   }
 
   /** Opens the file that {@link #finishListing} renames, so that no partial list has its name. */
@@ -91,7 +91,7 @@ record ListingDirectory(Disk disk, Path path) {
   /** Acts like {@link WriteSource#scanWrites} on the lines that this directory has of a source. */
   Coverage scanWrites(
       SourceSummary summary,
-      @Nullable ListingDirectory valueDestination,
+      WriteSource.@Nullable ValueDestination valueDestination,
       WriteSource.Visitor visitor)
       throws IOException {
     String sourceField = "\"source\":\"" + summary.source() + "\"";

@@ -2,27 +2,38 @@ package io.crosscut.audit.stranded;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crosscut.audit.stranded.StrandedReport.Coverage;
 import io.crosscut.audit.stranded.StrandedReport.SourceSummary;
-import io.crosscut.audit.stranded.StrandedReport.State;
-import io.crosscut.audit.stranded.StrandedWrite.Effect;
+import io.crosscut.connector.Connector;
+import io.crosscut.connector.Connectors;
+import io.crosscut.connector.audit.Coverage;
+import io.crosscut.connector.audit.Coverage.State;
+import io.crosscut.connector.audit.StrandedWrite;
+import io.crosscut.connector.audit.StrandedWrite.Effect;
+import io.crosscut.connector.audit.StrandedWriteReader;
+import io.crosscut.connector.audit.StrandedWriteSupport;
+import io.crosscut.connector.audit.WriteSource;
+import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.ResourceStack;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.Json;
-import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.standin.StandinConfig;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.marker.MarkerJournal;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Lists what an old primary committed after the final cut, without changing its directories. */
@@ -84,74 +95,99 @@ public final class StrandedLister {
    */
   public StrandedReport writeListing(Path outputDirectory) throws IOException {
     ListingDirectory listing = ListingDirectory.create(disk, outputDirectory);
-    sources.forEach(source -> inputsBySource.computeIfAbsent(source.name(), _ -> openLog(source)));
     StrandedReport report;
     try (OutputStream output = listing.openWrites();
-        TransactionIndex transactions = new TransactionIndex(listing.getIndexDirectory())) {
+        ResourceStack resources = new ResourceStack()) {
+      Map<Connector, StrandedWriteReader> readers = new LinkedHashMap<>();
+      for (Connector connector :
+          sources.stream().map(Connectors::getBySource).distinct().toList()) {
+        readers.put(
+            connector,
+            resources.add(
+                connector instanceof StrandedWriteSupport support
+                    ? support.openWriteReader(config, listing.getTemporaryDirectory(connector))
+                    : new UnsupportedReader()));
+      }
+      List<Input> inputs = new ArrayList<>();
       for (SourceTopology source : sources) {
-        if (TransactionIndex.hasTransactions(source)
-            && getInput(source).scanWrites(null, transactions::addWrite).state()
-                != State.COMPLETE) {
-          transactions.markIncomplete();
-        }
+        Input input =
+            openInput(source, requireNonNull(readers.get(Connectors.getBySource(source))));
+        input.reader.indexWrites(source, input.writes);
+        inputs.add(input);
       }
       List<SourceSummary> summaries = new ArrayList<>();
-      for (SourceTopology source : sources) {
-        LineWriter writer = new LineWriter(transactions, output);
+      for (Input input : inputs) {
+        LineWriter writer = new LineWriter(input.reader, output);
         summaries.add(
             writer.createSummary(
-                source.name(),
-                getInput(source).scanWrites(includesValues ? listing : null, writer)));
+                input.sourceName,
+                input.writes.scanWrites(includesValues ? listing : null, writer)));
       }
-      report = createReport(summaries, transactions);
+      report = createReport(summaries, readers.values());
     }
     listing.finishListing(report);
     return report;
   }
 
-  private WriteSource getInput(SourceTopology source) {
-    WriteSource input = requireNonNull(inputsBySource.get(source.name()));
-    return (values, visitor) ->
-        cut.verifyCoverage(config.getTimeline(), source.name(), input.scanWrites(values, visitor));
+  private Input openInput(SourceTopology source, StrandedWriteReader reader) {
+    WriteSource writes =
+        inputsBySource.computeIfAbsent(source.name(), _ -> openLog(source, reader));
+    return new Input(
+        source.name(),
+        reader,
+        (values, visitor) ->
+            cut.verifyCoverage(
+                config.getTimeline(), source.name(), writes.scanWrites(values, visitor), reader));
   }
 
-  private WriteSource openLog(SourceTopology source) {
-    if (config.listSources(StandinConfig.class).stream()
-        .noneMatch(standin -> standin.name().equals(source.name()))) {
-      return createEmptySource(
-          State.ABSENT, "the backup covered it, but this configuration has no such [[standin]]");
+  private WriteSource openLog(SourceTopology source, StrandedWriteReader reader) {
+    if (config.findSource(source.name()).isEmpty()) {
+      return WriteSource.createEmpty(
+          State.ABSENT,
+          "the backup covered it, but this configuration has no such [["
+              + Connectors.getBySource(source).getTableName()
+              + "]]");
     }
-    StandinConfig standin = config.getSource(source.name(), StandinConfig.class);
-    Path directory = standin.dataDirectory();
+    AtomicReference<@Nullable Marker> journaledMarker = new AtomicReference<>();
+    AtomicReference<@Nullable Marker> lastMarker = new AtomicReference<>();
+    Optional<AgentConfig> agent = config.findAgentOf(source.name());
     try {
-      if (!DataDirectory.readIdentity(disk, directory)
-          .equals(Optional.of(config.getIdentity(standin)))) {
-        return createEmptySource(
-            State.ABSENT,
-            directory
-                + " does not contain its data; run this command on its host, and pass that output"
-                + " to --merge");
-      }
-      LogRange range = LogRange.locateCut(disk, config, standin, cut);
+      boolean isJournalIntact =
+          agent.isEmpty()
+              || MarkerJournal.scanEntries(
+                  disk,
+                  agent.get().dataDirectory(),
+                  entry -> {
+                    lastMarker.set(entry.marker());
+                    // The entry before a generation has the position of a snapshot, not that of a
+                    // cut.
+                    if (entry.getEpoch() == cut.epoch() && entry.generation() <= cut.epoch()) {
+                      journaledMarker.set(entry.marker());
+                    }
+                  });
+      WriteSource writes =
+          reader.openLog(
+              source, cut.findMarkers(source.name(), journaledMarker.get(), lastMarker.get()));
+      List<String> problems =
+          isJournalIntact
+              ? List.of()
+              : List.of(
+                  "its agent's marker journal is damaged, so a loss of records may be unnoticed");
       return (values, visitor) ->
-          new LogScan(disk, source, directory, range, cut.epoch()).scanWrites(values, visitor);
+          writes.scanWrites(values, visitor).addFindings(problems, List.of());
     } catch (IOException e) {
-      return createEmptySource(State.INCOMPLETE, "cannot read it: " + e);
+      return WriteSource.createEmpty(State.INCOMPLETE, "cannot read it: " + e);
     }
   }
 
-  private static WriteSource createEmptySource(State state, String problem) {
-    return (_, _) -> new Coverage(state, null, null, List.of(problem), List.of());
-  }
-
-  private StrandedReport createReport(List<SourceSummary> summaries, TransactionIndex transactions)
-      throws IOException {
-    List<String> problems =
-        transactions.getPartialCount() == 0
-            ? List.of()
-            : List.of(
-                transactions.getPartialCount()
-                    + " committed transactions have rows on more shards than are listed");
+  private StrandedReport createReport(
+      List<SourceSummary> summaries, Collection<StrandedWriteReader> readers) throws IOException {
+    List<String> problems = new ArrayList<>();
+    List<StrandedWriteReader.TransactionCount> transactionCounts = new ArrayList<>();
+    for (StrandedWriteReader reader : readers) {
+      problems.addAll(reader.listProblems());
+      transactionCounts.addAll(reader.countOutcomes());
+    }
     return new StrandedReport(
         StrandedReport.FORMAT_VERSION,
         config.clusterId(),
@@ -163,12 +199,31 @@ public final class StrandedLister {
             && summaries.stream().allMatch(summary -> summary.coverage().state() == State.COMPLETE),
         problems,
         summaries,
-        transactions.countOutcomes());
+        transactionCounts);
+  }
+
+  private record Input(String sourceName, StrandedWriteReader reader, WriteSource writes) {}
+
+  /** Makes the list incomplete for a connector without {@link StrandedWriteSupport}. */
+  private static final class UnsupportedReader implements StrandedWriteReader {
+    @Override
+    public WriteSource openLog(SourceTopology source, FinalMarkers markers) {
+      return WriteSource.createEmpty(State.INCOMPLETE, "its connector cannot list stranded writes");
+    }
+
+    @Override
+    public List<String> compareMarkers(
+        Coverage coverage, @Nullable Marker marker, @Nullable Marker shippedMarker) {
+      return List.of();
+    }
+
+    @Override
+    public void close() {}
   }
 
   /** Writes and counts the lines of one source. */
   private static final class LineWriter implements WriteSource.Visitor {
-    private final TransactionIndex transactions;
+    private final StrandedWriteReader reader;
     private final OutputStream output;
     private long lineCount;
     private long lostCount;
@@ -177,14 +232,14 @@ public final class StrandedLister {
     private @Nullable Instant firstLostAt;
     private @Nullable Instant lastLostAt;
 
-    LineWriter(TransactionIndex transactions, OutputStream output) {
-      this.transactions = transactions;
+    LineWriter(StrandedWriteReader reader, OutputStream output) {
+      this.reader = reader;
       this.output = output;
     }
 
     @Override
     public void visitWrite(StrandedWrite unclassified) throws IOException {
-      StrandedWrite write = transactions.classifyWrite(unclassified).orElse(null);
+      StrandedWrite write = reader.classifyWrite(unclassified).orElse(null);
       if (write == null) {
         return;
       }

@@ -1,19 +1,13 @@
 package io.crosscut.audit.stranded;
 
-import io.crosscut.audit.stranded.StrandedWrite.Outcome;
-import io.crosscut.connector.source.LogPosition;
-import io.crosscut.connector.source.Marker;
-import io.crosscut.standin.log.LogHistory;
-import io.crosscut.standin.log.PublishedLog;
+import io.crosscut.connector.audit.Coverage;
+import io.crosscut.connector.audit.StrandedWriteReader;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.EnumNamingStrategies;
-import tools.jackson.databind.annotation.EnumNaming;
 
 /**
  * The content of {@code summary.json}. docs/stranded.md has the fields.
@@ -31,52 +25,8 @@ public record StrandedReport(
     boolean complete,
     List<String> problems,
     List<SourceSummary> sources,
-    List<TransactionCount> transactions) {
+    List<StrandedWriteReader.TransactionCount> transactions) {
   static final int FORMAT_VERSION = 1;
-
-  @EnumNaming(EnumNamingStrategies.SnakeCaseStrategy.class)
-  enum State {
-    COMPLETE,
-    INCOMPLETE,
-    ABSENT
-  }
-
-  /** The history of a listed log, which a merge compares with the standbys' markers. */
-  record LogExtent(long endPosition, List<LogHistory.Run> runs) {
-    boolean containsMarker(Marker marker) {
-      long position = PublishedLog.getPosition(marker);
-      return position <= endPosition
-          && new LogHistory(runs, 0)
-              .matchesRun(position, LogPosition.fromMarker(marker).fingerprint());
-    }
-  }
-
-  /**
-   * How much of one source's log was listed.
-   *
-   * @param marker identifies the marker after which the list starts; null if none was found
-   * @param log null if no log was read
-   * @param problems why committed records may be missing from the list
-   */
-  record Coverage(
-      State state,
-      @Nullable String marker,
-      @Nullable LogExtent log,
-      List<String> problems,
-      List<String> warnings) {
-    Coverage addProblems(List<String> added) {
-      return addFindings(added, List.of());
-    }
-
-    Coverage addFindings(List<String> added, List<String> addedWarnings) {
-      return new Coverage(
-          state == State.COMPLETE && !added.isEmpty() ? State.INCOMPLETE : state,
-          marker,
-          log,
-          Stream.concat(problems.stream(), added.stream()).distinct().toList(),
-          Stream.concat(warnings.stream(), addedWarnings.stream()).distinct().toList());
-    }
-  }
 
   record SourceSummary(
       String source,
@@ -87,8 +37,6 @@ public record StrandedReport(
       long unknownCount,
       @Nullable Instant firstLostAt,
       @Nullable Instant lastLostAt) {}
-
-  record TransactionCount(Outcome production, Outcome promotion, long count) {}
 
   /** Returns the summary for a terminal. */
   public String formatText() {

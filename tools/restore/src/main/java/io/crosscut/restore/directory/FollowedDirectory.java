@@ -81,7 +81,7 @@ final class FollowedDirectory implements Closeable {
    * of the production cluster, and returns its configuration file. A repeated call completes an
    * interrupted one, and otherwise changes nothing.
    *
-   * @param configEditor adds to a configuration that has only the stand-ins
+   * @param configEditor adds to a configuration that has only the sources
    */
   Path finishPromotion(
       CatalogClient catalog,

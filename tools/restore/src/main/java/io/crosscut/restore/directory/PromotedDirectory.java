@@ -7,9 +7,9 @@ import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.Launcher;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.admin.process.NodeSupervisor;
-import io.crosscut.platform.Address;
+import io.crosscut.connector.Connectors;
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.platform.Disk;
-import io.crosscut.platform.Role;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
@@ -21,13 +21,8 @@ import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
-import io.crosscut.standin.StandinConfig;
-import io.crosscut.standinclient.StandinException;
-import io.crosscut.standinclient.wire.FrameSocket;
-import io.crosscut.standinclient.wire.Handshake;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,7 +37,6 @@ final class PromotedDirectory implements Closeable {
   private static final FileFormat OWNER_FORMAT = new FileFormat("XPRO", 1);
   private static final String OWNER_FILE = "promotion";
   private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
-  private static final int HANDSHAKE_TIMEOUT_MS = 180_000;
 
   private final Path directory;
   private final ClusterConfig production;
@@ -112,32 +106,24 @@ final class PromotedDirectory implements Closeable {
   void startServices() throws IOException, InterruptedException {
     try (Launcher launcher = new Launcher(Launcher.Lifetime.DETACHED)) {
       NodeSupervisor cluster = new NodeSupervisor(directory, launcher);
-      List<LocalNode> services = cluster.listNodes(Role.STANDIN);
-      ClusterReadiness.startAndAwait(cluster, services);
-      for (LocalNode service : services) {
+      List<LocalNode> nodes = cluster.listSourceNodes();
+      ClusterReadiness.startAndAwait(cluster, nodes);
+      for (SourceConfig source : cluster.getConfig().sources()) {
         try {
-          awaitHandshake(cluster.getConfig(), service.name());
-        } catch (IOException | StandinException e) {
+          Connectors.getByConfig(source).awaitService(cluster.getConfig(), source.name());
+        } catch (IOException e) {
+          String logFile =
+              nodes.stream()
+                  .filter(node -> node.name().equals(source.name()))
+                  .findFirst()
+                  .map(node -> cluster.getLogFile(node).toString())
+                  .orElse("its log");
           throw new IOException(
-              service.name()
-                  + " accepts no requests ("
-                  + e.getMessage()
-                  + "); see "
-                  + cluster.getLogFile(service)
-                  + ", and repeat this command",
+              "%s accepts no requests (%s); see %s, and repeat this command"
+                  .formatted(source.name(), e.getMessage(), logFile),
               e);
         }
       }
-    }
-  }
-
-  /** A service listens before it has opened its store, but answers only afterwards. */
-  private static void awaitHandshake(ClusterConfig config, String service) throws IOException {
-    Address address = config.getSource(service, StandinConfig.class).address();
-    try (Socket socket = new Socket(address.host(), address.port());
-        FrameSocket frames = new FrameSocket(socket)) {
-      socket.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
-      new Handshake(config.clusterId(), config.getTimeline(), 1).performOn(frames);
     }
   }
 
@@ -158,9 +144,7 @@ final class PromotedDirectory implements Closeable {
                         standby.waitAddress()))
             .toList();
     List<AgentConfig> agents =
-        services.listSources(StandinConfig.class).stream()
-            .map(standin -> createAgent(standin.name()))
-            .toList();
+        services.sources().stream().map(source -> createAgent(source.name())).toList();
     return new ClusterConfig(
         services.clusterId(),
         services.timeline(),
@@ -170,7 +154,7 @@ final class PromotedDirectory implements Closeable {
         null,
         coordinators,
         standbys,
-        services.listSources(StandinConfig.class),
+        services.sources(),
         agents,
         null,
         production.tls());

@@ -2,6 +2,9 @@ package io.crosscut.restore.directory;
 
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.DeltaClient;
+import io.crosscut.connector.Connectors;
+import io.crosscut.connector.config.SourceConfig;
+import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.OutputPaths;
@@ -11,8 +14,6 @@ import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.restore.Restorer;
-import io.crosscut.standin.StandinConfig;
-import io.crosscut.standin.StandinRestoreTarget;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,8 +28,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The output of {@code restore}, {@code follow} and {@code promote}: the stand-ins' data
- * directories, and a configuration that starts them, which is written last.
+ * The output of {@code restore}, {@code follow} and {@code promote}: the sources' data, and a
+ * configuration that starts them, which is written last.
  */
 public final class RestoreDirectory implements Closeable {
   static final String LOCK_FILE = "restore.lock";
@@ -45,7 +46,7 @@ public final class RestoreDirectory implements Closeable {
   private final UUID clusterId;
   private final boolean isWarmCopy;
   private @Nullable Closeable lock;
-  private @Nullable StandinRestoreTarget target;
+  private @Nullable RestoreTarget target;
 
   /** Changes no file. Throws a {@link UsageException} unless {@code directory} can be used. */
   public RestoreDirectory(Path directory, UUID clusterId, boolean isWarmCopy) throws IOException {
@@ -130,9 +131,9 @@ public final class RestoreDirectory implements Closeable {
     return directory.resolve("restore.tmp");
   }
 
-  private StandinRestoreTarget openTarget() throws IOException {
+  private RestoreTarget openTarget() throws IOException {
     if (target == null) {
-      target = new StandinRestoreTarget(disk, directory, !isWarmCopy);
+      target = new CompositeRestoreTarget(disk, directory, !isWarmCopy);
     }
     return target;
   }
@@ -144,7 +145,7 @@ public final class RestoreDirectory implements Closeable {
 
   /**
    * Makes the final cut startable unless it is already, and returns its configuration file. {@code
-   * configEditor} receives a configuration with only the stand-ins.
+   * configEditor} receives a configuration with only the sources.
    */
   public Path completeServices(ClusterConfig production, UnaryOperator<ClusterConfig> configEditor)
       throws IOException {
@@ -153,7 +154,7 @@ public final class RestoreDirectory implements Closeable {
       try (PortReservation ports = new PortReservation()) {
         ClusterConfig config =
             configEditor.apply(createConfig(production, readAppliedCut().orElseThrow(), ports));
-        try (StandinRestoreTarget completedTarget = openTarget()) {
+        try (RestoreTarget completedTarget = openTarget()) {
           completedTarget.completeRestore(config);
         }
         ConfigFiles.write(disk, configFile, config);
@@ -165,22 +166,9 @@ public final class RestoreDirectory implements Closeable {
   /** Paths are relative, so that the directory can be moved. */
   private static ClusterConfig createConfig(
       ClusterConfig production, AppliedCut cut, PortReservation ports) throws IOException {
-    List<StandinConfig> standins = new ArrayList<>();
+    List<SourceConfig> sources = new ArrayList<>();
     for (SourceTopology source : cut.sources()) {
-      Optional<StandinConfig> original =
-          production.listSources(StandinConfig.class).stream()
-              .filter(standin -> standin.name().equals(source.name()))
-              .findFirst();
-      standins.add(
-          new StandinConfig(
-              source.name(),
-              source.service(),
-              ports.allocateAddress(),
-              Path.of(source.name()),
-              source.streams(),
-              original.map(StandinConfig::retentionS).orElse(null),
-              original.map(StandinConfig::backlogLimitBytes).orElse(null),
-              null));
+      sources.add(Connectors.getBySource(source).createRestoredConfig(source, production, ports));
     }
     return new ClusterConfig(
         cut.clusterId(),
@@ -191,7 +179,7 @@ public final class RestoreDirectory implements Closeable {
         null,
         List.of(),
         List.of(),
-        standins,
+        sources,
         List.of(),
         null,
         /* tls= */ null);

@@ -1,16 +1,13 @@
-package io.crosscut.audit.drill;
+package io.crosscut.standin.audit;
 
-import static io.crosscut.admin.Futures.awaitResult;
+import static io.crosscut.platform.Futures.awaitResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.crosscut.admin.TaskScope;
-import io.crosscut.audit.StreamName;
-import io.crosscut.audit.drill.ReservedState.PreparedRow;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.platform.codec.Hashes;
-import io.crosscut.restore.StreamDigest;
+import io.crosscut.standin.audit.ReservedState.PreparedRow;
 import io.crosscut.standinclient.MessageBatch;
 import io.crosscut.standinclient.ObjectInfo;
 import io.crosscut.standinclient.Page;
@@ -36,11 +33,10 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 
 /**
- * Recomputes the digest of a cut from what its running services return. The digest precedes the
- * resolution of transactions, so the cut's prepares and decisions replace the rows that it added.
+ * Reads a cut back from its running services. The digest precedes the resolution of transactions,
+ * so the cut's prepares and decisions replace the rows that it added.
  */
 final class ServiceReader {
-  private static final int THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
 
   /** The objects of one page are in memory together, with up to 1 MiB each. */
   private static final int OBJECTS_PER_PAGE = 32;
@@ -60,35 +56,17 @@ final class ServiceReader {
     preparedRows = cutState.listPreparedRows();
   }
 
-  /** Performs {@link Check#READ_BACK}. */
-  String verifyDigest(String expectedDigest) throws IOException {
-    List<String> streams = List.copyOf(cutState.entriesByStream().keySet());
-    String digest =
-        StreamDigest.combineDigests(
-            TaskScope.mapInParallel(
-                    streams,
-                    THREAD_COUNT,
-                    stream ->
-                        Map.entry(
-                            stream, StreamDigest.fromScan(visitor -> readStream(stream, visitor))))
-                .stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
-    String finding =
-        String.format(
-            Locale.ROOT,
-            "%,d rows, %,d messages, %,d group offsets and %,d objects in %,d streams have ",
-            rowCount.sum(),
-            messageCount.sum(),
-            offsetCount.sum(),
-            objectCount.sum(),
-            streams.size());
-    if (!digest.equals(expectedDigest)) {
-      throw new IOException(finding + "digest " + digest + ", not the cut's");
-    }
-    return finding + "the cut's digest";
+  String describeCounts() {
+    return String.format(
+        Locale.ROOT,
+        "%,d rows, %,d messages, %,d group offsets and %,d objects",
+        rowCount.sum(),
+        messageCount.sum(),
+        offsetCount.sum(),
+        objectCount.sum());
   }
 
-  private void readStream(String stream, MutationVisitor visitor) throws IOException {
+  void readStream(String stream, MutationVisitor visitor) throws IOException {
     StreamName name = StreamName.parse(stream);
     List<ReservedState.Entry> reservedEntries =
         requireNonNull(cutState.entriesByStream().get(stream));

@@ -1,13 +1,14 @@
-package io.crosscut.audit.stranded;
+package io.crosscut.standin.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import io.crosscut.audit.stranded.StrandedReport.TransactionCount;
-import io.crosscut.audit.stranded.StrandedWrite.Effect;
-import io.crosscut.audit.stranded.StrandedWrite.Operation;
-import io.crosscut.audit.stranded.StrandedWrite.Outcome;
-import io.crosscut.audit.stranded.StrandedWrite.Transaction;
+import io.crosscut.connector.audit.StrandedWrite;
+import io.crosscut.connector.audit.StrandedWrite.Effect;
+import io.crosscut.connector.audit.StrandedWrite.Operation;
+import io.crosscut.connector.audit.StrandedWrite.Outcome;
+import io.crosscut.connector.audit.StrandedWrite.Transaction;
+import io.crosscut.connector.audit.StrandedWriteReader.TransactionCount;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.codec.Cbor;
 import io.crosscut.platform.system.SystemDisk;

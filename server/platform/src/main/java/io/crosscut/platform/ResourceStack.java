@@ -1,4 +1,4 @@
-package io.crosscut.standin;
+package io.crosscut.platform;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -6,10 +6,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** Closes resources in the reverse order of their addition, all of them even if one fails. */
-final class ResourceStack implements Closeable {
+public final class ResourceStack implements Closeable {
   private final Deque<Closeable> resources = new ArrayDeque<>();
 
-  synchronized <T extends Closeable> T add(T resource) {
+  public synchronized <T extends Closeable> T add(T resource) {
     resources.push(resource);
     return resource;
   }

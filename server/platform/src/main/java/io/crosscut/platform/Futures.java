@@ -1,4 +1,4 @@
-package io.crosscut.admin;
+package io.crosscut.platform;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;

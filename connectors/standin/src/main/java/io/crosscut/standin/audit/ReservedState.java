@@ -1,4 +1,4 @@
-package io.crosscut.audit.drill;
+package io.crosscut.standin.audit;
 
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.standin.service.Prepare;

@@ -1,24 +1,20 @@
-package io.crosscut.audit.drill;
+package io.crosscut.standin.audit;
 
-import static io.crosscut.admin.Futures.awaitResult;
+import static io.crosscut.platform.Futures.awaitResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.crosscut.audit.StreamName;
-import io.crosscut.audit.drill.ReservedState.PreparedRow;
-import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.connector.config.ClusterView;
 import io.crosscut.standin.ServiceDirectories;
 import io.crosscut.standin.StandinConfig;
+import io.crosscut.standin.audit.ReservedState.PreparedRow;
 import io.crosscut.standin.service.ReservedKey;
 import io.crosscut.standinclient.QueueMessage;
 import io.crosscut.standinclient.ServiceDirectory;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.StandinException;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -38,29 +34,8 @@ import java.util.stream.Collectors;
 final class CopyChecks {
   private CopyChecks() {}
 
-  /** Performs {@link Check#ISOLATION}. Nothing may be started from a copy that fails it. */
-  static String verifyIsolation(ClusterConfig copy, Path directory, ClusterConfig production)
-      throws IOException {
-    if (copy.clusterId().equals(production.clusterId()) || copy.controlDirectory() != null) {
-      throw new IOException(
-          "the copy has production's cluster_id, or a control_directory that it may share");
-    }
-    if (copy.listNodes().size() != copy.listSources(StandinConfig.class).size()
-        || Files.exists(copy.getTlsDirectory())) {
-      throw new IOException("the copy's configuration names backup nodes or a directory with keys");
-    }
-    for (StandinConfig standin : copy.listSources(StandinConfig.class)) {
-      if (!InetAddress.getByName(standin.address().host()).isLoopbackAddress()
-          || !standin.dataDirectory().startsWith(directory)) {
-        throw new IOException(
-            "'" + standin.name() + "' is not confined to loopback and " + directory);
-      }
-    }
-    return "the copy is cluster " + copy.clusterId();
-  }
-
-  /** Performs {@link Check#SERVICES} on services that listen. */
-  static String verifyIdentity(StandinClient client, ClusterConfig copy, ClusterConfig production)
+  /** See {@link CopyInspector#verifyServices}. */
+  static String verifyIdentity(StandinClient client, ClusterView copy, ClusterView production)
       throws IOException {
     ServiceDirectory directory = ServiceDirectories.fromConfig(copy);
     Map<String, InetSocketAddress> copyAddresses =
@@ -100,7 +75,7 @@ final class CopyChecks {
     }
   }
 
-  /** Performs {@link Check#TRANSACTIONS}, given the states before and after the resolution. */
+  /** Compares the services with the states before and after the resolution of transactions. */
   static String verifyTransactions(
       StandinClient client, ReservedState cutState, ReservedState resolvedState)
       throws IOException {
@@ -143,7 +118,7 @@ final class CopyChecks {
             + " aborted";
   }
 
-  /** Performs {@link Check#PROBE_WRITE}, which changes the copy. */
+  /** See {@link CopyInspector#verifyWrites}. */
   static String verifyWrites(StandinClient client, Set<String> streams) throws IOException {
     String key = "drill-probe-" + UUID.randomUUID();
     byte[] value = key.getBytes(UTF_8);

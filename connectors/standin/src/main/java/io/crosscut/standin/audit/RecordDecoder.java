@@ -1,14 +1,14 @@
-package io.crosscut.audit.stranded;
+package io.crosscut.standin.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.crosscut.audit.StreamName;
-import io.crosscut.audit.stranded.StrandedWrite.Change;
-import io.crosscut.audit.stranded.StrandedWrite.Effect;
-import io.crosscut.audit.stranded.StrandedWrite.Operation;
-import io.crosscut.audit.stranded.StrandedWrite.Origin;
-import io.crosscut.audit.stranded.StrandedWrite.Transaction;
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.connector.audit.StrandedWrite;
+import io.crosscut.connector.audit.StrandedWrite.Change;
+import io.crosscut.connector.audit.StrandedWrite.Effect;
+import io.crosscut.connector.audit.StrandedWrite.Operation;
+import io.crosscut.connector.audit.StrandedWrite.Origin;
+import io.crosscut.connector.audit.StrandedWrite.Transaction;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationReader;
 import io.crosscut.connector.source.MutationVisitor;

@@ -1,15 +1,18 @@
-package io.crosscut.audit.stranded;
+package io.crosscut.standin.audit;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.crosscut.audit.stranded.StrandedReport.Coverage;
-import io.crosscut.audit.stranded.StrandedWrite.Change;
-import io.crosscut.audit.stranded.StrandedWrite.Operation;
-import io.crosscut.audit.stranded.StrandedWrite.Transaction;
+import io.crosscut.connector.audit.Coverage;
+import io.crosscut.connector.audit.StrandedWrite;
+import io.crosscut.connector.audit.StrandedWrite.Change;
+import io.crosscut.connector.audit.StrandedWrite.Operation;
+import io.crosscut.connector.audit.StrandedWrite.Transaction;
+import io.crosscut.connector.audit.WriteSource;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.codec.Json;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.platform.storage.LogReader;
 import io.crosscut.standin.log.CommitLog;
@@ -55,7 +58,8 @@ final class LogScan {
   }
 
   /** See {@link WriteSource#scanWrites}. */
-  Coverage scanWrites(@Nullable ListingDirectory valueDestination, WriteSource.Visitor visitor)
+  Coverage scanWrites(
+      WriteSource.@Nullable ValueDestination valueDestination, WriteSource.Visitor visitor)
       throws IOException {
     RecordDecoder.BlobExporter exporter =
         valueDestination == null ? null : blob -> exportBlob(blob, valueDestination);
@@ -96,12 +100,12 @@ final class LogScan {
               + " is not listed; stop it for a final list");
     }
     return new Coverage(
-            StrandedReport.State.COMPLETE,
+            Coverage.State.COMPLETE,
             range.markerId(),
-            new StrandedReport.LogExtent(range.endPosition(), range.runs()),
+            Json.MAPPER.valueToTree(new LogExtent(range.endPosition(), range.runs())),
             List.of(),
             warnings)
-        .addProblems(problems);
+        .addFindings(problems, List.of());
   }
 
   private void scanRecords(long startPosition, LogRecord.Visitor visitor) throws IOException {
@@ -174,9 +178,10 @@ final class LogScan {
     }
   }
 
-  private @Nullable String exportBlob(BlobReference blob, ListingDirectory destination)
+  private @Nullable String exportBlob(BlobReference blob, WriteSource.ValueDestination destination)
       throws IOException {
-    String valueFile = ListingDirectory.getValueFile(HexFormat.of().formatHex(blob.sha256()));
+    String valueFile =
+        WriteSource.ValueDestination.getValueFile(HexFormat.of().formatHex(blob.sha256()));
     Path file = destination.createBlobPath(valueFile);
     try (OutputStream output = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
       new BlobFiles(disk, dataDirectory).copyBlob(blob, output);

@@ -1,4 +1,4 @@
-package io.crosscut.audit.stranded;
+package io.crosscut.connector.audit;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -10,25 +10,30 @@ import tools.jackson.databind.annotation.EnumNaming;
 /**
  * One line of {@code writes.jsonl}: one change of one log record. docs/stranded.md has the fields.
  *
- * @param effect {@link Effect#UNKNOWN} until {@link TransactionIndex} has decided it
+ * @param effect {@link Effect#UNKNOWN} until {@link StrandedWriteReader#classifyWrite} has decided
+ *     it
  */
-record StrandedWrite(
+public record StrandedWrite(
     @JsonUnwrapped Origin origin,
     @JsonUnwrapped Change change,
     @Nullable Transaction transaction,
     Effect effect) {
-  /** The log record. Lines with an equal source and position were committed atomically. */
-  record Origin(
+  /**
+   * The log record. Lines with an equal source and position were committed atomically.
+   *
+   * @param position see {@link io.crosscut.connector.Connector#describePosition}
+   */
+  public record Origin(
       String source,
       String service,
       String stream,
-      long position,
+      Object position,
       long epoch,
       Instant timestamp,
       int logicalCounter) {}
 
   /** What the record does to one key or offset. */
-  record Change(
+  public record Change(
       Operation operation,
       @Nullable String key,
       @Nullable Long offset,
@@ -37,7 +42,7 @@ record StrandedWrite(
       @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] value,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String valueFile) {
     /** Creates a change without content. */
-    Change(Operation operation, @Nullable String key, @Nullable Long offset) {
+    public Change(Operation operation, @Nullable String key, @Nullable Long offset) {
       this(operation, key, offset, 0, null, null, null);
     }
   }
@@ -49,20 +54,20 @@ record StrandedWrite(
    * @param shardCount on a decision, the number of participating shards
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  record Transaction(
+  public record Transaction(
       String id,
       @Nullable Boolean onDecisionShard,
       @Nullable Integer shardCount,
       Outcome production,
       Outcome promotion) {
     /** Creates a transaction whose outcomes are not yet known. */
-    Transaction(String id, @Nullable Boolean onDecisionShard, @Nullable Integer shardCount) {
+    public Transaction(String id, @Nullable Boolean onDecisionShard, @Nullable Integer shardCount) {
       this(id, onDecisionShard, shardCount, Outcome.UNKNOWN, Outcome.UNKNOWN);
     }
   }
 
   @EnumNaming(EnumNamingStrategies.SnakeCaseStrategy.class)
-  enum Operation {
+  public enum Operation {
     PUT,
     DELETE,
     PUBLISH,
@@ -78,7 +83,7 @@ record StrandedWrite(
 
   /** What the failover did to a change. */
   @EnumNaming(EnumNamingStrategies.SnakeCaseStrategy.class)
-  enum Effect {
+  public enum Effect {
     /** The old primary committed this write, and the promoted services lack it. */
     LOST,
     /** The line is bookkeeping, was never committed, repeats another, or was also promoted. */
@@ -88,7 +93,7 @@ record StrandedWrite(
   }
 
   @EnumNaming(EnumNamingStrategies.SnakeCaseStrategy.class)
-  enum Outcome {
+  public enum Outcome {
     COMMITTED,
     ABORTED,
     /** Production stopped before the decision, so no client was told of a commit. */

@@ -1,13 +1,11 @@
-package io.crosscut.audit.stranded;
+package io.crosscut.standin.audit;
 
+import io.crosscut.connector.audit.StrandedWriteReader;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.LogReader;
-import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.AgentConfig;
-import io.crosscut.protocol.marker.MarkerJournal;
 import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.log.LogHistory;
@@ -15,10 +13,10 @@ import io.crosscut.standin.log.PublishedLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,37 +37,23 @@ record LogRange(
     long journaledPosition,
     List<LogHistory.Run> runs,
     List<String> problems) {
+  static String formatMarker(Marker marker) {
+    LogPosition position = LogPosition.fromMarker(marker);
+    return position.offset() + ":" + HexFormat.of().toHexDigits(position.fingerprint());
+  }
+
   static String describeMissingRecords(Marker marker) {
     return "its log lacks records that were committed before marker "
         + marker.epoch()
         + "; the disk is old or damaged";
   }
 
-  /** Compares the log of {@code standin} with {@code cut} and with its agent's journal. */
-  static LogRange locateCut(Disk disk, ClusterConfig config, StandinConfig standin, FinalCut cut)
+  /** Compares the log of {@code standin} with the markers of {@code cut}. */
+  static LogRange locateCut(Disk disk, StandinConfig standin, StrandedWriteReader.FinalMarkers cut)
       throws IOException {
-    AtomicReference<@Nullable Marker> journaledCut = new AtomicReference<>();
-    AtomicReference<@Nullable Marker> journalEnd = new AtomicReference<>();
-    Optional<AgentConfig> agent = config.findAgentOf(standin.name());
     List<String> problems = new ArrayList<>();
-    if (agent.isPresent()
-        && !MarkerJournal.scanEntries(
-            disk,
-            agent.get().dataDirectory(),
-            entry -> {
-              journalEnd.set(entry.marker());
-              // The entry before a generation has the position of a snapshot, not that of a cut.
-              if (entry.getEpoch() == cut.epoch() && entry.generation() <= cut.epoch()) {
-                journaledCut.set(entry.marker());
-              }
-            })) {
-      problems.add("its agent's marker journal is damaged, so a loss of records may be unnoticed");
-    }
-    Marker marker =
-        cut.markersBySource().containsKey(standin.name())
-            ? cut.markersBySource().get(standin.name())
-            : journaledCut.get();
-    Marker lastMarker = journalEnd.get();
+    Marker marker = cut.marker();
+    Marker lastMarker = cut.lastMarker();
     Path logDirectory = CommitLog.getLogDirectory(standin.dataDirectory());
     try (LogReader reader = new LogReader(disk, logDirectory)) {
       StoredLog log =
@@ -83,7 +67,7 @@ record LogRange(
         problems.add(describeMissingRecords(lastMarker));
       }
       Long markerPosition = null;
-      if (cut.excludesSource(standin.name())) {
+      if (cut.excludesSource()) {
         markerPosition = 0L;
       } else if (marker != null && !log.contradictsMarker(marker)) {
         markerPosition = PublishedLog.getPosition(marker);
@@ -119,7 +103,7 @@ record LogRange(
       return new LogRange(
           log.retainedPosition(),
           markerPosition,
-          marker == null ? null : FinalCut.formatMarker(marker),
+          marker == null ? null : formatMarker(marker),
           endPosition,
           PublishedLog.getPosition(lastMarker),
           log.history().map(LogHistory::runs).orElse(List.of()),

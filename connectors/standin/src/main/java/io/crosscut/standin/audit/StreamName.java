@@ -1,4 +1,4 @@
-package io.crosscut.audit;
+package io.crosscut.standin.audit;
 
 import io.crosscut.standin.ServiceType;
 import io.crosscut.standinclient.ServiceDirectory;
@@ -9,9 +9,9 @@ import io.crosscut.standinclient.ServiceDirectory;
  * @param topic empty unless the stream belongs to the queue
  * @param index the shard or partition by which clients address the stream
  */
-public record StreamName(ServiceType service, String topic, int index) {
+record StreamName(ServiceType service, String topic, int index) {
   /** Splits a name that {@link ServiceDirectory} accepts. */
-  public static StreamName parse(String stream) {
+  static StreamName parse(String stream) {
     String[] parts = stream.split("/", -1);
     ServiceType service = ServiceType.fromStream(stream);
     return new StreamName(

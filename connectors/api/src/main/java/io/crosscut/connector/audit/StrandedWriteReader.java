@@ -1,0 +1,62 @@
+package io.crosscut.connector.audit;
+
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.SourceTopology;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists what one connector's services committed after the final cut, without changing them. The
+ * default methods suit services without transactions across streams.
+ */
+public interface StrandedWriteReader extends Closeable {
+  /**
+   * What the backup knows about the end of one source's share of the final cut.
+   *
+   * @param excludesSource the cut is known to contain nothing of the source
+   * @param marker the cut's marker; null if neither a standby nor the agent's journal has it
+   * @param lastMarker the last marker in the agent's journal, which the log must contain
+   */
+  record FinalMarkers(
+      long epoch, boolean excludesSource, @Nullable Marker marker, @Nullable Marker lastMarker) {}
+
+  /** The number of transactions that have two outcomes. */
+  record TransactionCount(
+      StrandedWrite.Outcome production, StrandedWrite.Outcome promotion, long count) {}
+
+  /** Returns a source with the state {@code ABSENT} if this host does not have the log. */
+  WriteSource openLog(SourceTopology source, FinalMarkers markers) throws IOException;
+
+  /**
+   * Returns the problems that the standbys' markers reveal in {@code coverage}, which can come from
+   * another host that did not know them.
+   *
+   * @param marker that of the final cut
+   * @param shippedMarker a later one, which the log must contain
+   */
+  List<String> compareMarkers(
+      Coverage coverage, @Nullable Marker marker, @Nullable Marker shippedMarker);
+
+  /** Is called for every source of this connector, before any write is classified. */
+  default void indexWrites(SourceTopology source, WriteSource writes) throws IOException {}
+
+  /** Returns {@code write} with its effect and outcomes, or empty if the list should omit it. */
+  default Optional<StrandedWrite> classifyWrite(StrandedWrite write) throws IOException {
+    return Optional.of(write);
+  }
+
+  /**
+   * Returns what is missing apart from the problems of single sources, after all writes are
+   * classified.
+   */
+  default List<String> listProblems() {
+    return List.of();
+  }
+
+  default List<TransactionCount> countOutcomes() throws IOException {
+    return List.of();
+  }
+}

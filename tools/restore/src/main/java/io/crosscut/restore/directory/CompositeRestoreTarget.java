@@ -1,0 +1,74 @@
+package io.crosscut.restore.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.connector.Connector;
+import io.crosscut.connector.Connectors;
+import io.crosscut.connector.config.ClusterView;
+import io.crosscut.connector.restore.RestoreTarget;
+import io.crosscut.connector.restore.SourceWriter;
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.ResourceStack;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Passes each source to the target of the connector that has its service. */
+final class CompositeRestoreTarget implements RestoreTarget {
+  private final Map<Connector, RestoreTarget> targets = new LinkedHashMap<>();
+
+  /** Opens every installed connector's target, because any may have a source of an earlier cut. */
+  CompositeRestoreTarget(Disk disk, Path directory, boolean isBulkLoad) throws IOException {
+    for (Connector connector : Connectors.listInstalled()) {
+      targets.put(connector, connector.openRestoreTarget(disk, directory, isBulkLoad));
+    }
+  }
+
+  @Override
+  public List<String> listSourceNames() throws IOException {
+    List<String> names = new ArrayList<>();
+    for (RestoreTarget target : targets.values()) {
+      names.addAll(target.listSourceNames());
+    }
+    return names;
+  }
+
+  @Override
+  public SourceWriter openSource(SourceTopology source) throws IOException {
+    return requireNonNull(targets.get(Connectors.getBySource(source))).openSource(source);
+  }
+
+  @Override
+  public List<SourceWriter> listOpenWriters() {
+    return targets.values().stream().flatMap(target -> target.listOpenWriters().stream()).toList();
+  }
+
+  @Override
+  public void deleteSource(String sourceName) throws IOException {
+    for (RestoreTarget target : targets.values()) {
+      if (target.listSourceNames().contains(sourceName)) {
+        target.deleteSource(sourceName);
+      }
+    }
+  }
+
+  @Override
+  public void completeRestore(ClusterView config) throws IOException {
+    for (Map.Entry<Connector, RestoreTarget> entry : targets.entrySet()) {
+      if (!config.listSources(entry.getKey().getConfigType()).isEmpty()) {
+        entry.getValue().completeRestore(config);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (ResourceStack resources = new ResourceStack()) {
+      targets.values().forEach(resources::add);
+    }
+  }
+}
