@@ -3,21 +3,28 @@ package io.crosscut.standin;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.config.ClusterView;
+import io.crosscut.connector.source.Admission;
+import io.crosscut.connector.source.BlobAccess;
 import io.crosscut.connector.source.BlobObject;
 import io.crosscut.connector.source.EpochKey;
+import io.crosscut.connector.source.EpochStamping;
 import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.LossEvidence;
 import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.MarkerProgressStore;
 import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.RecordSink;
+import io.crosscut.connector.source.Sealing;
 import io.crosscut.connector.source.Source;
-import io.crosscut.connector.source.Source.Upload;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.connector.source.SourceReplacedException;
 import io.crosscut.connector.source.SourceRun;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.connector.source.UploadListing;
+import io.crosscut.connector.source.UploadListing.Upload;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.ResourceStack;
@@ -41,7 +48,15 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The backup's view of one stand-in: its log, state, blobs and control block. */
-public final class StandinSource implements Source {
+public final class StandinSource
+    implements Source,
+        EpochStamping,
+        Admission,
+        MarkerProgressStore,
+        Sealing,
+        BlobAccess,
+        UploadListing,
+        LossEvidence {
   /** A longer log is not shipped as a first delta, which would hold back every cut. */
   private static final long MAX_INITIAL_LOG_BYTES = 16 << 20;
 
@@ -128,6 +143,26 @@ public final class StandinSource implements Source {
     return true;
   }
 
+  /**
+   * Reopens the files, as a new agent process would, but never attaches to another control block.
+   */
+  @Override
+  public void reconnect() throws IOException {
+    requireUnmovedDirectory();
+    close();
+    log = new PublishedLog(standin, disk, requireNonNull(controlBlock));
+    log.checkCurrent();
+  }
+
+  /** The previous directory and its block would look like those of a stopped service. */
+  private void requireUnmovedDirectory() throws SourceReplacedException {
+    if (hasMovedDirectory()) {
+      throw new SourceReplacedException(
+          "the data_directory of [[standin]] '%s' is no longer %s; restart that stand-in and its agent"
+              .formatted(name, standin.dataDirectory()));
+    }
+  }
+
   private boolean hasMovedDirectory() {
     return !config
         .get()
@@ -195,16 +230,13 @@ public final class StandinSource implements Source {
   @Override
   public List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
       throws IOException {
-    // The previous directory and its block would look like those of a stopped service.
-    if (hasMovedDirectory()) {
-      throw new SourceReplacedException(
-          "the data_directory of [[standin]] '"
-              + name
-              + "' is no longer "
-              + standin.dataDirectory()
-              + "; restart that stand-in and its agent");
-    }
+    requireUnmovedDirectory();
     return getLog().placeMarkers(firstEpoch, lastEpoch, previous);
+  }
+
+  /** Acts like {@link #placeMarkers} for one epoch. */
+  public Marker placeMarker(long epoch, @Nullable Marker previous) throws IOException {
+    return placeMarkers(epoch, epoch, previous).getFirst();
   }
 
   /** All streams share one log, so one entry suffices. */

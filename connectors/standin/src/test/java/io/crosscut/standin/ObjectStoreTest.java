@@ -4,7 +4,6 @@ import static io.crosscut.standin.TestCluster.createRandomBytes;
 import static io.crosscut.standin.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.connector.source.Source;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.standin.store.BlobFiles;
 import io.crosscut.standinclient.ObjectInfo;
@@ -135,7 +134,7 @@ final class ObjectStoreTest {
     assertThat(cluster.openSource("objects").listUploads()).isEmpty();
   }
 
-  private static UUID awaitFirstPart(Source source) throws Exception {
+  private static UUID awaitFirstPart(StandinSource source) throws Exception {
     waitUntil(
         () ->
             source.listUploads().stream()

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.Marker;
-import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.connector.source.SourceTrimmedException;
@@ -153,7 +152,7 @@ final class RestoreTest {
           primary.config.listSources(StandinConfig.class).stream()
               .map(StandinConfig::toSourceTopology)
               .toList()) {
-        Source source = primary.openSource(topology.name());
+        StandinSource source = primary.openSource(topology.name());
         SourceWriter writer = target.openSource(topology);
         for (String name :
             primary.disk.listNames(primary.getDirectory(topology.name()).resolve("blobs"))) {

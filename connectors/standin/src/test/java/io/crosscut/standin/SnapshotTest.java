@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
-import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceSnapshot;
@@ -266,7 +265,7 @@ final class SnapshotTest {
   }
 
   /** Returns a snapshot plus the committed records after it. */
-  static StateCopy copyState(Source source) throws IOException {
+  static StateCopy copyState(StandinSource source) throws IOException {
     try (SourceSnapshot snapshot = source.openSnapshot()) {
       Marker base = snapshot.getMarker(source.getHighestEpoch());
       StateCopy copy =
@@ -277,7 +276,7 @@ final class SnapshotTest {
     }
   }
 
-  private static long readSnapshotPosition(Source source) throws IOException {
+  private static long readSnapshotPosition(StandinSource source) throws IOException {
     try (SourceSnapshot snapshot = source.openSnapshot()) {
       return LogPosition.fromMarker(snapshot.getMarker(1)).offset();
     } catch (SourceTrimmedException trimmedByServerWithoutAgent) {

@@ -8,7 +8,6 @@ import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MutationReader;
 import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.connector.source.RecordSink;
-import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceSnapshot;
 import java.io.IOException;
@@ -44,7 +43,7 @@ final class StateCopy implements RecordSink, MutationVisitor {
   }
 
   /** Applies the records between two markers. */
-  StateCopy applyDelta(Source source, Marker start, Marker end) throws IOException {
+  StateCopy applyDelta(StandinSource source, Marker start, Marker end) throws IOException {
     SourceCursor cursor = source.openCursor(start);
     for (boolean isAtMarker = false; !isAtMarker; ) {
       isAtMarker = cursor.readToMarker(end, 1 << 20, this);
@@ -53,11 +52,11 @@ final class StateCopy implements RecordSink, MutationVisitor {
   }
 
   /** Returns a marker after all committed records. */
-  static Marker placeMarker(Source source, Marker previous) throws IOException {
+  static Marker placeMarker(StandinSource source, Marker previous) throws IOException {
     return source.placeMarker(source.getHighestEpoch() + 1, previous);
   }
 
-  void assertBlobsReadable(Source source) throws IOException {
+  void assertBlobsReadable(StandinSource source) throws IOException {
     for (UUID blobId : referencedBlobIds) {
       assertThat(source.readBlob(blobId, 0, ByteBuffer.allocate(1))).as("blob %s", blobId).isTrue();
     }

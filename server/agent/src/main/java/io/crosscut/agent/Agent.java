@@ -39,7 +39,7 @@ public final class Agent {
   private final Platform platform;
   private final ClusterConfig config;
   private final AgentConfig self;
-  private final Source source;
+  private final SourceAdapter source;
   private final Hello hello;
   private final SourceAccess access;
   private final ReplicaGroups groups;
@@ -52,7 +52,7 @@ public final class Agent {
     this.platform = platform;
     this.config = config;
     this.self = self;
-    this.source = source;
+    this.source = new SourceAdapter(source);
     hello = Hello.create(config, Role.AGENT, self.name());
     access = new SourceAccess(platform);
 

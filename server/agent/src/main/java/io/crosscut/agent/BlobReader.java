@@ -1,8 +1,8 @@
 package io.crosscut.agent;
 
 import io.crosscut.connector.source.BlobReference;
-import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceDamagedException;
+import io.crosscut.connector.source.UploadListing;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.protocol.frame.BlobExtent;
 import io.crosscut.protocol.frame.Frames;
@@ -57,14 +57,14 @@ final class BlobReader {
   }
 
   private final SequenceId sequence;
-  private final Source source;
+  private final SourceAdapter source;
   private final byte[] chunk = new byte[Frames.TARGET_BYTES];
   private Map<UUID, Integer> nextChunkIndexes = new HashMap<>();
 
   /** For the most recent blob whose chunks the source cannot verify. */
   private @Nullable HashPass hashPass;
 
-  BlobReader(SequenceId sequence, Source source) {
+  BlobReader(SequenceId sequence, SourceAdapter source) {
     this.sequence = sequence;
     this.source = source;
   }
@@ -83,7 +83,7 @@ final class BlobReader {
   List<Frame> readUploadedChunks() throws IOException {
     List<Frame> frames = new ArrayList<>();
     Map<UUID, Integer> updatedIndexes = new HashMap<>();
-    for (Source.Upload upload : source.listUploads()) {
+    for (UploadListing.Upload upload : source.listUploads()) {
       BlobExtent written = new BlobExtent(upload.blobId(), upload.writtenBytes());
       int index = nextChunkIndexes.getOrDefault(upload.blobId(), 0);
       for (int limit = index + MAX_CHUNKS_PER_READ - frames.size();

@@ -1,6 +1,5 @@
 package io.crosscut.agent;
 
-import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.protocol.marker.MarkerEntry;
@@ -14,10 +13,10 @@ import java.util.List;
  * For the source thread.
  */
 final class HistoryGuard {
-  private final Source source;
+  private final SourceAdapter source;
   private final MarkerJournal journal;
 
-  HistoryGuard(Source source, MarkerJournal journal) {
+  HistoryGuard(SourceAdapter source, MarkerJournal journal) {
     this.source = source;
     this.journal = journal;
   }

@@ -4,7 +4,6 @@ import static io.crosscut.platform.Invariants.checkInvariant;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.connector.source.Marker;
-import io.crosscut.connector.source.Source;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.marker.MarkerJournal;
@@ -37,7 +36,7 @@ final class MarkerPlacer {
   private final long epochIntervalNanos;
   private final FreshnessProof proof = new FreshnessProof();
   private final SourceAccess access;
-  private final Source source;
+  private final SourceAdapter source;
   private final MarkerJournal journal;
   private final ClusterProgress progress;
   private final LongConsumer sourceEpochListener;

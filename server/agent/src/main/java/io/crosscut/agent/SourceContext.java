@@ -1,6 +1,5 @@
 package io.crosscut.agent;
 
-import io.crosscut.connector.source.Source;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.marker.MarkerJournal;
@@ -13,7 +12,7 @@ record SourceContext(
     Platform platform,
     ClusterConfig config,
     Hello hello,
-    Source source,
+    SourceAdapter source,
     MarkerJournal journal,
     SourceAccess access,
     ClusterProgress progress) {

@@ -2,7 +2,6 @@ package io.crosscut.agent;
 
 import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
-import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.protocol.frame.SequenceId;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param trimmedEpoch see {@link Candidate#trimmedEpoch}
  * @param isMarkerMissing the journal lacks a marker that a standby has
  * @param lostPredecessors the earlier writers of this generation whose tails the log lacks
- * @param lostWrites see {@link Source#listLostWrites}
+ * @param lostWrites see {@link io.crosscut.connector.source.LossEvidence#listLostWrites}
  */
 record SourceInspection(
     @Nullable Marker tail,
@@ -46,7 +45,7 @@ record SourceInspection(
       List<NewestMarker> markers,
       Collection<WriterVote> votes)
       throws IOException {
-    Source source = context.source();
+    SourceAdapter source = context.source();
     boolean isMarkerMissing = false;
     for (NewestMarker marker : markers) {
       isMarkerMissing |= !hasMarker(context, history, marker);
@@ -103,7 +102,7 @@ record SourceInspection(
   /**
    * Returns whether the log of {@code source} has grown beyond {@code earlierTail}, if not null.
    */
-  boolean isPast(Source source, @Nullable Marker earlierTail) {
+  boolean isPast(SourceAdapter source, @Nullable Marker earlierTail) {
     return tail != null
         && earlierTail != null
         && source.comparePositions(tail.positions().getFirst(), earlierTail.positions().getFirst())
@@ -133,7 +132,8 @@ record SourceInspection(
     }
   }
 
-  private static boolean containsMarker(Source source, @Nullable Marker marker) throws IOException {
+  private static boolean containsMarker(SourceAdapter source, @Nullable Marker marker)
+      throws IOException {
     try {
       if (marker != null) {
         source.verifyMarker(marker);

@@ -1,7 +1,6 @@
 package io.crosscut.agent;
 
 import io.crosscut.connector.source.LogPosition;
-import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.frame.DeltaEncoder;
@@ -30,7 +29,7 @@ final class TransferReader {
   private static final Duration LONG_BACKLOG = Duration.ofMillis(1500);
 
   private final long longBacklogEpochs;
-  private final Source source;
+  private final SourceAdapter source;
   private final MarkerJournal journal;
   private final ClusterProgress progress;
   private final SourceCursor cursor;

@@ -1,24 +1,27 @@
 package io.crosscut.agent;
 
-import io.crosscut.connector.source.BlobObject;
+import io.crosscut.connector.source.Admission;
+import io.crosscut.connector.source.EpochKey;
+import io.crosscut.connector.source.EpochStamping;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.MarkerProgressStore;
+import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.RecordSink;
+import io.crosscut.connector.source.Sealing;
 import io.crosscut.connector.source.Source;
-import io.crosscut.connector.source.Source.MarkerProgress;
-import io.crosscut.connector.source.Source.Upload;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceRun;
 import io.crosscut.connector.source.SourceSnapshot;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A source of one stream whose log stays empty. It records what the agent does to it. */
-final class FakeSource implements Source {
+final class FakeSource implements Source, EpochStamping, Admission, MarkerProgressStore, Sealing {
   /** The calls that change the service, in order. */
   final List<String> calls = new ArrayList<>();
 
@@ -37,7 +40,7 @@ final class FakeSource implements Source {
   boolean omitsLastMarker;
 
   static Marker createMarker(long epoch) {
-    return new Marker(epoch, new long[1], new long[1]);
+    return LogPosition.START.toMarker(epoch, 1);
   }
 
   @Override
@@ -124,6 +127,16 @@ final class FakeSource implements Source {
   }
 
   @Override
+  public boolean installEpochKey(EpochKey key) {
+    return true;
+  }
+
+  @Override
+  public Optional<EpochKey> findEpochKey() {
+    return Optional.empty();
+  }
+
+  @Override
   public void confirmHistory() {}
 
   @Override
@@ -155,23 +168,8 @@ final class FakeSource implements Source {
   }
 
   @Override
-  public List<Upload> listUploads() {
-    return List.of();
-  }
-
-  @Override
-  public boolean readBlob(UUID blobId, long offset, ByteBuffer destination) {
-    return false;
-  }
-
-  @Override
-  public boolean verifiesChunks(UUID blobId) {
-    return true;
-  }
-
-  @Override
-  public List<UUID> listObsoleteBlobs(List<BlobObject> objects) {
-    return List.of();
+  public int comparePositions(Position left, Position right) {
+    return 0;
   }
 
   @Override

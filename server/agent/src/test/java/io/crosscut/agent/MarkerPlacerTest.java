@@ -49,7 +49,7 @@ class MarkerPlacerTest {
                           platform,
                           CONFIG,
                           Hello.create(CONFIG, Role.AGENT, AGENT.name()),
-                          source,
+                          new SourceAdapter(source),
                           journal,
                           new SourceAccess(platform),
                           new ClusterProgress());

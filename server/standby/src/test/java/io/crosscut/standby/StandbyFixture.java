@@ -3,7 +3,7 @@ package io.crosscut.standby;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.codec.ByteWriter;
@@ -66,7 +66,7 @@ public final class StandbyFixture {
       encoder.finishDelta(
           new MarkerEntry(
               sequence.generation(),
-              new Marker(epoch, new long[1], new long[1]),
+              LogPosition.START.toMarker(epoch, 1),
               new EpochRecord(epoch + 1, 1000 * (epoch + 1), 0, List.of()),
               0,
               MICROSECONDS.toNanos(value)),

@@ -7,7 +7,6 @@ import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationReader;
 import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.connector.source.RecordSink;
-import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.system.SystemClock;
@@ -54,7 +53,7 @@ final class SeparateCopy implements Closeable {
   /** No marker is ever placed, so every record precedes that of the first epoch. */
   private static final long FIRST_EPOCH = 1;
 
-  private final Source source;
+  private final StandinSource source;
   private final Duration pollInterval;
   private final Path receivedFile;
   private final Socket senderSocket;

@@ -31,7 +31,8 @@ public final class DirectoryDump {
     if (!hasSources) {
       throw new UsageException(
           directory
-              + " contains no source's data; name a source's data_directory or the output of a restore");
+              + " contains no source's data; name a source's data_directory or the output of a"
+              + " restore");
     }
   }
 

@@ -43,7 +43,7 @@ final class CutsShowCommand extends SingleCutCommand {
                 text.append(
                     String.format(
                         Locale.ROOT,
-                        "%-28s %16d  %s%n",
+                        "%-28s %16s  %s%n",
                         stream.stream(),
                         stream.position(),
                         stream.chain())));

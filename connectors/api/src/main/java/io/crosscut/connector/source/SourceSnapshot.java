@@ -5,12 +5,12 @@ import java.io.IOException;
 
 /**
  * The state of a source at one published log position. Its blobs stay readable through {@link
- * Source#readBlob} until it is closed or its process ends.
+ * BlobAccess#readBlob} until it is closed or its process ends.
  */
 public interface SourceSnapshot extends Closeable {
   /**
    * Returns the snapshot's position as the marker of {@code epoch}. It is a valid {@code previous}
-   * of {@link Source#placeMarker} for any epoch above {@link Source#getHighestEpoch}.
+   * of {@link Source#placeMarkers} for any epoch above {@link EpochStamping#getHighestEpoch}.
    */
   Marker getMarker(long epoch);
 

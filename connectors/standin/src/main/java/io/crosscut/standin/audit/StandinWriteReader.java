@@ -44,7 +44,8 @@ public final class StandinWriteReader implements StrandedWriteReader {
       return WriteSource.createEmpty(
           Coverage.State.ABSENT,
           directory
-              + " does not contain its data; run this command on its host, and pass that output to --merge");
+              + " does not contain its data; run this command on its host, and pass that output to"
+              + " --merge");
     }
     LogRange range = LogRange.locateCut(disk, standin, markers);
     return (values, visitor) ->

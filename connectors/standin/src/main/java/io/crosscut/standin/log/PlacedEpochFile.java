@@ -1,6 +1,6 @@
 package io.crosscut.standin.log;
 
-import io.crosscut.connector.source.Source.MarkerProgress;
+import io.crosscut.connector.source.MarkerProgressStore.MarkerProgress;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.codec.Hashes;

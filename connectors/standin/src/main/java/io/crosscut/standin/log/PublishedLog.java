@@ -4,8 +4,8 @@ import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.MarkerProgressStore.MarkerProgress;
 import io.crosscut.connector.source.RecordSink;
-import io.crosscut.connector.source.Source.MarkerProgress;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceReplacedException;
 import io.crosscut.connector.source.SourceRun;
@@ -50,7 +50,7 @@ public final class PublishedLog implements Closeable {
     reader = new LogReader(disk, CommitLog.getLogDirectory(dataDirectory));
   }
 
-  /** See {@link Source#installEpochKey}. */
+  /** See {@link io.crosscut.connector.source.EpochStamping#installEpochKey}. */
   public boolean installEpochKey(EpochKey key) throws IOException {
     boolean isInUse = EpochKeyStore.installKey(control, key);
     if (!isInUse) {
@@ -64,7 +64,7 @@ public final class PublishedLog implements Closeable {
     return Optional.ofNullable(EpochKeyStore.findKey(control));
   }
 
-  /** See {@link Source#admitStreams}. */
+  /** See {@link io.crosscut.connector.source.Admission#admitStreams}. */
   public void admitStreams(int streamCount, long firstEpoch) {
     control.raise(Field.OPEN_EPOCH, firstEpoch);
     control.raise(Field.ADMITTED_STREAM_COUNT, streamCount);
@@ -165,7 +165,7 @@ public final class PublishedLog implements Closeable {
     control.store(Field.SAVED_EPOCH, epoch);
   }
 
-  /** See {@link Source#listLostWrites}. */
+  /** See {@link io.crosscut.connector.source.LossEvidence#listLostWrites}. */
   public List<LostWrites> listLostWrites() throws IOException {
     long hash = control.load(Field.LOST_WRITES_HASH);
     if (hash != observedLostWritesHash) {
@@ -178,7 +178,7 @@ public final class PublishedLog implements Closeable {
     return lostWrites;
   }
 
-  /** See {@link Source#readMarkerProgress}. */
+  /** See {@link io.crosscut.connector.source.MarkerProgressStore#readMarkerProgress}. */
   public MarkerProgress readMarkerProgress() throws IOException {
     checkNotDiverged();
     return placedEpoch.readProgress();
@@ -202,7 +202,7 @@ public final class PublishedLog implements Closeable {
     seal.setSealed(sealed);
   }
 
-  /** See {@link Source#isSealedAt}. */
+  /** See {@link io.crosscut.connector.source.Sealing#isSealedAt}. */
   public boolean isSealedAt(Marker marker) throws IOException {
     boolean isFinal = seal.hasStoppedWrites() && getCommittedPosition() == getPosition(marker);
     verifyMarker(marker);

@@ -18,9 +18,9 @@ import io.crosscut.bench.workload.history.History;
 import io.crosscut.bench.workload.history.Payloads;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
-import io.crosscut.connector.source.Source;
 import io.crosscut.platform.UsageException;
 import io.crosscut.standin.StandinConfig;
+import io.crosscut.standin.StandinSource;
 import io.crosscut.standinclient.ObjectInfo;
 import io.crosscut.standinclient.QueueMessage;
 import io.crosscut.standinclient.Row;
@@ -188,7 +188,7 @@ class LoadGeneratorTest {
   private List<Observations.CutMarkers> placeStaggeredMarkers(LoadGenerator generator)
       throws Exception {
     List<StandinConfig> standins = new ArrayList<>(services.getStandins());
-    Map<String, Source> sources = new HashMap<>();
+    Map<String, StandinSource> sources = new HashMap<>();
     for (StandinConfig standin : standins) {
       sources.put(standin.name(), services.openSource(standin.name()));
       assertThat(sources.get(standin.name()).isReady()).isTrue();
@@ -213,7 +213,7 @@ class LoadGeneratorTest {
       }
       cuts.add(new Observations.CutMarkers(epoch, positions));
     }
-    for (Source source : sources.values()) {
+    for (StandinSource source : sources.values()) {
       source.close();
     }
     return cuts;

@@ -1,6 +1,5 @@
 package io.crosscut.bench.workload;
 
-import io.crosscut.connector.source.Source;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
@@ -75,7 +74,7 @@ final class LocalServices implements Closeable {
     return ServiceDirectories.fromConfig(config);
   }
 
-  Source openSource(String name) throws IOException {
+  StandinSource openSource(String name) throws IOException {
     return StandinSource.open(config, name, new SystemClock(), new SystemDisk());
   }
 

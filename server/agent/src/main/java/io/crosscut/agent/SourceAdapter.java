@@ -1,0 +1,257 @@
+package io.crosscut.agent;
+
+import io.crosscut.connector.source.Admission;
+import io.crosscut.connector.source.BlobAccess;
+import io.crosscut.connector.source.BlobObject;
+import io.crosscut.connector.source.EpochKey;
+import io.crosscut.connector.source.EpochStamping;
+import io.crosscut.connector.source.LossEvidence;
+import io.crosscut.connector.source.LostWrites;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.MarkerProgressStore;
+import io.crosscut.connector.source.Position;
+import io.crosscut.connector.source.RecordSink;
+import io.crosscut.connector.source.Sealing;
+import io.crosscut.connector.source.Source;
+import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.connector.source.SourceDamagedException;
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.connector.source.SourceReplacedException;
+import io.crosscut.connector.source.SourceRun;
+import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.connector.source.UploadListing;
+import io.crosscut.platform.Worker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The agent's calls of a connector's {@link Source}, where each method is documented. It supplies
+ * the result of a capability that the source lacks, and turns an ordinary {@link IOException} into
+ * a {@link SourceFailedException}.
+ */
+final class SourceAdapter {
+  @FunctionalInterface
+  private interface Action {
+    void run() throws IOException;
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(SourceAdapter.class);
+
+  private final Source source;
+  private boolean isReady;
+  private int admittedStreamCount;
+
+  SourceAdapter(Source source) {
+    this.source = source;
+  }
+
+  boolean isReady() throws IOException {
+    isReady = callSource("connect", source::isReady);
+    return isReady;
+  }
+
+  void reconnect() throws IOException {
+    if (isReady) {
+      runAction("reconnect", source::reconnect);
+    }
+  }
+
+  List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
+      throws IOException {
+    return callSource(
+        "place markers",
+        () -> {
+          List<Marker> markers = source.placeMarkers(firstEpoch, lastEpoch, previous);
+          // Only a source with Admission learns of the topology's streams.
+          if (!markers.isEmpty() && markers.getFirst().positions().size() < admittedStreamCount) {
+            throw new IOException(
+                "the source has %d of the topology's %d streams; update its configuration"
+                    .formatted(markers.getFirst().positions().size(), admittedStreamCount));
+          }
+          return markers;
+        });
+  }
+
+  Marker readTail() throws IOException {
+    return callSource("read the end of the log", source::readTail);
+  }
+
+  void verifyMarker(Marker marker) throws IOException {
+    runAction("verify a marker", () -> source.verifyMarker(marker));
+  }
+
+  List<SourceRun> listRuns(Marker marker) throws IOException {
+    return callSource("list runs", () -> source.listRuns(marker));
+  }
+
+  int comparePositions(Position left, Position right) {
+    return source.comparePositions(left, right);
+  }
+
+  SourceCursor openCursor(@Nullable Marker marker) throws IOException {
+    return new Cursor(callSource("open the log", () -> source.openCursor(marker)));
+  }
+
+  void retainFrom(Marker marker) throws IOException {
+    runAction("release the log", () -> source.retainFrom(marker));
+  }
+
+  boolean needsSnapshot() throws IOException {
+    return callSource("inspect the log", source::needsSnapshot);
+  }
+
+  SourceSnapshot openSnapshot() throws IOException {
+    return new Snapshot(callSource("open a snapshot", source::openSnapshot));
+  }
+
+  long getHighestEpoch() throws IOException {
+    return source instanceof EpochStamping capability
+        ? callSource("read the highest epoch", capability::getHighestEpoch)
+        : 0;
+  }
+
+  boolean installEpochKey(EpochKey key) throws IOException {
+    return !(source instanceof EpochStamping capability)
+        || callSource("install the epoch key", () -> capability.installEpochKey(key));
+  }
+
+  Optional<EpochKey> findEpochKey() throws IOException {
+    return source instanceof EpochStamping capability
+        ? callSource("read the epoch key", capability::findEpochKey)
+        : Optional.empty();
+  }
+
+  void admitStreams(int streamCount, long firstEpoch) throws IOException {
+    admittedStreamCount = streamCount;
+    if (source instanceof Admission capability) {
+      runAction("admit streams", () -> capability.admitStreams(streamCount, firstEpoch));
+    }
+  }
+
+  void confirmHistory() throws IOException {
+    if (source instanceof Admission capability) {
+      runAction("confirm the history", capability::confirmHistory);
+    }
+  }
+
+  MarkerProgressStore.MarkerProgress readMarkerProgress() throws IOException {
+    return source instanceof MarkerProgressStore capability
+        ? callSource("read the marker progress", capability::readMarkerProgress)
+        : MarkerProgressStore.MarkerProgress.NONE;
+  }
+
+  void setSealed(boolean sealed) throws IOException {
+    if (source instanceof Sealing capability) {
+      runAction("change the seal", () -> capability.setSealed(sealed));
+    }
+  }
+
+  boolean isSealedAt(Marker marker) throws IOException {
+    return source instanceof Sealing capability
+        && callSource("read the seal", () -> capability.isSealedAt(marker));
+  }
+
+  boolean readBlob(UUID blobId, long offset, ByteBuffer destination) throws IOException {
+    return source instanceof BlobAccess capability
+        && callSource("read a blob", () -> capability.readBlob(blobId, offset, destination));
+  }
+
+  boolean verifiesChunks(UUID blobId) throws IOException {
+    return source instanceof BlobAccess capability
+        && callSource("inspect a blob", () -> capability.verifiesChunks(blobId));
+  }
+
+  List<UUID> listObsoleteBlobs(List<BlobObject> objects) throws IOException {
+    return source instanceof BlobAccess capability
+        ? callSource("list obsolete blobs", () -> capability.listObsoleteBlobs(objects))
+        : List.of();
+  }
+
+  List<UploadListing.Upload> listUploads() throws IOException {
+    return source instanceof UploadListing capability
+        ? callSource("list uploads", capability::listUploads)
+        : List.of();
+  }
+
+  void retainUnsavedFrom(@Nullable Marker savedMarker) throws IOException {
+    if (source instanceof LossEvidence capability) {
+      runAction("record the saved cut", () -> capability.retainUnsavedFrom(savedMarker));
+    }
+  }
+
+  List<LostWrites> listLostWrites() throws IOException {
+    return source instanceof LossEvidence capability
+        ? callSource("list lost writes", capability::listLostWrites)
+        : List.of();
+  }
+
+  private static void runAction(String operation, Action action) throws IOException {
+    var _ =
+        callSource(
+            operation,
+            () -> {
+              action.run();
+              return true;
+            });
+  }
+
+  private static <T> T callSource(String operation, Worker.Task<T> call) throws IOException {
+    try {
+      return call.run();
+    } catch (SourceTrimmedException
+        | SourceDivergedException
+        | SourceDamagedException
+        | SourceReplacedException e) {
+      throw e;
+    } catch (IOException | UncheckedIOException e) {
+      throw new SourceFailedException(operation, e);
+    }
+  }
+
+  private record Cursor(SourceCursor cursor) implements SourceCursor {
+    @Override
+    public void readOpenEpoch(long epoch, int maxBytes, RecordSink sink) throws IOException {
+      runAction("read the log", () -> cursor.readOpenEpoch(epoch, maxBytes, sink));
+    }
+
+    @Override
+    public boolean readToMarker(Marker marker, int maxBytes, RecordSink sink) throws IOException {
+      return callSource("read the log", () -> cursor.readToMarker(marker, maxBytes, sink));
+    }
+  }
+
+  private record Snapshot(SourceSnapshot snapshot) implements SourceSnapshot {
+    @Override
+    public Marker getMarker(long epoch) {
+      return snapshot.getMarker(epoch);
+    }
+
+    @Override
+    public long getEstimatedBytes() throws IOException {
+      return callSource("measure a snapshot", snapshot::getEstimatedBytes);
+    }
+
+    @Override
+    public boolean readRecords(int maxBytes, RecordSink sink) throws IOException {
+      return callSource("read a snapshot", () -> snapshot.readRecords(maxBytes, sink));
+    }
+
+    /** No later call depends on the result, so a failure is not retried. */
+    @Override
+    public void close() {
+      try {
+        snapshot.close();
+      } catch (IOException | UncheckedIOException e) {
+        LOGGER.warn("cannot close a snapshot of the source: {}", e.toString());
+      }
+    }
+  }
+}
