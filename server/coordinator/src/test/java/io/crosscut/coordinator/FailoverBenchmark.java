@@ -17,6 +17,7 @@ import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.protocol.tls.CertificateAuthority;
 import io.crosscut.protocol.tls.Credentials;
 import io.crosscut.protocol.transport.SystemEventLoop;
+import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.simulation.SimulatedClusters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Measures commit latency and failover time with three coordinator processes on loopback. It is not
@@ -62,7 +64,8 @@ class FailoverBenchmark {
    */
   public static void main(String[] arguments) throws Exception {
     ClusterConfig config =
-        Cbor.decode(Files.readAllBytes(Path.of(arguments[0])), ClusterConfig.class);
+        ConfigTrees.fromTree(
+            Cbor.decode(Files.readAllBytes(Path.of(arguments[0])), ObjectNode.class));
     SystemEventLoop loop = new SystemEventLoop();
     Platform platform =
         loop.createPlatform(
@@ -90,7 +93,7 @@ class FailoverBenchmark {
     ClusterConfig config = createConfig().withTls(new TlsConfig(directory.resolve("tls"), null));
     CertificateAuthority.issueMissing(config);
     Files.createDirectories(config.getAgent("agent").dataDirectory());
-    Files.write(directory.resolve("config"), Cbor.encode(config));
+    Files.write(directory.resolve("config"), Cbor.encode(ConfigTrees.toTree(config)));
     try (SystemEventLoop loop = new SystemEventLoop()) {
       Function<String, Platform> platforms =
           name -> loop.createPlatform(clock, new SystemDisk(), Credentials.loadNode(config, name));

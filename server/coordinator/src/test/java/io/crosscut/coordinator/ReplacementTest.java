@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Role;
-import io.crosscut.platform.codec.Json;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
@@ -14,6 +13,7 @@ import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
 import io.crosscut.protocol.session.RedirectingNetwork;
+import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,10 +92,10 @@ class ReplacementTest {
 
   @Test
   void replacedStandbyRefusesWhatARelayStillSendsToIt() {
-    ObjectNode tree = Json.MAPPER.valueToTree(moveNode("/standby/0"));
+    ObjectNode tree = ConfigTrees.toTree(moveNode("/standby/0"));
     tree.withObject("/standby/0")
         .put("link_address", cluster.config.getStandby("standby-0").address().toString());
-    cluster.editedConfigs.put(replaced, Json.MAPPER.treeToValue(tree, ClusterConfig.class));
+    cluster.editedConfigs.put(replaced, ConfigTrees.fromTree(tree));
     simulation.runFor(Duration.ofSeconds(1));
     Map<String, CoordinatorReport> received = cluster.standbys.get("standby-0").reports;
     received.clear();
@@ -104,9 +104,9 @@ class ReplacementTest {
   }
 
   private ClusterConfig moveNode(String tablePointer) {
-    ObjectNode tree = Json.MAPPER.valueToTree(cluster.config);
+    ObjectNode tree = ConfigTrees.toTree(cluster.config);
     tree.withObject(tablePointer).put("address", NEW_HOST + ":7000");
-    return Json.MAPPER.treeToValue(tree, ClusterConfig.class);
+    return ConfigTrees.fromTree(tree);
   }
 
   private void replaceCoordinator() {

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.platform.UsageException;
-import io.crosscut.platform.codec.Json;
-import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.epoch.TopologyClient;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
@@ -15,6 +13,7 @@ import io.crosscut.protocol.topology.TopologyChange;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
 import io.crosscut.protocol.topology.TopologyChange.RequestReseed;
+import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.Simulation;
 import java.time.Duration;
@@ -125,8 +124,8 @@ class ReplicatedTopologyTest {
     wipeAgents();
     long finalEpoch = cluster.getLastEpoch();
     cluster.agents.remove("agent-1");
-    ObjectNode tree = Json.MAPPER.valueToTree(SimulatedClusters.createConfig(1, 1, 10));
-    cluster.config = Json.MAPPER.treeToValue(tree.put("timeline", 2), ClusterConfig.class);
+    ObjectNode tree = ConfigTrees.toTree(SimulatedClusters.createConfig(1, 1, 10));
+    cluster.config = ConfigTrees.fromTree(tree.put("timeline", 2));
     cluster.startStoppedNodes();
     cluster.runUntilConverged();
 

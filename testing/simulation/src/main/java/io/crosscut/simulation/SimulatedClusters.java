@@ -26,7 +26,7 @@ public final class SimulatedClusters {
   private static final int PORT = 7000;
 
   /** A source without a connector. Its host has its name. */
-  private record SimulatedSource(String name, String service, List<String> streams)
+  record SimulatedSource(String name, String service, List<String> streams)
       implements SourceConfig {
     @Override
     public String getHost() {

@@ -11,7 +11,6 @@ import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.local.Workspace;
-import io.crosscut.platform.codec.Json;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
@@ -20,6 +19,7 @@ import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
 import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.standin.ServiceDirectories;
 import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.ControlBlockDirectory;
@@ -239,10 +239,10 @@ class OneWriterTest {
   }
 
   private Path writeConfig(String name, Consumer<ObjectNode> editor) throws IOException {
-    ObjectNode tree = Json.MAPPER.valueToTree(config);
+    ObjectNode tree = ConfigTrees.toTree(config);
     editor.accept(tree);
     Path file = cluster.getConfigFile().resolveSibling(name + ".toml");
-    ConfigFiles.write(new SystemDisk(), file, Json.MAPPER.treeToValue(tree, ClusterConfig.class));
+    ConfigFiles.write(new SystemDisk(), file, ConfigTrees.fromTree(tree));
     return file;
   }
 

@@ -17,6 +17,7 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.tls.CertificateAuthority;
 import io.crosscut.protocol.topology.Placement;
+import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.standin.ServiceDirectories;
 import io.crosscut.standin.StandinConfig;
 import io.crosscut.standinclient.DatabaseClient;
@@ -227,9 +228,9 @@ class TopologyChangeTest {
   }
 
   private ClusterConfig editConfig(Consumer<ObjectNode> edit) throws IOException {
-    ObjectNode tree = Json.MAPPER.valueToTree(ConfigFiles.read(cluster.getConfigFile()));
+    ObjectNode tree = ConfigTrees.toTree(ConfigFiles.read(cluster.getConfigFile()));
     edit.accept(tree);
-    ClusterConfig edited = Json.MAPPER.treeToValue(tree, ClusterConfig.class);
+    ClusterConfig edited = ConfigTrees.fromTree(tree);
     ConfigFiles.write(new SystemDisk(), cluster.getConfigFile(), edited);
     return edited;
   }

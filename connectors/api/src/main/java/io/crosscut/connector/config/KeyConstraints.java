@@ -1,5 +1,6 @@
 package io.crosscut.connector.config;
 
+import io.crosscut.platform.InvalidKeyException;
 import org.jspecify.annotations.Nullable;
 
 /** Constraints on configuration values. Each throws {@link InvalidKeyException}. */

@@ -24,7 +24,10 @@ public interface SourceConfig {
   /** Returns a text that tells this service from another one on the same host (rule 18). */
   String describeLocation();
 
-  /** Throws {@link InvalidKeyException}, with a key of this table, if a value is invalid. */
+  /**
+   * Throws {@link io.crosscut.platform.InvalidKeyException}, with a key of this table, if a value
+   * is invalid.
+   */
   default void validateKeys() {}
 
   default SourceTopology toSourceTopology() {

@@ -5,8 +5,8 @@ import static io.crosscut.connector.config.KeyConstraints.require;
 import static io.crosscut.connector.config.KeyConstraints.requireAtLeast;
 import static io.crosscut.connector.config.KeyConstraints.validateRetention;
 
-import io.crosscut.connector.config.InvalidKeyException;
 import io.crosscut.connector.config.SourceConfig;
+import io.crosscut.platform.InvalidKeyException;
 import io.crosscut.platform.Names;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;

@@ -1,7 +1,7 @@
 package io.crosscut.protocol.config;
 
-import io.crosscut.connector.config.InvalidKeyException;
 import io.crosscut.connector.config.KeyConstraints;
+import io.crosscut.platform.InvalidKeyException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Stream;

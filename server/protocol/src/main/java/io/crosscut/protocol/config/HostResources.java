@@ -2,8 +2,8 @@ package io.crosscut.protocol.config;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crosscut.connector.config.InvalidKeyException;
 import io.crosscut.platform.Address;
+import io.crosscut.platform.InvalidKeyException;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import java.nio.file.Path;

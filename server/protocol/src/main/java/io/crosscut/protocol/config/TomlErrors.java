@@ -1,6 +1,6 @@
 package io.crosscut.protocol.config;
 
-import io.crosscut.connector.config.InvalidKeyException;
+import io.crosscut.platform.InvalidKeyException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;

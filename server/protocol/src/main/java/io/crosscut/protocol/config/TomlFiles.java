@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import io.crosscut.connector.config.InvalidKeyException;
+import io.crosscut.platform.InvalidKeyException;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.RecordComponents;
 import java.io.IOException;

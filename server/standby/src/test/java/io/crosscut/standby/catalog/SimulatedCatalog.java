@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.admin.decision.DecisionSession;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Role;
-import io.crosscut.platform.codec.Json;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedProcess;
 import io.crosscut.simulation.Simulation;
@@ -79,9 +79,8 @@ final class SimulatedCatalog {
   }
 
   private static ClusterConfig createConfig(Duration retention) {
-    ObjectNode tree = Json.MAPPER.valueToTree(SimulatedClusters.createConfig(1, 1, 100));
-    return Json.MAPPER.treeToValue(
-        tree.put("retention_s", retention.toSeconds()), ClusterConfig.class);
+    ObjectNode tree = ConfigTrees.toTree(SimulatedClusters.createConfig(1, 1, 100));
+    return ConfigTrees.fromTree(tree.put("retention_s", retention.toSeconds()));
   }
 
   void restartWithRetention(Duration retention) {

@@ -1,6 +1,6 @@
 package io.crosscut.bench.workload;
 
-import io.crosscut.connector.config.InvalidKeyException;
+import io.crosscut.platform.InvalidKeyException;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.List;

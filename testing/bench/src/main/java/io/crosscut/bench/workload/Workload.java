@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
-import io.crosscut.connector.config.InvalidKeyException;
+import io.crosscut.platform.InvalidKeyException;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.TomlFiles;
 import java.nio.file.Path;

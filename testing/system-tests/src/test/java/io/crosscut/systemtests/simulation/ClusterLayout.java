@@ -1,8 +1,8 @@
 package io.crosscut.systemtests.simulation;
 
 import io.crosscut.connector.source.SourceTopology;
-import io.crosscut.platform.codec.Json;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.standin.StandinConfig;
 import java.util.ArrayList;
@@ -86,7 +86,7 @@ record ClusterLayout(int streamsPerSource, int groupCount, List<Integer> sourceG
   ClusterConfig createConfig(
       SystemParameters parameters, List<SourceTopology> sources, int timeline) {
     ObjectNode tree =
-        Json.MAPPER.valueToTree(
+        ConfigTrees.toTree(
             convertToStandins(
                 SimulatedClusters.createConfig(sources, parameters.epochIntervalMs())));
     tree.put("timeline", timeline).put("retention_s", parameters.retentionS());
@@ -116,7 +116,7 @@ record ClusterLayout(int streamsPerSource, int groupCount, List<Integer> sourceG
                   ((ObjectNode) node)
                       .put("address", PROMOTED_PREFIX + node.get("address").asString()));
     }
-    return Json.MAPPER.treeToValue(tree, ClusterConfig.class);
+    return ConfigTrees.fromTree(tree);
   }
 
   private static int parseIndex(String source) {

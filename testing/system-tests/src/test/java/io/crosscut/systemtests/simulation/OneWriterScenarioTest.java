@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.agent.Agent;
 import io.crosscut.platform.Platform;
-import io.crosscut.platform.codec.Json;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.epoch.TopologyClient;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
@@ -12,6 +11,7 @@ import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
+import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
@@ -366,10 +366,10 @@ final class OneWriterScenarioTest extends Scenario {
   }
 
   private ClusterConfig createSwappedConfig() {
-    ObjectNode tree = Json.MAPPER.valueToTree(region.config);
+    ObjectNode tree = ConfigTrees.toTree(region.config);
     ((ObjectNode) tree.get("agent").get(0)).put("source", getSource(1).name);
     ((ObjectNode) tree.get("agent").get(1)).put("source", getSource(0).name);
-    return Json.MAPPER.treeToValue(tree, ClusterConfig.class);
+    return ConfigTrees.fromTree(tree);
   }
 
   /** Moves each agent to the other's host, where its directory is empty. */

@@ -2,9 +2,9 @@ package io.crosscut.systemtests.simulation;
 
 import io.crosscut.admin.WatermarkReader;
 import io.crosscut.connector.source.SourceTopology;
-import io.crosscut.platform.codec.Json;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.simulation.Simulation;
 import io.crosscut.standby.Standby;
 import io.crosscut.standin.StandinConfig;
@@ -267,12 +267,12 @@ final class SimulatedSystem {
 
   private ClusterConfig createInitialConfig() {
     ObjectNode tree =
-        Json.MAPPER.valueToTree(
+        ConfigTrees.toTree(
             layout.createConfig(parameters, layout.defineSources(parameters, false), 1));
     if (editedRetention != null) {
       tree.put("retention_s", editedRetention.toMillis() / 1e3);
     }
-    return Json.MAPPER.treeToValue(tree, ClusterConfig.class);
+    return ConfigTrees.fromTree(tree);
   }
 
   private void startStandby(String name) {

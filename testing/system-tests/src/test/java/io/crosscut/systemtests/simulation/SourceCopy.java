@@ -2,9 +2,9 @@ package io.crosscut.systemtests.simulation;
 
 import io.crosscut.agent.Agent;
 import io.crosscut.platform.Platform;
-import io.crosscut.platform.codec.Json;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.simulation.SimulatedProcess;
@@ -87,12 +87,12 @@ final class SourceCopy {
     SourceCopy copy =
         new SourceCopy(
             region, source, source, region.getHost(source), region.getControlBlocks(source));
-    ObjectNode tree = Json.MAPPER.valueToTree(region.config);
+    ObjectNode tree = ConfigTrees.toTree(region.config);
     tree.get("agent")
         .valueStream()
         .filter(agent -> agent.get("source").asString().equals(source.name))
         .forEach(agent -> ((ObjectNode) agent).put("data_directory", directory));
-    copy.config = Json.MAPPER.treeToValue(tree, ClusterConfig.class);
+    copy.config = ConfigTrees.fromTree(tree);
     copy.startAgent(copy.host.getName());
     return copy;
   }

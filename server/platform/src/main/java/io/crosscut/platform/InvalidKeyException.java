@@ -1,4 +1,4 @@
-package io.crosscut.connector.config;
+package io.crosscut.platform;
 
 /** A validator's refusal of one key. The file's reader adds the file name and the line number. */
 public final class InvalidKeyException extends RuntimeException {
