@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +26,10 @@ final class SealController {
 
   private final SourceContext context;
   private final ReplicaGroups groups;
-  private @Nullable Boolean sealed;
+
+  /** This process has submitted a seal since it last unsealed the source. */
+  private boolean sealed;
+
   private int unrequestedCount;
   private boolean timelineSealed;
 
@@ -44,27 +45,26 @@ final class SealController {
             .flatMap(group -> group.getLinks().stream())
             .anyMatch(StandbyLink::isTimelineSealed)) {
       timelineSealed = true;
-      if (!Boolean.TRUE.equals(sealed)) {
+      if (!sealed) {
         LOGGER.warn(
             "a planned switchover has ended timeline {}, so the source is sealed; if this host"
                 + " returned with an old disk, run 'crosscut stranded'",
             context.hello().timeline());
       }
     }
-    if (timelineSealed) {
-      setSealed(true);
-      return listRequestIds();
-    }
-    // A second agent of the same service must not undo the seal of its writer.
-    unrequestedCount =
-        groups.getProcess().elected && isKnownUnrequested() ? unrequestedCount + 1 : 0;
-    if (!sealIfRequested() && unrequestedCount == UPDATES_BEFORE_UNSEALING) {
-      // The writer repeats this, because a second agent can have sealed the source meanwhile.
+    // Only the writer unseals, so that a second agent of the same service cannot undo its seal.
+    boolean mayUnseal = !timelineSealed && groups.getProcess().elected && isKnownUnrequested();
+    unrequestedCount = mayUnseal ? unrequestedCount + 1 : 0;
+    if (unrequestedCount == UPDATES_BEFORE_UNSEALING) {
+      // Repeated even if sealed is false, because a second agent may have sealed the source.
       unrequestedCount = 0;
-      sealed = null;
-      setSealed(false);
+      submitSeal(false);
     }
-    return listRequestIds();
+    List<Long> requestIds = listRequestIds();
+    if (!sealed && (timelineSealed || !requestIds.isEmpty())) {
+      submitSeal(true);
+    }
+    return requestIds;
   }
 
   /**
@@ -73,8 +73,8 @@ final class SealController {
    */
   boolean sealIfRequested() {
     boolean requested = !listRequestIds().isEmpty();
-    if (requested) {
-      setSealed(true);
+    if (requested && !sealed) {
+      submitSeal(true);
     }
     return requested;
   }
@@ -96,18 +96,16 @@ final class SealController {
         .toList();
   }
 
-  private void setSealed(boolean requested) {
-    if (!Objects.equals(sealed, requested)) {
-      sealed = requested;
-      context
-          .access()
-          .submitDespiteDivergence(
-              () -> {
-                context.source().setSealed(requested);
-                return true;
-              },
-              _ -> {},
-              () -> sealed = null);
-    }
+  private void submitSeal(boolean value) {
+    sealed = value;
+    context
+        .access()
+        .submitDespiteDivergence(
+            () -> {
+              context.source().setSealed(value);
+              return true;
+            },
+            _ -> {},
+            () -> sealed = false);
   }
 }

@@ -63,6 +63,7 @@ final class FakeCluster {
   /** The standbys tell the agent that it has run concurrently with a writer. */
   boolean seenByWriter;
 
+  NewestMarker markerAtGrant = NewestMarker.NONE;
   NewestMarker newestMarker = NewestMarker.NONE;
   boolean hasBase = true;
   boolean diskCongested;
@@ -172,7 +173,7 @@ final class FakeCluster {
     if (message instanceof WriterClaim claim) {
       connection.send(
           new WriterVote(
-              claim.round(), grantsVotes ? 1 : 0, newestMarker, null, List.of(), seenByWriter));
+              claim.round(), grantsVotes ? 1 : 0, markerAtGrant, null, List.of(), seenByWriter));
     }
     if (message instanceof WriterClaim || message instanceof AgentReport) {
       connection.send(

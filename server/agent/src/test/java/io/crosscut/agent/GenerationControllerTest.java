@@ -10,6 +10,7 @@ import io.crosscut.agent.GenerationState.OpeningSnapshot;
 import io.crosscut.agent.GenerationState.Preparing;
 import io.crosscut.agent.GenerationState.Refused;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Source.MarkerProgress;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
@@ -191,6 +192,45 @@ class GenerationControllerTest {
   }
 
   @Test
+  void reportsABreakInsteadOfConcealingItWithASnapshot() {
+    startAgent();
+    cluster.newestMarker = new NewestMarker(99, 1, 0, 0);
+    cluster.runFor(SETTLING_TIME);
+
+    cluster.commitChange(new RequestReseed(SOURCE, 1, false));
+
+    assertThat(cluster.changes).singleElement().isInstanceOf(ReportBreak.class);
+    assertThat(source.calls).doesNotContain("openSnapshot");
+  }
+
+  @Test
+  void placesNoMarkerASecondTimeAfterItHasLostItsJournal() {
+    source.markerProgress = new MarkerProgress(2, 3);
+
+    startAgent();
+
+    assertThat(source.previousMarkers).isEmpty();
+    var _ = getRequest(Cause.EXISTING_DATA);
+  }
+
+  @Test
+  void unsealsTheSourceOnlyWhileItIsElectedAndNoStandbyRequestsTheSeal() {
+    cluster.sealRequestId = 1;
+    startAgent();
+    cluster.runFor(SETTLING_TIME);
+    assertThat(cluster.getReport().sealRequestIds()).isNotEmpty();
+
+    cluster.grantsVotes = false;
+    cluster.sealRequestId = 0;
+    cluster.runFor(SETTLING_TIME);
+    assertThat(source.calls).containsOnlyOnce("seal").doesNotContain("unseal");
+
+    cluster.grantsVotes = true;
+    cluster.runFor(SETTLING_TIME);
+    assertThat(source.calls).endsWith("unseal", "unseal");
+  }
+
+  @Test
   void reportsNoBreakUnlessItIsElected() {
     startAgent();
     cluster.grantsVotes = false;
@@ -233,7 +273,7 @@ class GenerationControllerTest {
 
   @Test
   void aRefusedCopyAdmitsNoStreamAndRequestsNothing() {
-    cluster.newestMarker = new NewestMarker(9, 1, 0, 6);
+    cluster.markerAtGrant = new NewestMarker(9, 1, 0, 6);
     cluster.seenByWriter = true;
     startAgent();
 

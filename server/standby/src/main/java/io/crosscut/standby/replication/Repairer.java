@@ -1,6 +1,5 @@
 package io.crosscut.standby.replication;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -76,12 +76,12 @@ public final class Repairer {
     }
   }
 
+  private record SentRequest(RepairSource peer, RepairRequest request, long sentAtNanos) {}
+
   private static final class Stripe {
     final int index;
     int peerRotation;
-    @Nullable RepairSource requestedFrom;
-    @Nullable RepairRequest request;
-    long requestedAtNanos;
+    @Nullable SentRequest sentRequest;
     boolean storing;
 
     Stripe(int index) {
@@ -151,7 +151,7 @@ public final class Repairer {
       return;
     }
     Stripe stripe = repair.stripes.get(reply.stripe());
-    stripe.requestedFrom = null;
+    stripe.sentRequest = null;
     List<Frame> frames = new ArrayList<>();
     // Whole replies of all stripes could take the reserve for compaction of a nearly full disk.
     long remainingBytes = budget.getWindowBytes() / RepairRequest.STRIPE_COUNT;
@@ -245,7 +245,7 @@ public final class Repairer {
     for (int offset = 1; offset <= RepairRequest.STRIPE_COUNT; offset++) {
       Stripe stripe =
           repair.stripes.get(Math.floorMod(completeThrough + offset, RepairRequest.STRIPE_COUNT));
-      boolean awaitingReply = isAwaitingReply(stripe) && sources.contains(stripe.requestedFrom);
+      boolean awaitingReply = findAwaitedPeer(stripe).filter(sources::contains).isPresent();
       if (!awaitingReply && !stripe.storing && !sources.isEmpty()) {
         requestFrames(
             sequence,
@@ -267,9 +267,7 @@ public final class Repairer {
         && hasRequestCapacity(repair)
         && inventory.getCompleteThrough() < repair.overdueThroughEpoch
         && peer.tryRequestRepair(request)) {
-      stripe.requestedFrom = peer;
-      stripe.request = request;
-      stripe.requestedAtNanos = clock.getMonotonicNanos();
+      stripe.sentRequest = new SentRequest(peer, request, clock.getMonotonicNanos());
     }
   }
 
@@ -283,14 +281,18 @@ public final class Repairer {
 
   private long countBusyStripes(SequenceRepair repair) {
     return repair.stripes.stream()
-        .filter(stripe -> stripe.storing || isAwaitingReply(stripe))
+        .filter(stripe -> stripe.storing || findAwaitedPeer(stripe).isPresent())
         .count();
   }
 
-  /** A request is lost with its connection, as the first one to a peer that has rebooted is. */
-  private boolean isAwaitingReply(Stripe stripe) {
-    return stripe.requestedFrom != null
-        && stripe.requestedFrom.isRepairPending(requireNonNull(stripe.request))
-        && clock.getMonotonicNanos() - stripe.requestedAtNanos < REPLY_TIMEOUT_NANOS;
+  /**
+   * Returns the peer whose reply {@code stripe} awaits. A request is lost with its connection, as
+   * the first one to a peer that has rebooted is.
+   */
+  private Optional<RepairSource> findAwaitedPeer(Stripe stripe) {
+    return Optional.ofNullable(stripe.sentRequest)
+        .filter(sent -> sent.peer().isRepairPending(sent.request()))
+        .filter(sent -> clock.getMonotonicNanos() - sent.sentAtNanos() < REPLY_TIMEOUT_NANOS)
+        .map(SentRequest::peer);
   }
 }
