@@ -54,6 +54,13 @@ final class FileNode implements DiskNode {
   /** Whether {@code visible} has bytes that no sync will write, because one has failed. */
   private boolean hasUnwrittenCleanBytes;
 
+  private boolean mergesAppends;
+
+  /** Makes consecutive unsynced writes tear like one, as the buffer of direct I/O does. */
+  void mergeAppends() {
+    mergesAppends = true;
+  }
+
   void read(ByteBuffer destination, long offset) throws EOFException {
     readContent(visible, destination, offset);
   }
@@ -106,7 +113,7 @@ final class FileNode implements DiskNode {
    * their pages are marked clean. Reads return the changes until the pages are evicted.
    */
   void failSync(RandomGenerator random) {
-    for (Change change : unsyncedChanges) {
+    for (Change change : listDeviceChanges()) {
       if (change.bytes == null) {
         durable.apply(change);
       } else {
@@ -141,10 +148,29 @@ final class FileNode implements DiskNode {
     }
     hasUnwrittenCleanBytes = false;
     if (random.nextBoolean()) {
-      unsyncedChanges.forEach(change -> applyPartly(change, random));
+      listDeviceChanges().forEach(change -> applyPartly(change, random));
     }
     unsyncedChanges.clear();
     visible = durable.copy();
+  }
+
+  private List<Change> listDeviceChanges() {
+    List<Change> changes = new ArrayList<>();
+    for (Change change : unsyncedChanges) {
+      Change last = changes.isEmpty() ? null : changes.getLast();
+      if (mergesAppends
+          && last != null
+          && last.bytes != null
+          && change.bytes != null
+          && change.offset == last.offset + last.bytes.length) {
+        byte[] bytes = Arrays.copyOf(last.bytes, last.bytes.length + change.bytes.length);
+        System.arraycopy(change.bytes, 0, bytes, last.bytes.length, change.bytes.length);
+        changes.set(changes.size() - 1, new Change(last.offset, bytes));
+      } else {
+        changes.add(change);
+      }
+    }
+    return changes;
   }
 
   /** Keeps all of {@code change}, a prefix, some sectors, or nothing. */

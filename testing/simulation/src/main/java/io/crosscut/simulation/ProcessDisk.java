@@ -181,6 +181,11 @@ final class ProcessDisk implements Disk {
     public void evictCache(long endOffset) {}
 
     @Override
+    public void bypassCache(int bufferBytes) {
+      file.mergeAppends();
+    }
+
+    @Override
     public void close() {
       closed = true;
     }

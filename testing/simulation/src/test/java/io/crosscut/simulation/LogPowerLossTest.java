@@ -1,15 +1,20 @@
 package io.crosscut.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.storage.DamagedLogException;
 import io.crosscut.platform.storage.RecordLog;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -67,6 +72,33 @@ class LogPowerLossTest {
 
   @ParameterizedTest
   @EnumSource
+  void overwrittenBytesBeforeTheLastSyncedBatchAreNotTakenForATornTail(Mode mode)
+      throws IOException {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      InterruptedLog log = new InterruptedLog(seed, mode, 50 + seed % 100, 4);
+
+      if (log.tryEraseEndOfPreviousBatch()) {
+        assertThatThrownBy(log::assertRecoversSyncedEntries, "seed %d", seed)
+            .isInstanceOf(DamagedLogException.class);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PREALLOCATED", "DIRECT"})
+  void tornWritesOfALogThatReusesNoSegmentAreNotSkippedAsDamage(Mode mode) throws IOException {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Disk disk = new InterruptedLog(seed, mode, 50 + seed % 100, 4).disk;
+      List<DamagedLogException> damage = new ArrayList<>();
+
+      RecordLog.openSkippingDamage(disk, DIRECTORY, SEGMENT_BYTES, 0, _ -> {}, damage::add).close();
+
+      assertThat(damage).as("seed %d", seed).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void entriesThatAreRecoveredAfterFailedSyncsSurviveAPowerLoss(Mode mode) throws IOException {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       InterruptedLog log = new InterruptedLog(seed);
@@ -87,6 +119,7 @@ class LogPowerLossTest {
     private final SimulatedHost host;
     private final Map<Long, byte[]> bodiesByPosition = new HashMap<>();
     private long syncedPosition;
+    private long previousSyncedPosition;
 
     InterruptedLog(long seed) {
       this.seed = seed;
@@ -128,6 +161,7 @@ class LogPowerLossTest {
           bodiesByPosition.put(log.append(body), body);
         }
         log.sync();
+        previousSyncedPosition = syncedPosition;
         syncedPosition = log.getEndPosition();
         log.trimBefore(log.getEndPosition() - 1);
       }
@@ -135,16 +169,34 @@ class LogPowerLossTest {
 
     /** Flips a bit of the last synced entry, or of one shortly before it in the same segment. */
     void flipBitNearSyncedEnd() throws IOException {
-      String name =
-          disk.listNames(DIRECTORY).stream()
-              .filter(file -> file.endsWith(".log") && parseBasePosition(file) < syncedPosition)
-              .toList()
-              .getLast();
+      String name = findLastSyncedSegment();
       long byteCount = Math.min(syncedPosition - parseBasePosition(name), 16L << seed % 10);
       long position = syncedPosition - 1 - new SplittableRandom(seed).nextLong(byteCount);
       host.getDisk()
           .flipDurableBit(
               DIRECTORY.resolve(name), SEGMENT_HEADER_BYTES + position - parseBasePosition(name));
+    }
+
+    /** Returns false if that batch is in an earlier segment. */
+    boolean tryEraseEndOfPreviousBatch() throws IOException {
+      String name = findLastSyncedSegment();
+      int byteCount = (int) Math.min(previousSyncedPosition - parseBasePosition(name), 600);
+      if (byteCount <= 0) {
+        return false;
+      }
+      try (DiskFile file = disk.openForWriting(DIRECTORY.resolve(name))) {
+        file.write(
+            ByteBuffer.allocate(byteCount),
+            SEGMENT_HEADER_BYTES + previousSyncedPosition - parseBasePosition(name) - byteCount);
+      }
+      return true;
+    }
+
+    private String findLastSyncedSegment() throws IOException {
+      return disk.listNames(DIRECTORY).stream()
+          .filter(file -> file.endsWith(".log") && parseBasePosition(file) < syncedPosition)
+          .toList()
+          .getLast();
     }
 
     private static long parseBasePosition(String name) {

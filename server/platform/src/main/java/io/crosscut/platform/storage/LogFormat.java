@@ -21,6 +21,10 @@ import java.util.regex.Pattern;
  * and holds a header (magic, version, fingerprint of the preceding entry) and whole entries. An
  * entry is: body length, body, fingerprint, checksum. Positions count entry bytes only.
  *
+ * <p>The top 16 bits of a fingerprint are a tag: a hash of the entry's position, and whether the
+ * entry starts a batch, which means that all earlier entries were synced before it was written.
+ * Version 1.0.0 wrote no tags, and reads tagged entries like any others.
+ *
  * <p>If the last segment is a reused file, an end mark and stale bytes follow its entries.
  */
 final class LogFormat {
@@ -29,6 +33,8 @@ final class LogFormat {
 
   static final int END_MARK_BYTES = ENTRY_HEADER_BYTES + Long.BYTES;
 
+  private static final long TAG_MASK = -1L << 48;
+  private static final long BATCH_START_BIT = 1L << 48;
   private static final int PAGE_BYTES = 4096;
   private static final FileFormat FORMAT = new FileFormat("XLOG", 1);
   private static final int SEGMENT_HEADER_BYTES = FileFormat.HEADER_BYTES + Long.BYTES;
@@ -40,9 +46,24 @@ final class LogFormat {
     return (long) ENTRY_HEADER_BYTES + bodyLength + ENTRY_TRAILER_BYTES;
   }
 
+  /** Returns a fingerprint without a tag. */
   static long computeFingerprint(long previousFingerprint, int bodyLength, int bodyChecksum) {
     return Hashes.extendChain(
         previousFingerprint, ((long) bodyLength << Integer.SIZE) ^ bodyChecksum);
+  }
+
+  static long addTag(long fingerprint, long position, boolean startsBatch) {
+    return (fingerprint & ~TAG_MASK)
+        | (Hashes.extendChain(position, 1) & TAG_MASK & ~BATCH_START_BIT)
+        | (startsBatch ? BATCH_START_BIT : 0);
+  }
+
+  static boolean hasTag(long fingerprint, long position, boolean startsBatch) {
+    return fingerprint == addTag(fingerprint, position, startsBatch);
+  }
+
+  static boolean areEqualExceptTag(long fingerprint, long otherFingerprint) {
+    return ((fingerprint ^ otherFingerprint) & ~TAG_MASK) == 0;
   }
 
   static ByteBuffer encodeEntry(LogReader.Entry entry) {
@@ -82,6 +103,15 @@ final class LogFormat {
       }
     }
     return basePositions;
+  }
+
+  /** Deletes what a {@link #createSegment} that failed or was killed has left. */
+  static void deleteUnfinishedSegments(Disk disk, Path directory) throws IOException {
+    for (String name : disk.listNames(directory)) {
+      if (name.endsWith(".log" + AtomicFiles.TEMPORARY_SUFFIX)) {
+        disk.delete(directory.resolve(name));
+      }
+    }
   }
 
   /** Creates a segment atomically, so that a segment with an incomplete header never exists. */

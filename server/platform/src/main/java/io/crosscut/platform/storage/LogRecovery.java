@@ -17,7 +17,8 @@ import java.util.Optional;
  * <ul>
  *   <li>a later segment exists;
  *   <li>it is before the {@link SyncedPositionFile synced position} or the replay position;
- *   <li>it differs from a valid entry by one bit; see {@link SegmentInspector}.
+ *   <li>a later entry starts a batch, and so was written after a sync;
+ *   <li>a torn write cannot leave its content; see {@link SegmentInspector}.
  * </ul>
  */
 final class LogRecovery {
@@ -37,7 +38,12 @@ final class LogRecovery {
   }
 
   /** See the constructor of {@link RecordLog} for the parameters. A writer may be running. */
-  static End findEnd(Disk disk, Path directory, long replayPosition, RecordLog.EntryVisitor visitor)
+  static End findEnd(
+      Disk disk,
+      Path directory,
+      long replayPosition,
+      RecordLog.EntryVisitor visitor,
+      boolean mayReuseSegments)
       throws IOException {
     // Read first: a running writer raises it only after the entries exist.
     long syncedPosition = SyncedPositionFile.readPosition(disk, directory);
@@ -71,7 +77,11 @@ final class LogRecovery {
                 : reader.readFingerprint(position);
       }
       return recovery.inspectTail(
-          reader, new SegmentInspector(segment, basePosition), directory, position);
+          reader,
+          new SegmentInspector(segment, basePosition),
+          directory,
+          position,
+          mayReuseSegments);
     }
   }
 
@@ -103,7 +113,11 @@ final class LogRecovery {
   }
 
   private End inspectTail(
-      LogReader reader, SegmentInspector inspector, Path directory, long invalidPosition)
+      LogReader reader,
+      SegmentInspector inspector,
+      Path directory,
+      long invalidPosition,
+      boolean mayReuseSegments)
       throws IOException {
     List<Entry> correctedEntries = new ArrayList<>();
     long position = invalidPosition;
@@ -114,7 +128,11 @@ final class LogRecovery {
       visitEntry(corrected.get());
       position = reader.scanEntries(corrected.get().endPosition(), this::visitEntry);
     }
-    if (inspector.hasFlippedBodyBit(position, fingerprint)) {
+    // The entry is tested last, because a running writer may have completed it meanwhile.
+    if ((inspector.hasFlippedBodyBit(position, fingerprint)
+            || inspector.hasLaterBatch(position)
+            || (!mayReuseSegments && !inspector.mayBeTornOverZeros(position)))
+        && !inspector.isValidEntry(position)) {
       throw new DamagedLogException(directory, position);
     }
     return new End(position, fingerprint, correctedEntries);

@@ -74,10 +74,22 @@ public final class RecordLog implements Closeable {
   public RecordLog(
       Disk disk, Path directory, long segmentBytes, long replayPosition, EntryVisitor visitor)
       throws IOException {
+    this(disk, directory, segmentBytes, replayPosition, visitor, /* mayReuseSegments= */ true);
+  }
+
+  private RecordLog(
+      Disk disk,
+      Path directory,
+      long segmentBytes,
+      long replayPosition,
+      EntryVisitor visitor,
+      boolean mayReuseSegments)
+      throws IOException {
     this.disk = disk;
     this.directory = directory;
     this.segmentBytes = segmentBytes;
     disk.createDirectories(directory);
+    LogFormat.deleteUnfinishedSegments(disk, directory);
     basePositions = new ConcurrentSkipListSet<>(LogFormat.listBasePositions(disk, directory));
     if (basePositions.isEmpty()) {
       LogFormat.createSegment(disk, directory, 0, 0);
@@ -90,7 +102,8 @@ public final class RecordLog implements Closeable {
       rewriteUnsyncedEntries();
       segment.sync();
       disk.syncDirectory(directory);
-      LogRecovery.End end = LogRecovery.findEnd(disk, directory, replayPosition, visitor);
+      LogRecovery.End end =
+          LogRecovery.findEnd(disk, directory, replayPosition, visitor, mayReuseSegments);
       endPosition = end.position();
       fingerprint = end.fingerprint();
       for (LogReader.Entry entry : end.correctedEntries()) {
@@ -109,7 +122,8 @@ public final class RecordLog implements Closeable {
   /**
    * Acts like the constructor, but reports each damaged range to {@code damageListener} and
    * continues at the next valid entry. The range is reported at every opening until the caller
-   * replays from a later position or trims it, so a crash does not hide the loss.
+   * replays from a later position or trims it, so a crash does not hide the loss. The log must
+   * never {@link #reuseSegments}, which lets recovery recognize more damage.
    */
   public static RecordLog openSkippingDamage(
       Disk disk,
@@ -121,7 +135,8 @@ public final class RecordLog implements Closeable {
       throws IOException {
     for (long position = replayPosition; ; ) {
       try {
-        return new RecordLog(disk, directory, segmentBytes, position, visitor);
+        return new RecordLog(
+            disk, directory, segmentBytes, position, visitor, /* mayReuseSegments= */ false);
       } catch (DamagedLogException damage) {
         damageListener.accept(damage);
         position = LogRecovery.skipDamage(disk, directory, damage.getPosition());
@@ -136,7 +151,7 @@ public final class RecordLog implements Closeable {
    */
   public static void scanEntries(Disk disk, Path directory, EntryVisitor visitor)
       throws IOException {
-    LogRecovery.findEnd(disk, directory, 0, visitor);
+    LogRecovery.findEnd(disk, directory, 0, visitor, /* mayReuseSegments= */ true);
   }
 
   /** Returns the position of the oldest retained entry of the log in {@code directory}. */
@@ -196,7 +211,11 @@ public final class RecordLog implements Closeable {
     startSegmentIfFull();
     long position = endPosition;
     int bodyChecksum = Hashes.computeCrc32c(body, offset, length);
-    fingerprint = LogFormat.computeFingerprint(fingerprint, length, bodyChecksum);
+    fingerprint =
+        LogFormat.addTag(
+            LogFormat.computeFingerprint(fingerprint, length, bodyChecksum),
+            position,
+            /* startsBatch= */ position == syncedPosition);
     unwritten.writeInt(length);
     if (directBufferBytes > 0) {
       // The file has a buffer of its own.

@@ -100,6 +100,71 @@ class LogDamageTest {
     assertThat(recoverBodies()).containsExactlyElementsOf(bodies);
   }
 
+  /** A power loss leaves zeros, and never other bytes, in a log that reuses no segment. */
+  @Test
+  void reportsAnyTwoFlippedBitsOfTheLastBodyWithoutTheSyncedPosition() throws IOException {
+    int bodyOffset =
+        (int) LogFormat.getFileOffset(0, positions.getLast()) + LogFormat.ENTRY_HEADER_BYTES;
+    for (int offset = bodyOffset + 1; offset < content.length; offset++) {
+      byte[] damaged = Arrays.copyOf(content, content.length + 100);
+      damaged[bodyOffset] ^= 1;
+      damaged[offset] ^= 1;
+
+      assertThat(listDamagedPositions(damaged)).containsExactly(positions.getLast());
+    }
+  }
+
+  /** The leading bytes of a length are zero, like a sector that was never written. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void reportsDamageOfAnEntryWhoseLengthCrossesASectorBoundary(int leadingBytes)
+      throws IOException {
+    long position;
+    try (RecordLog log = new RecordLog(disk, directory, SEGMENT_BYTES, 0, _ -> {})) {
+      log.append(new byte[512 - leadingBytes - content.length - (int) LogFormat.getEntryBytes(0)]);
+      position = log.append(bodies.getLast());
+      log.sync();
+    }
+    byte[] damaged = Files.readAllBytes(segment);
+    damaged[520] ^= 0x55;
+
+    assertThat(listDamagedPositions(damaged)).containsExactly(position);
+  }
+
+  @Test
+  void correctsAnyDamageToOneFieldOfTheLastEntry() throws IOException {
+    int lengthOffset = (int) LogFormat.getFileOffset(0, positions.getLast());
+    for (int offset : List.of(lengthOffset, content.length - 12, content.length - 4)) {
+      byte[] damaged = content.clone();
+      Arrays.fill(damaged, offset, offset + Integer.BYTES, (byte) 0x55);
+      Files.write(segment, damaged);
+      Files.delete(directory.resolve("synced"));
+
+      assertThat(recoverBodies()).containsExactlyElementsOf(bodies);
+      assertThat(segment).hasBinaryContent(content);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sectorOfZerosIsDamageOnlyBeforeALaterBatch(boolean hasLaterBatch) throws IOException {
+    byte[] body = new byte[2000];
+    Arrays.fill(body, (byte) 1);
+    try (RecordLog log = new RecordLog(disk, directory, SEGMENT_BYTES, 0, _ -> {})) {
+      log.append(body);
+      if (hasLaterBatch) {
+        log.sync();
+      }
+      log.append(body);
+      log.sync();
+    }
+    byte[] damaged = Files.readAllBytes(segment);
+    Arrays.fill(damaged, content.length, 1024, (byte) 0);
+
+    assertThat(listDamagedPositions(damaged))
+        .isEqualTo(hasLaterBatch ? List.of(endPosition) : List.of());
+  }
+
   @Test
   void reportsTruncationAndZerosAtEveryOffset() throws IOException {
     for (int size = 0; size < content.length; size++) {
@@ -161,6 +226,24 @@ class LogDamageTest {
         log.sync();
       }
     }
+  }
+
+  /** Opens a log with one segment and no synced position, as after a power loss. */
+  private List<Long> listDamagedPositions(byte[] segmentContent) throws IOException {
+    for (String name : disk.listNames(directory)) {
+      disk.delete(directory.resolve(name));
+    }
+    Files.write(segment, segmentContent);
+    List<Long> damagedPositions = new ArrayList<>();
+    RecordLog.openSkippingDamage(
+            disk,
+            directory,
+            SEGMENT_BYTES,
+            0,
+            _ -> {},
+            damage -> damagedPositions.add(damage.getPosition()))
+        .close();
+    return damagedPositions;
   }
 
   private List<byte[]> recoverBodies() throws IOException {

@@ -25,6 +25,16 @@ class RecordLogTest {
   @TempDir Path directory;
 
   @Test
+  void deletesTheTemporaryFileOfAnUnfinishedSegment() throws IOException {
+    writeEntries(1);
+    Path temporaryFile = Files.createFile(directory.resolve("0000000000000000099.log.tmp"));
+
+    writeEntries(1);
+
+    assertThat(temporaryFile).doesNotExist();
+  }
+
+  @Test
   void replaysEntriesAcrossSegmentsAndContinuesTheFingerprint() throws IOException {
     long fingerprint = writeEntries(10);
     try (RecordLog log = openLog(0);

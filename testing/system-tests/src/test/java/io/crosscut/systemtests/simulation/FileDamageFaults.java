@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -100,9 +101,9 @@ final class FileDamageFaults {
     Path file = files.get(random.nextInt(files.size()));
     byte[] content = readContent(disk, file);
     int offset = selectOffset(file, content);
-    // Two bytes exceed what a small file's checksum corrects. After a power loss, a log can tell
-    // only one bit from a torn write.
-    int byteCount = LogReader.isSegment(file) ? 1 : random.nextInt(1, 3);
+    // Two bytes exceed what a small file's checksum corrects.
+    int byteCount =
+        LogReader.isSegment(file) ? selectByteCount(disk, file, offset) : random.nextInt(1, 3);
     for (int index = offset; index < Math.min(offset + byteCount, content.length); index++) {
       host.getDisk().flipDurableBit(file, index);
     }
@@ -110,6 +111,29 @@ final class FileDamageFaults {
       system.checker.getImage(owner.name()).recordDamage(file, offset);
     }
     return new Damage(host, "%d bytes at offset %d of %s".formatted(byteCount, offset, file));
+  }
+
+  /**
+   * Keeps damage of several bytes inside the body of one entry. With a wrong length too, the last
+   * entry can equal the torn write of a longer one.
+   */
+  private int selectByteCount(Disk disk, Path segment, int offset) {
+    long basePosition = LogImage.parseSegmentStart(segment.getFileName().toString());
+    long position = basePosition + offset - LogImage.SEGMENT_HEADER_BYTES;
+    AtomicLong maxByteCount = new AtomicLong(1);
+    try (LogReader reader = new LogReader(disk, segment.getParent())) {
+      reader.scanEntries(
+          basePosition,
+          entry -> {
+            long index = position - entry.position() - Integer.BYTES;
+            if (index >= 0 && index < entry.body().length) {
+              maxByteCount.set(entry.body().length - index);
+            }
+          });
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return (int) Math.min(maxByteCount.get(), 1 << random.nextInt(10));
   }
 
   /** Prefers the last entries of a log. */

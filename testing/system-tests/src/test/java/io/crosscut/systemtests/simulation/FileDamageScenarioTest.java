@@ -57,26 +57,31 @@ final class FileDamageScenarioTest extends Scenario {
   /** Standby 2 never saw the damaged entries, so only standby 0 can know that it has lost them. */
   @ParameterizedTest
   @CsvSource({
-    "1, false",
-    "1, true",
-    "100, false",
-    "101, true",
-    "102, false",
-    "103, true",
-    "104, true"
+    "1, false, 1",
+    "1, true, 1",
+    "100, false, 1",
+    "101, true, 1",
+    "102, false, 1",
+    "103, true, 1",
+    "104, true, 1",
+    "1, true, 2",
+    "2, true, 8",
+    "5, true, 100"
   })
-  void standbyWithAFlippedBitConfirmsNothingUntilItHasHeardBothPeers(
-      int entryIndexFromEnd, boolean losesPower) throws IOException {
+  void standbyWithFlippedBitsConfirmsNothingUntilItHasHeardBothPeers(
+      int entryIndexFromEnd, boolean losesPower, int bitCount) throws IOException {
     system.getNode("standby-2").getProcess().kill();
     simulation.runFor(FAULT_DURATION);
     system.getNode("standby-1").host.losePower();
     SimulatedHost host = system.getNode("standby-0").host;
     if (losesPower) {
       host.losePower();
+      // A power loss can drop every update of the synced position.
+      host.getDisk().openDirectly().delete(getDataDirectory("standby-0").resolve("log/synced"));
     } else {
       system.getNode("standby-0").getProcess().kill();
     }
-    flipBodyBit(host.getDisk(), entryIndexFromEnd);
+    flipBodyBits(host.getDisk(), entryIndexFromEnd, bitCount);
 
     system.getNode("standby-0").startIfStopped();
     system.getNode("standby-2").startIfStopped();
@@ -97,7 +102,7 @@ final class FileDamageScenarioTest extends Scenario {
     system.getNode("standby-1").host.losePower();
     system.getNode("standby-0").host.losePower();
     system.getPrimary().hosts.forEach(name -> simulation.getHost(name).losePower());
-    flipBodyBit(system.getNode("standby-0").host.getDisk(), 100);
+    flipBodyBits(system.getNode("standby-0").host.getDisk(), 100, 1);
     system.getNode("standby-0").startIfStopped();
     system.getNode("standby-2").startIfStopped();
 
@@ -109,14 +114,16 @@ final class FileDamageScenarioTest extends Scenario {
     assertThat(awaitPromotion().finalWatermark().epoch()).isGreaterThanOrEqualTo(announcedEpoch);
   }
 
-  private void flipBodyBit(SimulatedDisk disk, int entryIndexFromEnd) throws IOException {
+  private void flipBodyBits(SimulatedDisk disk, int entryIndexFromEnd, int bitCount)
+      throws IOException {
     Path directory = getDataDirectory("standby-0").resolve("log");
     List<Long> positions = new ArrayList<>();
     RecordLog.scanEntries(
         disk.openDurableView(), directory, entry -> positions.add(entry.position()));
-    disk.flipDurableBit(
-        directory.resolve("0000000000000000000.log"),
-        SEGMENT_HEADER_BYTES + positions.get(positions.size() - entryIndexFromEnd) + 10);
+    long offset = SEGMENT_HEADER_BYTES + positions.get(positions.size() - entryIndexFromEnd) + 10;
+    for (int index = 0; index < bitCount; index++) {
+      disk.flipDurableBit(directory.resolve("0000000000000000000.log"), offset + index);
+    }
   }
 
   private Path getDataDirectory(String name) {

@@ -20,10 +20,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -50,7 +48,7 @@ final class LogImage {
 
   private record StoredManifest(SequenceId sequence, DeltaManifest manifest) {}
 
-  private static final int SEGMENT_HEADER_BYTES = 16;
+  static final int SEGMENT_HEADER_BYTES = 16;
   private static final int OFFSET_INSIDE_FRAME = 60;
 
   private final Path directory;
@@ -110,8 +108,11 @@ final class LogImage {
     }
     long position = frames.get(key).position();
     String segment =
-        new TreeSet<>(disk.listNames(directory))
-            .floor(String.format(Locale.ROOT, "%019d.log", position));
+        disk.listNames(directory).stream()
+            .filter(
+                name -> LogReader.isSegment(Path.of(name)) && parseSegmentStart(name) <= position)
+            .toList()
+            .getLast();
     target.flipDurableBit(
         directory.resolve(segment), position - parseSegmentStart(segment) + OFFSET_INSIDE_FRAME);
     damagedPosition = position;
@@ -127,7 +128,7 @@ final class LogImage {
     }
   }
 
-  private static long parseSegmentStart(String segmentName) {
+  static long parseSegmentStart(String segmentName) {
     return Long.parseLong(segmentName.substring(0, 19));
   }
 
