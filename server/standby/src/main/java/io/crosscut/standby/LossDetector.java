@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the saved cuts that no standby has any more. Every node tells the catalog nodes which cuts
- * it lacks of each source, and they intersect the reports of each group. The result is not stored,
- * so it ends when a copy returns. See journal/lost-cuts.md.
+ * it lacks of each source, and they intersect the reports of each group. After a move, a copy in
+ * the source's other group also counts. The result is not stored, so it ends when a copy returns.
+ * See journal/lost-cuts.md.
  */
 final class LossDetector {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(250);
@@ -50,7 +51,7 @@ final class LossDetector {
   private @Nullable MissingCuts sentReport;
   private long intervalCount;
 
-  /** {@code sender} passes a report to the other catalog nodes. */
+  /** {@code sender} passes a report to the peers and the catalog nodes. */
   LossDetector(
       Platform platform,
       String nodeName,
@@ -75,7 +76,8 @@ final class LossDetector {
 
   /**
    * Returns the cuts that every reporting node of a group lacks, if at least two report. A saved
-   * cut was on two nodes, so two that lack it prove a loss, whereas one may only be behind.
+   * cut was on two nodes, so two that lack it prove a loss, whereas one may only be behind. A node
+   * outside the catalog's group knows only the losses of its own group.
    */
   LostCuts getLostCuts() {
     return lostCuts;
@@ -83,7 +85,18 @@ final class LossDetector {
 
   /** Returns the cuts that this node has lacked for an interval. */
   LostCuts getOwnMissingCuts() {
-    return sentReport == null ? LostCuts.NONE : sentReport.cuts();
+    return sentReport == null ? LostCuts.NONE : excludeForeignCopies(sentReport.cuts());
+  }
+
+  /** Returns {@code cuts} without those that a node of another group reports to have. */
+  LostCuts excludeForeignCopies(LostCuts cuts) {
+    LostCuts remaining = cuts;
+    if (!cuts.equals(LostCuts.NONE)) {
+      for (MissingCuts report : reports.listRecent().values()) {
+        remaining = remaining.subtract(report.foreignCopies());
+      }
+    }
+    return remaining;
   }
 
   /**
@@ -129,9 +142,7 @@ final class LossDetector {
       sendReport(durableState);
       updateStalls(durableState);
     }
-    if (durableState.view().getGroup() == ClusterConfig.CATALOG_GROUP) {
-      combineReports();
-    }
+    combineReports();
   }
 
   /** Omits the newest cuts, which a node lacks only for a moment. */
@@ -140,7 +151,8 @@ final class LossDetector {
     MissingCuts report =
         new MissingCuts(
             durableState.view().getGroup(),
-            previousCuts == null ? current : selectPersistentRanges(current, previousCuts));
+            previousCuts == null ? current : selectPersistentRanges(current, previousCuts),
+            durableState.getForeignCopiesBySource());
     previousCuts = current;
     reports.addReport(nodeName, report);
     if (intervalCount++ % INTERVALS_PER_UNCHANGED_REPORT == 0 || !report.equals(sentReport)) {
@@ -181,12 +193,12 @@ final class LossDetector {
     lostCuts =
         reportsByGroup.values().stream()
             .filter(nodes -> nodes.size() >= ClusterConfig.QUORUM)
-            .map(LossDetector::intersectReports)
+            .map(this::intersectReports)
             .reduce(LostCuts.NONE, LostCuts::unite);
   }
 
-  private static LostCuts intersectReports(List<LostCuts> nodes) {
-    return nodes.stream().reduce(LostCuts::intersect).orElseThrow();
+  private LostCuts intersectReports(List<LostCuts> nodes) {
+    return excludeForeignCopies(nodes.stream().reduce(LostCuts::intersect).orElseThrow());
   }
 
   private void updateStalls(DurableState durableState) {

@@ -141,7 +141,10 @@ final class ReportService {
   NodeReport createLocalReport() {
     DurableState durableState = writer.getDurableState();
     return createReport(
-        durableState.getWatermark(), durableState.getMissingCutsBySource(), true, 0);
+        durableState.getWatermark(),
+        losses.excludeForeignCopies(durableState.getMissingCutsBySource()),
+        true,
+        0);
   }
 
   private NodeReport createReport(

@@ -225,9 +225,8 @@ public final class Standby {
   }
 
   private void sendMissingCuts(MissingCuts report) {
-    catalogLinks.ifPresentOrElse(
-        links -> links.sendMissingCuts(report),
-        () -> peers.values().forEach(peer -> peer.sendMissingCuts(report)));
+    catalogLinks.ifPresent(links -> links.sendMissingCuts(report));
+    peers.values().forEach(peer -> peer.sendMissingCuts(report));
   }
 
   private List<Integer> listSealedTimelines() {
@@ -367,7 +366,7 @@ public final class Standby {
         case PeerState state when peers.containsKey(name) ->
             acceptState(requireNonNull(peers.get(name)), state);
         case RepairRequest request -> readService.scheduleRepairRead(connection, request);
-        case MissingCuts report when catalogLinks.isEmpty() -> losses.acceptReport(name, report);
+        case MissingCuts report -> losses.acceptReport(name, report);
         case GroupProgress progress when catalogLinks.isEmpty() ->
             groups.acceptProgress(name, connection, progress);
         case ListSequences(List<String> sources) ->

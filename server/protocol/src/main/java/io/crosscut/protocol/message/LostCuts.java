@@ -36,6 +36,14 @@ public record LostCuts(Map<String, IntervalSet> epochsBySource) {
     return new LostCuts(common);
   }
 
+  public LostCuts subtract(Map<String, IntervalSet> intactEpochsBySource) {
+    Map<String, IntervalSet> remaining = new TreeMap<>(epochsBySource);
+    remaining.replaceAll(
+        (source, epochs) ->
+            epochs.subtract(intactEpochsBySource.getOrDefault(source, IntervalSet.EMPTY)));
+    return new LostCuts(remaining);
+  }
+
   public LostCuts retainEpochs(IntervalSet retained) {
     Map<String, IntervalSet> remaining = new TreeMap<>(epochsBySource);
     remaining.replaceAll((_, epochs) -> epochs.intersect(retained));

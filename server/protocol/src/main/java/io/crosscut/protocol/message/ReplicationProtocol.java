@@ -1,9 +1,11 @@
 package io.crosscut.protocol.message;
 
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.message.ShippingProtocol.Inventory;
 import java.util.List;
+import java.util.Map;
 
 /** Messages between the standbys of a replica group. */
 public sealed interface ReplicationProtocol extends ProtocolMessage {
@@ -42,8 +44,15 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
    */
   record FloorProposal(long candidateEpoch, long requestedEpoch) {}
 
-  /** The restorable cuts that the sender lacks. To each catalog node, from a node of any group. */
-  record MissingCuts(int group, LostCuts cuts) implements ReplicationProtocol {}
+  /**
+   * From a node of any group, to its peers and the catalog nodes.
+   *
+   * @param cuts the restorable cuts that the sender lacks
+   * @param foreignCopies the restorable cuts that the sender has of a moved source, although
+   *     another group is responsible for them
+   */
+  record MissingCuts(int group, LostCuts cuts, Map<String, IntervalSet> foreignCopies)
+      implements ReplicationProtocol {}
 
   /** Consecutive held cuts of the same generations, with a hash of all chains at the last one. */
   record StoredCutRange(long first, long last, long hash) {}

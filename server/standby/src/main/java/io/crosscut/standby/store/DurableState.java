@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -201,10 +202,35 @@ public record DurableState(
         .retainEpochs(getRetention().selectRestorable(getWatermark().savedEpochs()));
   }
 
+  /**
+   * Returns, of each source that a move has assigned to or from this group, the restorable cuts of
+   * other groups that this node can reproduce. Readers ask every group of a source's assignments.
+   */
+  public Map<String, IntervalSet> getForeignCopiesBySource() {
+    IntervalSet restorable = getRetention().selectRestorable(getWatermark().savedEpochs());
+    Map<String, IntervalSet> copies = new TreeMap<>();
+    for (SourceHistory source : view.listSources()) {
+      IntervalSet assigned = source.placement().mapGroupsToEpochs().get(view.getGroup());
+      if (assigned != null) {
+        IntervalSet epochs = getReproducibleEpochs(source).subtract(assigned).intersect(restorable);
+        if (!epochs.isEmpty()) {
+          copies.merge(source.getName(), epochs, IntervalSet::unite);
+        }
+      }
+    }
+    return copies;
+  }
+
   public List<SequenceEnd> listSequenceEnds() {
     return listSequences().stream()
         .map(sequence -> new SequenceEnd(sequence, getSequence(sequence).newestMarker().epoch()))
         .toList();
+  }
+
+  /** Returns 0 if {@code base} is not stored. */
+  public long getBaseBytes(SequenceId base) {
+    StoreSnapshot store = bases.get(base);
+    return store == null ? 0 : store.byteCount();
   }
 
   public long getBaseBytes() {

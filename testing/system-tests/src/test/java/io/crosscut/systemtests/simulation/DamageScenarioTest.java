@@ -98,12 +98,8 @@ final class DamageScenarioTest extends Scenario {
     simulation.runFor(FAULT_DURATION);
     long epoch = system.checker.getSavedEpoch() - 5;
     system.getNode("agent-0").getProcess().kill();
-    // A restart writes a checkpoint.
-    for (String standby : ClusterLayout.listStandbys(group)) {
-      system.getNode(standby).getProcess().kill();
-      system.getNode(standby).startIfStopped();
-      simulation.runFor(Duration.ofSeconds(1));
-    }
+    restartStandbys(group);
+
     destroyFrame(group, frame -> !frame.sequence().isBase() && frame.set().getEpoch() == epoch);
     system.runUntil(
         "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
@@ -151,6 +147,28 @@ final class DamageScenarioTest extends Scenario {
 
     awaitIntactBackup();
     assertThat(getHistory(getSource(0)).generations()).hasSize(2);
+  }
+
+  /** The partition keeps the previous group from repairing itself. */
+  @Test
+  void offersACutThatOnlyTheNewGroupOfItsSourceHas() {
+    startSystem(ClusterLayout.ONE_GROUP.addGroup().addGroup().moveSource("source-0", 2));
+    var _ = operator.getOperator().leaseCut(system.checker.getAnnouncedEpoch());
+    simulation.runFor(FAULT_DURATION);
+    long epoch = system.checker.getSavedEpoch() - 5;
+    moveSource(getSource(0), 3);
+    // The lease keeps the floor where it is.
+    assertThat(system.checker.expected.getRetention().floorEpoch()).isLessThan(epoch);
+    restartStandbys(2);
+    simulation.getNetwork().partition(ClusterLayout.listStandbys(2), ClusterLayout.listStandbys(3));
+
+    destroyFrame(2, frame -> !frame.sequence().isBase() && frame.set().getEpoch() == epoch);
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(system.lostCopies.getReportedCuts()).isEqualTo(IntervalSet.EMPTY);
+    ClusterLayout.listStandbys(3).forEach(name -> system.getNode(name).getProcess().kill());
+    system.runUntil(
+        "the loss is reported", () -> system.lostCopies.getReportedCuts().contains(epoch), TIMEOUT);
   }
 
   @Test
@@ -292,6 +310,15 @@ final class DamageScenarioTest extends Scenario {
                 filter.and(frame -> frame.sequence().source().equals("source-0"))))
         .isTrue();
     operator.getOperator().verifyStandbys();
+  }
+
+  /** A restart writes a checkpoint. */
+  private void restartStandbys(int group) {
+    for (String standby : ClusterLayout.listStandbys(group)) {
+      system.getNode(standby).getProcess().kill();
+      system.getNode(standby).startIfStopped();
+      simulation.runFor(Duration.ofSeconds(1));
+    }
   }
 
   private void awaitIntactBackup() {
