@@ -148,7 +148,12 @@ public final class Compactor {
           });
       return;
     }
-    for (SequenceId base : rules.listBuildableBases()) {
+    List<SequenceId> buildableBases = rules.listBuildableBases();
+    if (buildableBases.isEmpty() && expiredDeltas.isEmpty()) {
+      budget.clearBaseInputs();
+    }
+    for (SequenceId base : buildableBases) {
+      budget.recordBaseInput(base, rules.getInputBytes(base));
       if (busyGenerations.size() < (isShortOfSpace() ? MAX_JOBS_WHEN_SHORT_OF_SPACE : THREAD_COUNT)
           && !budget.isExhausted()
           && busyGenerations.add(base.getDeltas())) {

@@ -14,6 +14,8 @@ import io.crosscut.standby.StoreWriter;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +45,7 @@ public final class DiskBudget {
   private final StoreWriter writer;
 
   private final AtomicLong scratchBytes = new AtomicLong();
+  private final Map<SequenceId, Long> inputBytesByBase = new HashMap<>();
   private final Clock clock;
   private final long epochIntervalNanos;
   private long lastSavedEpoch;
@@ -106,7 +109,27 @@ public final class DiskBudget {
     long excessBytes = getUsedBytes() - scratchBytes.get() - (limitBytes - reservedBytes);
     return isExhausted()
         || (excessBytes >= 0
-            && excessBytes >= new ExpiryRules(durableState).computeTransientBytes());
+            && excessBytes
+                >= new ExpiryRules(durableState).computeTransientBytes()
+                    + computeGrowthBytes(durableState));
+  }
+
+  /** Notes that compaction builds {@code base} from deltas and a base of {@code inputBytes}. */
+  void recordBaseInput(SequenceId base, long inputBytes) {
+    inputBytesByBase.put(base, inputBytes);
+  }
+
+  /** Notes that compaction has deleted all that the new bases replace. */
+  void clearBaseInputs() {
+    inputBytesByBase.clear();
+  }
+
+  /** Returns the bytes that the new bases have gained from deltas which are still in the log. */
+  private long computeGrowthBytes(DurableState durableState) {
+    return inputBytesByBase.entrySet().stream()
+        .filter(base -> durableState.getSequence(base.getKey()).isCompleteBase())
+        .mapToLong(base -> Math.max(0, durableState.getBaseBytes(base.getKey()) - base.getValue()))
+        .sum();
   }
 
   /**

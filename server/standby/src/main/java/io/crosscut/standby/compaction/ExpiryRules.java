@@ -9,7 +9,6 @@ import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
 import io.crosscut.standby.store.SequenceSnapshot;
-import io.crosscut.standby.store.StoreSnapshot;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,7 +64,7 @@ public final class ExpiryRules {
             Comparator.comparing(
                 this::findInputBase,
                 Comparator.comparingLong(SequenceId::baseEpoch)
-                    .thenComparingLong(input -> -getBaseBytes(input))))
+                    .thenComparingLong(input -> -durableState.getBaseBytes(input))))
         .toList();
   }
 
@@ -74,15 +73,15 @@ public final class ExpiryRules {
         durableState.findStartEpoch(base.getDeltas(), base.baseEpoch()).orElseThrow());
   }
 
-  private long getBaseBytes(SequenceId base) {
-    StoreSnapshot store = durableState.bases().get(base);
-    return store == null ? 0 : store.byteCount();
+  /** Returns the size of the base from which the buildable {@code base} starts. */
+  long getInputBytes(SequenceId base) {
+    return durableState.getBaseBytes(findInputBase(base));
   }
 
   /** Returns the size of the bases that compaction is building or has replaced. */
   long computeTransientBytes() {
     return Stream.concat(listBuildableBases().stream(), listObsoleteBases().stream())
-        .mapToLong(this::getBaseBytes)
+        .mapToLong(durableState::getBaseBytes)
         .sum();
   }
 

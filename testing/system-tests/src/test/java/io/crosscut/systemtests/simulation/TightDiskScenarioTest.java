@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +55,25 @@ final class TightDiskScenarioTest extends Scenario {
     assertNeverFull(Duration.ofSeconds(30));
   }
 
+  /** A standby is full at 2.6 MB, and the same 1.5 MB are briefly in deltas and in a base. */
+  @Test
+  void storesNewDataUntilItHasDeletedTheDeltasOfALargerBase() {
+    startSystem(0, 0, 1, 3_500_000L, 2.0);
+    simulation.runFor(Duration.ofSeconds(1));
+    IntStream.range(0, KEY_COUNT).forEach(this::submitWrite);
+    simulation.runFor(Duration.ofSeconds(1));
+    editDisks(disk -> disk.setSyncLatency(Duration.ofMillis(50)));
+
+    system.runUntil(
+        "a standby has the deltas and both bases",
+        () ->
+            system.getLatestReading().reports().stream()
+                .anyMatch(report -> report.storage().usedBytes() > 2_700_000),
+        TIMEOUT);
+
+    assertNeverFull(FAULT_DURATION);
+  }
+
   /**
    * A standby is full at 4.5 MB. The backlog of 2 MB fits beside the 1.5 MB of live data, but not
    * beside the further 1.2 MB of the 150 cuts that are stored when the outage starts.
@@ -79,14 +99,16 @@ final class TightDiskScenarioTest extends Scenario {
 
   /**
    * In one case the catalog's leader has the large disk, and would wait for twice the retention.
+   * The live data and 30 s of writes take about 4.1 MB, and a small disk is full at 4.5 MB.
    */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void expiresCutsWhenOnlyTwoStandbysAreFull(int largeStandbyIndex) {
-    startSystem(2, 30_000, 1200, null, 30.0);
+    startSystem(0, 0, 1, null, 30.0);
+    writeAtFixedRate(0);
     STANDBYS.stream()
         .filter(name -> !name.equals(STANDBYS.get(largeStandbyIndex)))
-        .forEach(name -> system.setDiskLimit(name, 5_500_000));
+        .forEach(name -> system.setDiskLimit(name, 6_000_000));
 
     simulation.runFor(Duration.ofSeconds(80));
 
@@ -122,6 +144,11 @@ final class TightDiskScenarioTest extends Scenario {
 
   /** Overwrites the keys in turn, so that no size depends on the simulation's seed. */
   private void writeAtFixedRate(int writeIndex) {
+    submitWrite(writeIndex);
+    simulation.schedule(WRITE_INTERVAL.toNanos(), () -> writeAtFixedRate(writeIndex + 1));
+  }
+
+  private void submitWrite(int writeIndex) {
     ExpectedSource source = getSource(writeIndex % 2);
     ByteBuffer key = ByteBuffer.allocate(Integer.BYTES).putInt(0, writeIndex % KEY_COUNT);
     byte[] value = new byte[VALUE_BYTES];
@@ -129,7 +156,6 @@ final class TightDiskScenarioTest extends Scenario {
     Write write =
         BlobDamageFaults.createWrite(source, writer -> writer.put(key, ByteBuffer.wrap(value)));
     system.getPrimary().getService(source.name).submitWrite(write, HybridTimestamp.ZERO, _ -> {});
-    simulation.schedule(WRITE_INTERVAL.toNanos(), () -> writeAtFixedRate(writeIndex + 1));
   }
 
   private long countStoredCuts() {
