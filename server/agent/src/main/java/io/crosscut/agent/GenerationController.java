@@ -161,6 +161,8 @@ final class GenerationController {
                   snapshot.highestEpoch()));
       case GenerationState _ when source.state() == SourceHistory.State.RESEED_REQUESTED ->
           openSnapshot(source, Generation.Cause.OPERATOR_REQUEST);
+      case GenerationState _ when source.state() == SourceHistory.State.EPOCHS_SKIPPED ->
+          openSnapshot(source, Generation.Cause.EPOCHS_SKIPPED);
       case NeedsSnapshot needed when needed.firstEpoch() == generation.firstEpoch() ->
           openSnapshot(source, needed.cause());
       case Running(RunningGeneration running)

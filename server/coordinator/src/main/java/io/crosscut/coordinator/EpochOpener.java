@@ -221,7 +221,11 @@ final class EpochOpener {
       if (generation < proposedEpoch) {
         changed =
             changed.applyChange(
-                new RequestReseed(source.getName(), generation, false),
+                new RequestReseed(
+                    source.getName(),
+                    generation,
+                    /* acceptsBreak= */ false,
+                    /* followsSkippedEpochs= */ true),
                 config.getTimeline(),
                 proposedEpoch);
       }

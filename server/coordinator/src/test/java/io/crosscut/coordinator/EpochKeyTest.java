@@ -58,6 +58,6 @@ class EpochKeyTest {
 
     assertThat(firstAgent.epochKey.firstEnforcedEpoch()).isEqualTo(poisonedEpoch + 1);
     assertThat(firstAgent.topology.listCurrentSources())
-        .allMatch(source -> source.state() == SourceHistory.State.RESEED_REQUESTED);
+        .allMatch(source -> source.state() == SourceHistory.State.EPOCHS_SKIPPED);
   }
 }

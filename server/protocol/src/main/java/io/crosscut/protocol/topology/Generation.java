@@ -23,7 +23,9 @@ public record Generation(long firstEpoch, Cause cause, long snapshotId) {
     STANDBYS_FULL,
     /** The source has replaced a damaged object, or the standbys have no intact base. */
     DAMAGED_DATA,
-    OPERATOR_REQUEST
+    OPERATOR_REQUEST,
+    /** The coordinators skipped too many epochs to place a marker for each. */
+    EPOCHS_SKIPPED
   }
 
   public boolean startsEmpty() {

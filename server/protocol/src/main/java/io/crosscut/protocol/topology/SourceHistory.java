@@ -37,7 +37,9 @@ public record SourceHistory(
     ACTIVE,
     /** The newest generation has a break, and only an operator can allow another. */
     DIVERGED,
-    RESEED_REQUESTED
+    RESEED_REQUESTED,
+    /** Like {@link #RESEED_REQUESTED}, for {@link Generation.Cause#EPOCHS_SKIPPED}. */
+    EPOCHS_SKIPPED
   }
 
   static SourceHistory create(SourceDefinition definition, int timeline, long firstEpoch) {
@@ -192,7 +194,10 @@ public record SourceHistory(
       case RequestReseed request ->
           isCurrentGenerationBroken() && !request.acceptsBreak()
               ? this
-              : addEvents(List.of(), List.of(), State.RESEED_REQUESTED);
+              : addEvents(
+                  List.of(),
+                  List.of(),
+                  request.followsSkippedEpochs() ? State.EPOCHS_SKIPPED : State.RESEED_REQUESTED);
     };
   }
 

@@ -82,8 +82,14 @@ public sealed interface TopologyChange {
    * @param acceptsBreak false if the operator saw no break in {@code generation}, so that a delayed
    *     duplicate cannot accept one
    */
-  record RequestReseed(String source, long generation, boolean acceptsBreak)
+  record RequestReseed(
+      String source, long generation, boolean acceptsBreak, boolean followsSkippedEpochs)
       implements SourceChange {
+    /** Creates an operator's request. */
+    public RequestReseed(String source, long generation, boolean acceptsBreak) {
+      this(source, generation, acceptsBreak, false);
+    }
+
     public static RequestReseed fromHistory(SourceHistory history) {
       return new RequestReseed(
           history.getName(),

@@ -59,7 +59,7 @@ final class TokenForger {
       region.unprovenEpochs.add(token.epoch());
     }
     if (token.epoch() > region.findOpenEpoch() + 10_000) {
-      region.sources.forEach(each -> each.allowCause(Generation.Cause.OPERATOR_REQUEST));
+      region.sources.forEach(each -> each.allowCause(Generation.Cause.EPOCHS_SKIPPED));
     }
     ByteWriter record = new ByteWriter();
     new MutationWriter(record).put(ByteBuffer.allocate(Long.BYTES), ByteBuffer.allocate(1));
