@@ -1,0 +1,71 @@
+package io.crosscut.platform.storage;
+
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.codec.CorruptDataException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * A small file and its copy {@code NAME.copy}, for a value that neither the configuration nor a
+ * peer can supply. Either file suffices.
+ */
+public record MirroredFile<T>(Disk disk, Path path, FileFormat format, Class<T> type) {
+  static final String COPY_SUFFIX = ".copy";
+
+  /** Returns whether either file exists, even if it is damaged. */
+  public boolean exists() {
+    return disk.exists(path) || disk.exists(getCopyPath());
+  }
+
+  /**
+   * Returns the original's value, or else the copy's; empty if neither file exists.
+   *
+   * @throws CorruptDataException if every file that exists is damaged
+   */
+  public Optional<T> readValue() throws IOException {
+    try {
+      Optional<T> original = AtomicFiles.readValue(disk, path, format, type);
+      return original.isPresent()
+          ? original
+          : AtomicFiles.readValue(disk, getCopyPath(), format, type);
+    } catch (CorruptDataException damage) {
+      return Optional.of(readIfIntact(getCopyPath()).orElseThrow(() -> damage));
+    }
+  }
+
+  public boolean isOriginalIntact() throws IOException {
+    return readIfIntact(path).isPresent();
+  }
+
+  /** Replaces both files. After a crash, the copy can be the newer one. */
+  public void writeValue(T value) throws IOException {
+    AtomicFiles.writeValue(disk, getCopyPath(), format, value);
+    writeOriginal(value);
+  }
+
+  /** Leaves the copy as it is, for a change that a reader of the copy can do without. */
+  public void writeOriginal(T value) throws IOException {
+    AtomicFiles.writeValue(disk, path, format, value);
+  }
+
+  /** Acts like {@link #writeValue}, unless both files have {@code value}. */
+  public void repairFiles(T value) throws IOException {
+    Optional<T> expected = Optional.of(value);
+    if (!readIfIntact(path).equals(expected) || !readIfIntact(getCopyPath()).equals(expected)) {
+      writeValue(value);
+    }
+  }
+
+  private Optional<T> readIfIntact(Path file) throws IOException {
+    try {
+      return AtomicFiles.readValue(disk, file, format, type);
+    } catch (CorruptDataException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Path getCopyPath() {
+    return path.resolveSibling(path.getFileName() + COPY_SUFFIX);
+  }
+}
