@@ -93,6 +93,7 @@ class LifeCycleTest {
                     (double) DISK_LIMIT_BYTES,
                     (double) BACKLOG_LIMIT_BYTES,
                     null,
+                    null,
                     null),
                 plan.link(),
                 null),

@@ -130,6 +130,7 @@ final class TargetResolver {
       case STANDBY -> listNodes(node -> node.role() == Role.STANDBY);
       case PRIMARY -> listNodes(LocalNode::isInPrimaryRegion);
       case CLIENT -> listNodes(LocalNode::isClient);
+      case FOLLOWER -> List.of();
       case PREVIOUS ->
           throw new IllegalArgumentException("only FaultTargets can resolve the target " + kind);
     };

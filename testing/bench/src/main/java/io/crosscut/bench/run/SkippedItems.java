@@ -1,8 +1,10 @@
 package io.crosscut.bench.run;
 
+import io.crosscut.bench.workload.Schedule;
 import io.crosscut.bench.workload.Workload;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,30 @@ public final class SkippedItems {
   void addUnsupportedSettings(Workload workload, int streamCount) {
     addPacketSettings(
         workload.getLink().lossPercent(), workload.getLink().mtu(), null, key -> "link." + key);
+    if (Objects.equals(workload.getTopology().sourceReplicas(), 3)) {
+      addItem("topology.source_replicas", "each stand-in has one replica");
+    }
+    workload
+        .data()
+        .forEach(
+            (name, data) -> {
+              if (data.format() != null && data.randomFraction() != null) {
+                addItem("data." + name + ".random_fraction", "format decides the bytes");
+              }
+            });
+    for (Schedule.Fault fault : workload.getSchedule().faults()) {
+      fault
+          .listUnusedKeys()
+          .forEach(
+              key -> addItem(key + " of " + fault.formatLabel(), "this fault has no such setting"));
+    }
+    for (Schedule.Freshness window : workload.getSchedule().freshness()) {
+      if (window.p99Ms() == null && window.maxMs() == null && window.maxGapBetweenCutsS() == null) {
+        addItem(
+            "freshness check from " + window.fromS() + " to " + window.toS() + " s",
+            "it has no limit");
+      }
+    }
     if (streamCount < workload.getTopology().getMinSourceHosts()) {
       addItem("topology.min_source_hosts", "there are only " + streamCount + " streams");
     }

@@ -25,6 +25,7 @@ public record FaultTarget(Kind kind, @Nullable Selector selector, int index) {
     COORDINATOR,
     STANDBY,
     PRIMARY,
+    FOLLOWER,
     PREVIOUS;
 
     @Override

@@ -7,8 +7,11 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.crosscut.platform.codec.Json;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code [schedule]} table. Times are seconds from the start of load. */
@@ -16,28 +19,35 @@ public record Schedule(List<Fault> faults, List<Restore> restores, List<Freshnes
 
   /** The {@code do} of a fault. */
   public enum Action {
-    KILL,
-    PAUSE,
-    POWER_LOSS,
-    WIPE,
-    ROLLBACK,
-    DESTROY,
-    PAUSE_REPEATEDLY,
-    ROLLING_RESTART,
-    PARTITION,
-    DELAY_BACKUP_TRAFFIC,
-    LIMIT_NETWORK,
-    LIMIT_CPU,
-    SET_LINK,
-    RESET_LINK_CONNECTIONS,
-    SLOW_DISK,
-    FILL_DISK,
-    FLIP_STORED_BITS,
-    STEP_CLOCK,
-    ADD_PARTITIONS,
-    ADD_GROUP,
-    MOVE_SOURCE,
-    REGION_LOSS;
+    KILL("target count for_s"),
+    PAUSE("target count for_s"),
+    POWER_LOSS("target count for_s"),
+    WIPE("target count for_s"),
+    ROLLBACK("target count for_s to_s"),
+    DESTROY("target count"),
+    PAUSE_REPEATEDLY("target count for_s every_ms pause_ms"),
+    ROLLING_RESTART("target count for_s every_ms down_s"),
+    PARTITION("target count for_s from one_way"),
+    DELAY_BACKUP_TRAFFIC("target count for_s delay_ms mbit_s"),
+    LIMIT_NETWORK("target count for_s delay_ms mbit_s"),
+    LIMIT_CPU("target count for_s cpu_share"),
+    SET_LINK("for_s rtt_ms jitter_ms mbit_s loss_percent mtu reorder_percent"),
+    RESET_LINK_CONNECTIONS(""),
+    SLOW_DISK("target count for_s mib_s iops"),
+    FILL_DISK("target count for_s"),
+    FLIP_STORED_BITS("target count"),
+    STEP_CLOCK("target count for_s by_ms"),
+    ADD_PARTITIONS("topic count"),
+    ADD_GROUP(""),
+    MOVE_SOURCE("target count group"),
+    REGION_LOSS("for_s");
+
+    /** The keys of a fault that this action reads, separated by spaces. */
+    private final String keys;
+
+    Action(String keys) {
+      this.keys = keys;
+    }
 
     @JsonValue
     @Override
@@ -92,6 +102,19 @@ public record Schedule(List<Fault> faults, List<Restore> restores, List<Freshnes
     /** Returns a label such as {@code kill standby:1 at 28.0 s}. */
     public String formatLabel() {
       return action + (target == null ? "" : " " + target) + " at " + atS + " s";
+    }
+
+    /** Returns the keys that this fault sets, although its action ignores them. */
+    public List<String> listUnusedKeys() {
+      Set<String> usedKeys = Set.of(("at_s do after_rejoin " + action.keys).split(" "));
+      return Json.MAPPER.valueToTree(this).properties().stream()
+          .filter(
+              key ->
+                  !key.getValue().isNull()
+                      && !(key.getValue().isArray() && key.getValue().isEmpty()))
+          .map(Map.Entry::getKey)
+          .filter(key -> !usedKeys.contains(key))
+          .toList();
     }
 
     Fault scale(double factor) {

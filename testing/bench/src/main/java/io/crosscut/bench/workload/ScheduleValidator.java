@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 /** Checks the ranges, targets and required keys of the {@code [schedule]} table. */
 final class ScheduleValidator {
   private static final String KINDS =
-      "shard|partition|stream|objects|agent|source_host|client|coordinator|standby|primary";
+      "shard|partition|stream|objects|agent|source_host|client|coordinator|standby|primary|follower";
   private static final String SELECTORS = "any|hottest|half|third|all";
   private static final Pattern TARGET =
       Pattern.compile("previous|(" + KINDS + ")(:(\\d{1,9}|" + SELECTORS + "))?");

@@ -51,7 +51,8 @@ public record Workload(
   public TopologySpec getTopology() {
     return requireNonNullElse(
         topology,
-        new TopologySpec(null, Map.of(), null, null, null, null, null, null, null, null, null));
+        new TopologySpec(
+            null, Map.of(), null, null, null, null, null, null, null, null, null, null));
   }
 
   public LinkSpec getLink() {
@@ -120,7 +121,8 @@ public record Workload(
       @Nullable Double standbyDiskBytes,
       @Nullable Double backlogLimitBytes,
       @Nullable Double backupStartsAtS,
-      @Nullable Integer replicaGroups) {
+      @Nullable Integer replicaGroups,
+      @Nullable Integer sourceReplicas) {
     public int getReplicaGroups() {
       return requireNonNullElse(replicaGroups, 1);
     }
@@ -157,7 +159,8 @@ public record Workload(
           scaleValue(standbyDiskBytes, factor),
           scaleValue(backlogLimitBytes, factor),
           backupStartsAtS,
-          replicaGroups);
+          replicaGroups,
+          sourceReplicas);
     }
   }
 
@@ -189,6 +192,17 @@ public record Workload(
     }
   }
 
+  /** The {@code format} of a payload. Without one, {@code random_fraction} decides its bytes. */
+  public enum Format {
+    JSON;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
   /**
    * An entry of {@code [data]}.
    *
@@ -201,7 +215,8 @@ public record Workload(
       @Nullable Double sigma,
       @Nullable Double max,
       List<List<Double>> cards,
-      @Nullable Double randomFraction) {
+      @Nullable Double randomFraction,
+      @Nullable Format format) {
     public double getRandomFraction() {
       return requireNonNullElse(randomFraction, 1.0);
     }

@@ -126,6 +126,10 @@ final class WorkloadValidator {
     path.requireRange("client_processes", topology.clientProcesses(), 1, 1000);
     path.requireRange("min_source_hosts", topology.minSourceHosts(), 1, 10_000);
     path.requireRange("replica_groups", topology.replicaGroups(), 1, MAX_GROUP_COUNT);
+    path.require(
+        topology.sourceReplicas() == null || Set.of(1, 3).contains(topology.sourceReplicas()),
+        "source_replicas",
+        "is " + topology.sourceReplicas() + "; use 1 or 3");
     path.requireRange("backlog_limit_bytes", topology.backlogLimitBytes(), 1, 1e18);
     path.requireRange("retention_s", topology.retentionS(), 0.001, 1e10);
     path.requireRange("queue_retention_s", topology.queueRetentionS(), 0.001, 1e10);

@@ -14,23 +14,27 @@ import io.crosscut.bench.workload.generator.ClientProcess;
 import io.crosscut.bench.workload.generator.LoadCounters;
 import io.crosscut.bench.workload.generator.LoadGenerator;
 import io.crosscut.bench.workload.generator.LoadReport;
+import io.crosscut.bench.workload.generator.WriteCounts;
 import io.crosscut.bench.workload.history.History;
 import io.crosscut.bench.workload.history.Payloads;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.UsageException;
+import io.crosscut.platform.codec.Json;
 import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.StandinSource;
 import io.crosscut.standinclient.ObjectInfo;
 import io.crosscut.standinclient.QueueMessage;
 import io.crosscut.standinclient.Row;
 import io.crosscut.standinclient.StandinClient;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -240,6 +244,11 @@ class LoadGeneratorTest {
 
     assertThat(generator.getCounters().rows()).isLessThan(listRows().size());
     assertThat(generator.getCounters().messages()).isLessThan(60);
+    assertThat(generator.getWriteCounts().completed())
+        .startsWith(
+            Arrays.copyOf(
+                generator.getWriteCounts().offered(),
+                generator.getWriteCounts().completed().length));
     assertThat(generator.getReport().failedOperationCount()).isZero();
     assertThat(client.getQueue().fetchOffset("events", 0, "bank").join().orElse(0))
         .isEqualTo(generator.getReport().chains().get(1).finished());
@@ -269,6 +278,38 @@ class LoadGeneratorTest {
         .contains(entry("queue/events/0", 60L), entry("objects/0", 20L));
     assertThat(checkServices(generator).checked())
         .isEqualTo(new CheckedCounts(1, 120, 40 + 60 * 2));
+  }
+
+  @Test
+  void jsonPayloadsAreCheckedLikeOthers() throws Exception {
+    startServices(
+        Files.writeString(
+            directory.resolve("json.toml"),
+            TABLES.replace(
+                    "bytes = 100 }",
+                    "bytes = 300, format = 'json' }\n"
+                        + "file = { dist = 'fixed', bytes = 1500000, format = 'json' }")
+                + PAYMENTS
+                + CONSUMER
+                + """
+                [[chain]]
+                name = "export"
+                once_at_s = [0]
+                steps = [{ id = "file", op = "object.put", key = "merchant", data = "file" }, { op = "db.transfer", data = "row", refs = "file" }]
+                """));
+    LoadGenerator generator = finishLoad(startLoad());
+
+    assertThat(checkServices(generator).violations().getExamples()).isEmpty();
+    assertThat(
+            listRows().stream()
+                .mapToLong(row -> Json.MAPPER.readTree(row.value()).path("amount_cents").asLong())
+                .sum())
+        .isZero();
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    client.getObjectStore().download(0, "merchant-0", file).join();
+    assertThat(Json.MAPPER.readTree(file.toByteArray()).path("entries").size()).isGreaterThan(5000);
+    listObjects().forEach(object -> client.getObjectStore().delete(object.key()).join());
+    assertThat(checkServices(generator).getDanglingReferenceCount()).isEqualTo(42);
   }
 
   @Test
@@ -375,6 +416,10 @@ class LoadGeneratorTest {
     finishLoad(generator);
     assertThat(generator.getReport().offeredPerS().messages()).isEqualTo(60);
     assertThat(generator.getReport().achievedPerS().messages()).isZero();
+    WriteCounts counts = generator.getWriteCounts();
+    assertThat(counts.offered()).hasSize(10).containsOnly(12).isEqualTo(counts.completed());
+    assertThat(Arrays.stream(counts.completedDuringLoad()).sum()).isLessThanOrEqualTo(20);
+    assertThat(counts.scheduledUntilS()).isEqualTo(1);
     assertThat(generator.getReport().chains().getFirst().latencyMs().max()).isGreaterThan(970);
     assertThat(checkServices(generator).checked().writes()).isEqualTo(120);
   }
@@ -396,6 +441,8 @@ class LoadGeneratorTest {
     assertThat(result.violations().getExamples()).isEmpty();
     assertThat(result.lostWriteCount()).isZero();
     assertThat(result.recordCount()).isEqualTo(60);
+    assertThat(Arrays.stream(generator.getWriteCounts().offered()).sum()).isEqualTo(120);
+    assertThat(Arrays.stream(generator.getWriteCounts().completed()).sum()).isEqualTo(60);
   }
 
   @Test

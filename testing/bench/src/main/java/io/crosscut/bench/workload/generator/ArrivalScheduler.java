@@ -19,6 +19,8 @@ final class ArrivalScheduler implements Runnable {
           Comparator.<ChainArrivals>comparingDouble(chain -> chain.nextTimeS)
               .thenComparingInt(chain -> chain.plan.index()));
 
+  private volatile double scheduledUntilS;
+
   private static final class ChainArrivals {
     final ChainPlan plan;
     final ArrivalProcess process;
@@ -45,6 +47,11 @@ final class ArrivalScheduler implements Runnable {
         plan -> chains.add(new ChainArrivals(plan, context.workload.durationS(), random.split())));
   }
 
+  /** Returns the time of the next instance; {@code duration_s} if there is none. */
+  double getScheduledUntilS() {
+    return scheduledUntilS;
+  }
+
   @Override
   public void run() {
     try {
@@ -59,6 +66,7 @@ final class ArrivalScheduler implements Runnable {
     while (!chains.isEmpty()
         && Double.isFinite(chains.element().nextTimeS)
         && !context.termination.isDone()) {
+      scheduledUntilS = chains.element().nextTimeS;
       long scheduledNanos = context.getStartNanos() + Math.round(chains.element().nextTimeS * 1e9);
       long delayNanos = scheduledNanos - System.nanoTime();
       if (delayNanos > 0) {
@@ -81,6 +89,9 @@ final class ArrivalScheduler implements Runnable {
       }
       chain.nextTimeS = chain.process.drawTimeS();
       chains.add(chain);
+    }
+    if (chains.isEmpty() || !Double.isFinite(chains.element().nextTimeS)) {
+      scheduledUntilS = context.workload.durationS();
     }
   }
 }

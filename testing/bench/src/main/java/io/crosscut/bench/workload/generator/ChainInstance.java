@@ -196,6 +196,15 @@ final class ChainInstance {
             draw.random(),
             result -> {
               wasClientKilled |= result.progress().isCancelled() && client.isKilled();
+              if (step.spec().abandonAfterFraction() == null) {
+                worker.updateRecords(
+                    statistics ->
+                        statistics.addFinishedStep(
+                            step.getOperation(),
+                            keys.size(),
+                            draw.expectedNanos(),
+                            result.progress()));
+              }
               storeResult(index, result);
               advanceSteps();
             });

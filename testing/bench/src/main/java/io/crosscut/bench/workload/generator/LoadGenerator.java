@@ -15,6 +15,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,7 @@ public final class LoadGenerator implements Closeable {
   private final int[] consumerCountsByChain;
   private final SplittableRandom random;
   private final InitialDataLoader initialData;
+  private final ArrivalScheduler arrivals;
   private final Thread arrivalThread;
   private boolean isPrepared;
   private volatile long stopNanos = Long.MAX_VALUE;
@@ -79,11 +81,8 @@ public final class LoadGenerator implements Closeable {
             .mapToObj(index -> ChainPlan.resolveChain(context, index))
             .toList();
     initialData = new InitialDataLoader(context, workers, random.split());
-    arrivalThread =
-        Thread.ofPlatform()
-            .daemon()
-            .name("load-arrivals")
-            .unstarted(new ArrivalScheduler(context, workers, chains, random.split()));
+    arrivals = new ArrivalScheduler(context, workers, chains, random.split());
+    arrivalThread = Thread.ofPlatform().daemon().name("load-arrivals").unstarted(arrivals);
     consumerCountsByChain = new int[chains.size()];
     createMissingConsumers();
   }
@@ -286,6 +285,17 @@ public final class LoadGenerator implements Closeable {
                                     statistics.getWriteCount(stream),
                                     Long::sum))));
     return counts;
+  }
+
+  /** Returns the counts of a generator with a history, which are final after {@link #close}. */
+  public WriteCounts getWriteCounts() {
+    List<WriteCounts> counts = new ArrayList<>();
+    workers.forEach(
+        worker ->
+            worker.readStatistics(
+                statistics ->
+                    counts.add(statistics.getWriteCounts(arrivals.getScheduledUntilS()))));
+    return counts.stream().reduce(WriteCounts::merge).orElseThrow();
   }
 
   /** Returns the report of the load so far. */

@@ -59,6 +59,9 @@ final class LoadStatistics {
   private final Phase measured = new Phase();
   private final Phase afterEnd = new Phase();
   private final LongArrayList writeCountsByStream = new LongArrayList();
+  private final LongArrayList offeredBySlot = new LongArrayList();
+  private final LongArrayList completedBySlot = new LongArrayList();
+  private final LongArrayList completedDuringLoadBySlot = new LongArrayList();
   private final long[] startedCounts;
   private final long[] droppedCounts;
   private final List<Histogram> chainLatencyMicros;
@@ -76,6 +79,27 @@ final class LoadStatistics {
   /** Counts writes that the schedule expects at {@code nanos}; negative counts withdraw them. */
   void addOffered(Operation operation, long writeCount, long byteCount, long nanos) {
     getPhase(nanos).offered().addWrites(operation, writeCount, byteCount);
+    addToSlot(offeredBySlot, operation, writeCount, nanos);
+  }
+
+  /** Counts a step that was offered at {@code expectedNanos} and has ended as {@code end} says. */
+  void addFinishedStep(Operation operation, int writeCount, long expectedNanos, Progress end) {
+    if (end.isCancelled()) {
+      addToSlot(offeredBySlot, operation, -writeCount, expectedNanos);
+      return;
+    }
+    addToSlot(completedBySlot, operation, writeCount, expectedNanos);
+    if (end.nanos() < context.getEndNanos()) {
+      addToSlot(completedDuringLoadBySlot, operation, writeCount, expectedNanos);
+    }
+  }
+
+  WriteCounts getWriteCounts(double scheduledUntilS) {
+    return new WriteCounts(
+        offeredBySlot.toLongArray(),
+        completedBySlot.toLongArray(),
+        completedDuringLoadBySlot.toLongArray(),
+        scheduledUntilS);
   }
 
   void addAcknowledged(Operation operation, int stream, long byteCount, long dueNanos, long nanos) {
@@ -156,6 +180,20 @@ final class LoadStatistics {
         chains,
         failedOperationCount,
         firstFailure);
+  }
+
+  /** Without a history, memory must not grow with the run. */
+  private void addToSlot(LongArrayList counts, Operation operation, long writeCount, long nanos) {
+    if (context.recorder.hasHistory()
+        && nanos < context.getEndNanos()
+        && !operation.isRead()
+        && operation != Operation.QUEUE_COMMIT_OFFSET) {
+      int slot = (int) ((nanos - context.getStartNanos()) / WriteCounts.SLOT_NANOS);
+      while (counts.size() <= slot) {
+        counts.add(0);
+      }
+      counts.set(slot, counts.getLong(slot) + writeCount);
+    }
   }
 
   private Phase getPhase(long nanos) {

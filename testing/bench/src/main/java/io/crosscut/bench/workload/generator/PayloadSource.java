@@ -1,18 +1,24 @@
 package io.crosscut.bench.workload.generator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.bench.workload.Workload;
+import io.crosscut.bench.workload.history.JsonHeader;
+import io.crosscut.bench.workload.history.Payloads;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Draws the sizes and fills the bytes of one entry of {@code [data]}. It is thread-safe. */
 final class PayloadSource {
   /** The payload of a step without {@code data}: only the header. */
   static final Workload.DataSpec HEADER_ONLY =
-      new Workload.DataSpec(Workload.Distribution.FIXED, 0.0, null, null, null, List.of(), null);
+      new Workload.DataSpec(
+          Workload.Distribution.FIXED, 0.0, null, null, null, List.of(), null, null);
 
   private static final int TEMPLATE_BYTES = 4096;
   private static final byte[] TEMPLATE = createTemplate();
@@ -43,6 +49,38 @@ final class PayloadSource {
       }
       case DECK -> drawCard();
     };
+  }
+
+  /** Returns the start of a write's payload, with the {@code amount} of a transfer's row. */
+  byte[] createHeader(
+      int runId, long writeId, List<Payloads.Reference> references, @Nullable Long amount) {
+    if (spec.format() == Workload.Format.JSON) {
+      StringBuilder text = JsonHeader.formatHeader(runId, writeId, references);
+      if (amount != null) {
+        text.append(",\"amount_cents\":").append(amount);
+      }
+      return text.append(LedgerWriter.OPENING).toString().getBytes(UTF_8);
+    }
+    ByteBuffer header =
+        ByteBuffer.allocate(
+            Payloads.getHeaderBytes(references) + (amount == null ? 0 : Long.BYTES));
+    Payloads.writeHeader(header, runId, writeId, references);
+    return (amount == null ? header : header.putLong(amount)).array();
+  }
+
+  /** Returns {@code drawnSize}, or the size that {@code header} needs if that is more. */
+  long computeSize(long drawnSize, byte[] header) {
+    return Math.max(
+        drawnSize,
+        header.length
+            + (spec.format() == Workload.Format.JSON ? LedgerWriter.CLOSING.length() : 0));
+  }
+
+  /** Returns what fills the successive chunks of the {@code byteCount} bytes after a header. */
+  Consumer<ByteBuffer> createFiller(long byteCount, double timeS, SplittableRandom random) {
+    return spec.format() == Workload.Format.JSON
+        ? new LedgerWriter(byteCount, timeS, random)
+        : chunk -> fillBytes(chunk, random);
   }
 
   /**

@@ -32,6 +32,10 @@ final class Recorder {
     return runId;
   }
 
+  boolean hasHistory() {
+    return history != null;
+  }
+
   int addLabel(String name, Operation operation) {
     return history == null ? 0 : history.addLabel(new History.StepLabel(name, operation));
   }

@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
-import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
@@ -32,7 +32,7 @@ final class UploadStream extends InputStream {
   private final long size;
   private final long abandonAtBytes;
   private final int maxReadBytes;
-  private final SplittableRandom random;
+  private final Consumer<ByteBuffer> filler;
   private final Future<?> termination;
   private final IntConsumer onRead;
   private final IntConsumer onCompleted;
@@ -49,7 +49,7 @@ final class UploadStream extends InputStream {
       StepPlan plan,
       byte[] header,
       long size,
-      long seed,
+      Consumer<ByteBuffer> filler,
       Future<?> termination,
       IntConsumer onRead,
       IntConsumer onCompleted) {
@@ -65,7 +65,7 @@ final class UploadStream extends InputStream {
         bytesPerS == null
             ? CHUNK_BYTES
             : Math.clamp(Math.round(bytesPerS / PACED_READS_PER_S), 1, CHUNK_BYTES);
-    random = new SplittableRandom(seed);
+    this.filler = filler;
     chunk = ByteBuffer.allocate((int) Math.min(size, CHUNK_BYTES)).put(header);
     fillChunk();
   }
@@ -116,7 +116,7 @@ final class UploadStream extends InputStream {
   }
 
   private void fillChunk() {
-    plan.payloads().fillBytes(chunk, random);
+    filler.accept(chunk);
     crc.update(chunk.array(), 0, chunk.flip().limit());
   }
 }

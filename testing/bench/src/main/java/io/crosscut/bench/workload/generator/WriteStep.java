@@ -16,14 +16,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the puts, deletes, publishes or transfer of one step, and records them. */
 final class WriteStep {
   private static final int MAX_TRANSFER_AMOUNT = 1_000_000;
-  private static final byte[] NO_FIELDS = {};
 
   private final StepRequest request;
   private final LoadWorker worker;
@@ -90,7 +91,7 @@ final class WriteStep {
 
   private void sendPayload(int index, int partition) {
     String key = request.keys().get(index);
-    byte[] payload = createPayload(index, partition, NO_FIELDS);
+    byte[] payload = createPayload(index, partition, null);
     StandinClient client = request.getClient();
     if (plan.getOperation() == Operation.QUEUE_PUBLISH) {
       worker.sendWithRetries(
@@ -122,12 +123,7 @@ final class WriteStep {
       balance += amount;
       String key = request.keys().get(index);
       int shard = plan.streams().routeKey(key);
-      rows.add(
-          new Row(
-              shard,
-              key,
-              createPayload(
-                  index, shard, ByteBuffer.allocate(Long.BYTES).putLong(amount).array())));
+      rows.add(new Row(shard, key, createPayload(index, shard, amount)));
       payloadBytes += request.sizes()[index];
     }
     worker.sendWithRetries(
@@ -151,19 +147,17 @@ final class WriteStep {
   }
 
   private void sendUpload(int index, int partition) {
-    List<Payloads.Reference> references = listReferences(index);
-    ByteBuffer header = ByteBuffer.allocate(Payloads.getHeaderBytes(references));
-    Payloads.writeHeader(header, recorder.getRunId(), step.firstWrite() + index, references);
+    byte[] header = createHeader(index, null);
     long seed = request.random().nextLong();
-    long size = Math.max(request.sizes()[index], header.capacity());
+    long size = plan.payloads().computeSize(request.sizes()[index], header);
     LoadWorker.Channel channel = request.createChannel(partition, this::cancelOperation);
     ContentSource content =
         () ->
             new UploadStream(
                 plan,
-                header.array(),
+                header,
                 size,
-                seed,
+                createFiller(size - header.length, new SplittableRandom(seed)),
                 worker.context.termination,
                 byteCount -> {
                   CompletableFuture<Void> unblocked = new CompletableFuture<>();
@@ -195,19 +189,26 @@ final class WriteStep {
                 this::cancelOperation));
   }
 
-  /** Returns a payload with {@code fields} after its header, and records it. */
-  private byte[] createPayload(int index, int partition, byte[] fields) {
-    List<Payloads.Reference> references = listReferences(index);
-    byte[] payload =
-        new byte
-            [(int)
-                Math.max(
-                    request.sizes()[index], Payloads.getHeaderBytes(references) + fields.length)];
-    ByteBuffer buffer = ByteBuffer.wrap(payload);
-    Payloads.writeHeader(buffer, recorder.getRunId(), step.firstWrite() + index, references);
-    plan.payloads().fillBytes(buffer.put(fields), request.random());
+  /** Returns a payload, with the {@code amount} of a transfer's row, and records it. */
+  private byte[] createPayload(int index, int partition, @Nullable Long amount) {
+    byte[] header = createHeader(index, amount);
+    byte[] payload = new byte[(int) plan.payloads().computeSize(request.sizes()[index], header)];
+    createFiller(payload.length - header.length, request.random())
+        .accept(ByteBuffer.wrap(payload).put(header));
     describeWrite(index, partition, Payloads.computeChecksum(payload));
     return payload;
+  }
+
+  private byte[] createHeader(int index, @Nullable Long amount) {
+    return plan.payloads()
+        .createHeader(
+            recorder.getRunId(), step.firstWrite() + index, listReferences(index), amount);
+  }
+
+  private Consumer<ByteBuffer> createFiller(long byteCount, SplittableRandom random) {
+    return plan.payloads()
+        .createFiller(
+            byteCount, worker.context.convertToLoadTimeS(request.input().nanos()), random);
   }
 
   private List<Payloads.Reference> listReferences(int index) {

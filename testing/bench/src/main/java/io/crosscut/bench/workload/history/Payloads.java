@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The header that maps a payload back to its write: run id (4 bytes), write id (8), a hash of both
  * (4), a reference count (1), and for each reference a key length (2), a key and a checksum (4).
+ * {@link JsonHeader} has the same content as text.
  */
 public final class Payloads {
   /** A prefix of this length contains the header of any payload. */
@@ -57,13 +58,17 @@ public final class Payloads {
     if (payload.length < FIXED_HEADER_BYTES) {
       return null;
     }
-    ByteBuffer header = ByteBuffer.wrap(payload);
+    ByteBuffer header =
+        ByteBuffer.wrap(JsonHeader.isJson(payload) ? JsonHeader.readId(payload) : payload);
     Identity identity = new Identity(header.getInt(), header.getLong());
     return header.getInt() == hashIdentity(identity.runId(), identity.writeId()) ? identity : null;
   }
 
   /** Returns the key of the first reference in {@code payload}, or null if there is none. */
   public static @Nullable String readReferencedKey(byte[] payload) {
+    if (JsonHeader.isJson(payload)) {
+      return JsonHeader.readReferencedKey(payload);
+    }
     int keyStart = FIXED_HEADER_BYTES + Short.BYTES;
     if (readIdentity(payload) == null
         || payload.length < keyStart
@@ -92,7 +97,7 @@ public final class Payloads {
     return HASHER.hashCharsToLong(key);
   }
 
-  private static int hashIdentity(int runId, long writeId) {
+  static int hashIdentity(int runId, long writeId) {
     return (int) HASHER.hashLongLongToLong(runId, writeId);
   }
 }

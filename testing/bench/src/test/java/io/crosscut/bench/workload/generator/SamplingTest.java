@@ -1,20 +1,26 @@
 package io.crosscut.bench.workload.generator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.crosscut.bench.workload.ChainSpec;
 import io.crosscut.bench.workload.ChainSpec.Arrivals;
+import io.crosscut.bench.workload.Workload;
 import io.crosscut.bench.workload.Workload.DataSpec;
 import io.crosscut.bench.workload.Workload.Distribution;
 import io.crosscut.bench.workload.Workload.KeySpaceSpec;
+import io.crosscut.bench.workload.history.Payloads;
+import io.crosscut.platform.codec.Json;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -22,6 +28,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 class SamplingTest {
   private final SplittableRandom random = new SplittableRandom(1);
@@ -113,7 +120,7 @@ class SamplingTest {
   void drawsLognormalWithArithmeticMeanAndMaximum() {
     PayloadSource source =
         new PayloadSource(
-            new DataSpec(Distribution.LOGNORMAL, null, 1000.0, 0.6, 6000.0, List.of(), null),
+            new DataSpec(Distribution.LOGNORMAL, null, 1000.0, 0.6, 6000.0, List.of(), null, null),
             random);
     var sizes =
         LongStream.generate(() -> source.drawSize(random)).limit(100_000).summaryStatistics();
@@ -132,6 +139,7 @@ class SamplingTest {
                 null,
                 null,
                 List.of(List.of(10.0, 3.0), List.of(5e9, 1.0)),
+                null,
                 null),
             random);
     for (int round = 0; round < 20; round++) {
@@ -141,10 +149,55 @@ class SamplingTest {
   }
 
   @Test
+  void jsonPayloadOfEverySizeParsesAndIdentifiesItsWrite() {
+    PayloadSource source =
+        new PayloadSource(
+            new DataSpec(
+                Distribution.FIXED, 0.0, null, null, null, List.of(), null, Workload.Format.JSON),
+            random);
+    String key = "k\"\\\u00e9-1";
+    Payloads.Reference reference = new Payloads.Reference(key.getBytes(UTF_8), 7);
+    for (int drawnSize = 0; drawnSize < 1000; drawnSize++) {
+      List<Payloads.Reference> references = Collections.nCopies(drawnSize % 3, reference);
+      byte[] header = source.createHeader(-5, drawnSize, references, -12L);
+      byte[] payload = new byte[(int) source.computeSize(drawnSize, header)];
+      ByteBuffer chunk = ByteBuffer.wrap(payload).put(header);
+      Consumer<ByteBuffer> filler = source.createFiller(chunk.remaining(), 3, random);
+      while (chunk.position() < payload.length) {
+        filler.accept(chunk.limit(Math.min(payload.length, chunk.position() + 7)));
+      }
+
+      assertThat(payload).hasSize(Math.max(drawnSize, header.length + 3));
+      assertThat(Json.MAPPER.readTree(payload).path("amount_cents").asLong()).isEqualTo(-12);
+      assertThat(Payloads.readIdentity(payload)).isEqualTo(new Payloads.Identity(-5, drawnSize));
+      assertThat(Payloads.readReferencedKey(payload)).isEqualTo(references.isEmpty() ? null : key);
+      payload[10 + drawnSize % 20] ^= 1;
+      assertThat(Payloads.readIdentity(payload)).isNull();
+    }
+  }
+
+  @Test
+  void jsonEntriesHaveFreshIdentifiersAndSkewedAccounts() {
+    ByteBuffer entries = ByteBuffer.allocate(1_000_000);
+    new LedgerWriter(entries.capacity(), 0, random).accept(entries);
+    JsonNode ledger =
+        Json.MAPPER.readTree(
+            "{\"id\":1" + LedgerWriter.OPENING + new String(entries.array(), UTF_8));
+
+    assertThat(ledger.findValuesAsString("entry_id"))
+        .hasSizeGreaterThan(5000)
+        .doesNotHaveDuplicates();
+    List<String> accounts = ledger.findValuesAsString("account");
+    assertThat(Collections.frequency(accounts, "acct-1")).isGreaterThan(accounts.size() / 30);
+    assertThat(Set.copyOf(accounts)).hasSizeGreaterThan(accounts.size() / 3);
+  }
+
+  @Test
   void fillsRandomFractionWithFreshBytes() {
     PayloadSource source =
         new PayloadSource(
-            new DataSpec(Distribution.FIXED, 10_000.0, null, null, null, List.of(), 0.25), random);
+            new DataSpec(Distribution.FIXED, 10_000.0, null, null, null, List.of(), 0.25, null),
+            random);
     byte[] first = new byte[10_000];
     byte[] second = new byte[10_000];
     source.fillBytes(ByteBuffer.wrap(first), random);
