@@ -1,7 +1,7 @@
 package io.crosscut.client;
 
-import io.crosscut.client.CausalToken.Coverage;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -12,15 +12,21 @@ import org.jspecify.annotations.Nullable;
  * a clock.
  */
 public final class CausalContext {
+  /** Keeps the token of a process, which can name many connections, within an 8 KiB header. */
+  private static final int MAX_PROCESS_PROOF_COUNT = 128;
+
   private final UUID clusterId;
   private final int timeline;
   private final GreatestTimestamp greatest;
   private final @Nullable CausalContext parent;
 
   /** Guarded by itself. */
-  private final ProofSet proofs;
+  private final ProofSet proofs = new ProofSet();
 
-  /** Is in {@link #proofs}. The replies of one group commit have the same proof. */
+  /** Guarded by {@link #proofs}. */
+  private boolean hasExportedToken;
+
+  /** Is implied by {@link #proofs}. The replies of one group commit have the same proof. */
   private volatile @Nullable WriteProof lastProof;
 
   /** Creates the context of a process. */
@@ -29,7 +35,6 @@ public final class CausalContext {
     this.timeline = timeline;
     greatest = new GreatestTimestamp();
     parent = null;
-    proofs = new ProofSet(Coverage.BY_RUN);
   }
 
   private CausalContext(CausalContext parent) {
@@ -37,14 +42,13 @@ public final class CausalContext {
     timeline = parent.timeline;
     greatest = parent.greatest;
     this.parent = parent;
-    proofs = new ProofSet(Coverage.EXACT);
   }
 
   /**
    * Returns a context for one unit of work, such as a payment. It shares this context's timestamp,
-   * but its tokens name only the writes that are seen through it. So they are short and exact, and
-   * a write that other work has lost does not keep them from being confirmed. This context also
-   * sees all that the scope sees.
+   * but its tokens name only the writes that are seen through it. So they are short, and a write
+   * that other work has lost does not keep them from being confirmed. This context also sees all
+   * that the scope sees.
    */
   public CausalContext createScope() {
     return new CausalContext(this);
@@ -64,7 +68,7 @@ public final class CausalContext {
   public void observeReply(HybridTimestamp timestamp, WriteProof proof) {
     greatest.addReply(timestamp);
     if (!proof.equals(lastProof)) {
-      addProofs(List.of(proof), Coverage.EXACT);
+      addProofs(List.of(proof), /* isComplete= */ true);
       lastProof = proof;
     }
   }
@@ -72,16 +76,40 @@ public final class CausalContext {
   /** Merges a reply that has no proof. No wait confirms a later token of this context. */
   public void observeTimestamp(HybridTimestamp timestamp) {
     greatest.addImport(timestamp);
-    addProofs(List.of(), Coverage.INCOMPLETE);
+    addProofs(List.of(), /* isComplete= */ false);
+  }
+
+  /** Returns the proofs of this context, for a service client to present to their sources. */
+  public List<WriteProof> listProofs() {
+    synchronized (proofs) {
+      return proofs.listProofs();
+    }
   }
 
   /**
-   * Records the newest runs in the log of {@code source}, oldest first. This keeps the tokens of a
-   * process from growing with each restart of a service.
+   * Merges a reply in which a service states that its log contains {@code contained}. Those proofs
+   * are then implied by the reply's, so the context neither grows with each connection nor keeps a
+   * proof until its fingerprint has expired.
+   *
+   * @param timestamp as in {@link #observeReply}
+   * @param successor the end of that service's log, which it read after it checked {@code
+   *     contained}
    */
-  public void observeRuns(String source, List<LogRun> runs) {
+  public void replaceProofs(
+      Set<WriteProof> contained, HybridTimestamp timestamp, WriteProof successor) {
+    if (!contained.isEmpty()) {
+      greatest.addReply(timestamp);
+      synchronized (proofs) {
+        proofs.removeProofs(successor.source(), contained::contains);
+        proofs.addProof(successor);
+      }
+    }
+  }
+
+  /** Returns whether {@link #replaceProofs} is urgent to keep this context's tokens complete. */
+  public boolean needsFewerProofs() {
     synchronized (proofs) {
-      proofs.setRuns(source, runs);
+      return hasExportedToken && proofs.getProofCount() > getMaxProofCount() / 4;
     }
   }
 
@@ -92,10 +120,13 @@ public final class CausalContext {
   public String exportToken() {
     CausalToken token;
     synchronized (proofs) {
+      hasExportedToken = true;
       // A timestamp is merged before its proof, so this one covers every proof.
       token =
-          new CausalToken(
-              clusterId, timeline, getTimestamp(), proofs.getCoverage(), proofs.listProofs());
+          proofs.isComplete() && proofs.getProofCount() <= getMaxProofCount()
+              ? new CausalToken(
+                  clusterId, timeline, getTimestamp(), /* isComplete= */ true, proofs.listProofs())
+              : new CausalToken(clusterId, timeline, getTimestamp());
     }
     return token.encode();
   }
@@ -113,7 +144,7 @@ public final class CausalContext {
       throw new EndedTimelineException(token.timeline(), timeline);
     }
     greatest.addImport(token.timestamp());
-    addProofs(token.proofs(), token.coverage());
+    addProofs(token.proofs(), token.isComplete());
   }
 
   /**
@@ -150,13 +181,19 @@ public final class CausalContext {
     return token;
   }
 
-  private void addProofs(List<WriteProof> added, Coverage coverage) {
+  private int getMaxProofCount() {
+    return parent == null ? MAX_PROCESS_PROOF_COUNT : CausalToken.MAX_PROOF_COUNT;
+  }
+
+  private void addProofs(List<WriteProof> added, boolean isComplete) {
     synchronized (proofs) {
-      proofs.limitCoverage(coverage);
+      if (!isComplete) {
+        proofs.markIncomplete();
+      }
       added.forEach(proofs::addProof);
     }
     if (parent != null) {
-      parent.addProofs(added, coverage);
+      parent.addProofs(added, isComplete);
     }
   }
 }

@@ -14,24 +14,17 @@ import java.util.zip.CRC32C;
 
 /**
  * A timestamp and the writes behind it, with the cluster and timeline in which they have a meaning.
+ *
+ * @param isComplete {@code proofs} name every write that the context has seen. No wait confirms an
+ *     incomplete token
  */
 public record CausalToken(
     UUID clusterId,
     int timeline,
     HybridTimestamp timestamp,
-    Coverage coverage,
+    boolean isComplete,
     List<WriteProof> proofs) {
-  /** How a token's proofs name the writes that its context has seen, strongest first. */
-  public enum Coverage {
-    /** Each is before a proof of its own connection, whose fingerprint a wait must find. */
-    EXACT,
-    /** Each is before a proof of its own run, or of a run that continued it. */
-    BY_RUN,
-    /** Some have no proof, so no wait confirms the token. */
-    INCOMPLETE
-  }
-
-  /** A context that needs more proofs becomes {@link Coverage#INCOMPLETE}. */
+  /** A context with more proofs exports an incomplete token. */
   public static final int MAX_PROOF_COUNT = 512;
 
   private static final byte VERSION = 2;
@@ -41,7 +34,9 @@ public record CausalToken(
 
   private static final int FIXED_BYTES =
       2 + 2 * Long.BYTES + 2 * Integer.BYTES + HybridTimestamp.BYTES;
-  private static final int MAX_PROOF_BYTES = 1 + WriteProof.MAX_SOURCE_LENGTH + 5 * Long.BYTES;
+  private static final int MAX_VARINT_BYTES = 10;
+  private static final int MAX_PROOF_BYTES =
+      1 + WriteProof.MAX_SOURCE_LENGTH + 3 * (MAX_VARINT_BYTES + Long.BYTES);
 
   /** No encoded token is longer. */
   public static final int MAX_ENCODED_LENGTH =
@@ -56,7 +51,7 @@ public record CausalToken(
 
   /** Creates a token that orders writes, and that no wait confirms. */
   public CausalToken(UUID clusterId, int timeline, HybridTimestamp timestamp) {
-    this(clusterId, timeline, timestamp, Coverage.INCOMPLETE, List.of());
+    this(clusterId, timeline, timestamp, /* isComplete= */ false, List.of());
   }
 
   /** Returns the token as URL-safe Base64, for HTTP and message headers. */
@@ -68,19 +63,17 @@ public record CausalToken(
         .putLong(clusterId.getLeastSignificantBits())
         .putInt(timeline);
     timestamp.writeTo(output);
-    output.put(encodeCoverage(coverage));
+    output.put((byte) (isComplete ? 1 : 0));
     String previousSource = "";
     for (WriteProof proof : proofs) {
       String name = proof.source().equals(previousSource) ? "" : proof.source();
       previousSource = proof.source();
-      output
-          .put((byte) name.length())
-          .put(name.getBytes(US_ASCII))
-          .putLong(proof.runId())
-          .putLong(proof.position())
-          .putLong(proof.fingerprint())
-          .putLong(proof.epoch())
-          .putLong(proof.connectionId());
+      output.put((byte) name.length()).put(name.getBytes(US_ASCII));
+      writeVarint(output, proof.position());
+      output.putLong(proof.fingerprint());
+      writeVarint(output, proof.epoch());
+      writeVarint(output, proof.savedEpoch());
+      output.putLong(proof.mac()).putLong(proof.connectionId());
     }
     output.putInt(computeChecksum(output.array(), output.position()));
     return encodeBase64(Arrays.copyOf(output.array(), output.position()));
@@ -124,7 +117,7 @@ public record CausalToken(
    * @throws InvalidTokenException if its context had seen no reply and imported no write
    */
   public CausalToken requireWrites() {
-    if (proofs.isEmpty() && coverage != Coverage.INCOMPLETE) {
+    if (proofs.isEmpty() && isComplete) {
       throw new InvalidTokenException(
           "the causal token is empty; export it after the writes are acknowledged, from the client"
               + " or scope that made them");
@@ -155,8 +148,7 @@ public record CausalToken(
     HybridTimestamp timestamp = HybridTimestamp.readFrom(input);
     return version == TIMESTAMP_ONLY_VERSION
         ? new CausalToken(clusterId, timeline, timestamp)
-        : new CausalToken(
-            clusterId, timeline, timestamp, decodeCoverage(input.get()), decodeProofs(input));
+        : new CausalToken(clusterId, timeline, timestamp, input.get() == 1, decodeProofs(input));
   }
 
   private static List<WriteProof> decodeProofs(ByteBuffer input) {
@@ -169,28 +161,35 @@ public record CausalToken(
       proofs.add(
           new WriteProof(
               source,
+              readVarint(input),
               input.getLong(),
-              input.getLong(),
-              input.getLong(),
+              readVarint(input),
+              readVarint(input),
               input.getLong(),
               input.getLong()));
     }
     return proofs;
   }
 
-  private static byte encodeCoverage(Coverage coverage) {
-    return switch (coverage) {
-      case EXACT -> 1;
-      case BY_RUN -> 2;
-      case INCOMPLETE -> 3;
-    };
+  /** Writes unsigned LEB128. */
+  private static void writeVarint(ByteBuffer output, long value) {
+    long rest = value;
+    for (; (rest & ~0x7F) != 0; rest >>>= 7) {
+      output.put((byte) (rest | 0x80));
+    }
+    output.put((byte) rest);
   }
 
-  private static Coverage decodeCoverage(byte code) {
-    return Arrays.stream(Coverage.values())
-        .filter(coverage -> encodeCoverage(coverage) == code)
-        .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("unknown coverage " + code));
+  private static long readVarint(ByteBuffer input) {
+    long value = 0;
+    for (int index = 0; index < MAX_VARINT_BYTES; index++) {
+      byte next = input.get();
+      value |= (next & 0x7FL) << (7 * index);
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new IllegalArgumentException("an integer exceeds " + MAX_VARINT_BYTES + " bytes");
   }
 
   private static String encodeBase64(byte[] bytes) {

@@ -3,15 +3,23 @@ package io.crosscut.client;
 /**
  * Names the writes that a reply can have revealed: those of one source up to a log position.
  *
- * @param runId the start of the service that wrote {@code position}. A disk that is rolled back or
- *     cloned continues under another id, but a memory snapshot keeps it
  * @param fingerprint identifies the log's content up to {@code position}
  * @param epoch the epoch of the service's clock when it reported {@code position}
+ * @param savedEpoch a saved cut with this log's marker, or 0. Every write of this log that the
+ *     backup lacks was revealed with a later epoch
+ * @param mac authenticates the preceding fields, so that a service can accept the proof as evidence
+ *     of lost writes; 0 if the service had no key
  * @param connectionId a random value for the connection that carried the reply. Two copies of a
  *     process cannot both continue a connection, so its replies are of one history
  */
 public record WriteProof(
-    String source, long runId, long position, long fingerprint, long epoch, long connectionId) {
+    String source,
+    long position,
+    long fingerprint,
+    long epoch,
+    long savedEpoch,
+    long mac,
+    long connectionId) {
   static final int MAX_SOURCE_LENGTH = 64;
 
   public WriteProof {
@@ -29,7 +37,7 @@ public record WriteProof(
   boolean implies(WriteProof other) {
     return connectionId == other.connectionId
         ? position >= other.position
-        : position == other.position && runId == other.runId && fingerprint == other.fingerprint;
+        : position == other.position && fingerprint == other.fingerprint;
   }
 
   private static boolean isValidSource(String source) {

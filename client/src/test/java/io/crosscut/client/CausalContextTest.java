@@ -3,8 +3,8 @@ package io.crosscut.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crosscut.client.CausalToken.Coverage;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,7 +32,7 @@ final class CausalContextTest {
     exporter.observeReply(TIMESTAMP, createProof(1, 100, 1));
     context.importToken(exporter.exportToken());
 
-    assertThat(exporter.exportToken()).matches("[A-Za-z0-9_-]{119}");
+    assertThat(exporter.exportToken()).matches("[A-Za-z0-9_-]{102}");
     assertThat(context.getTimestamp()).isEqualTo(TIMESTAMP);
     assertThat(listProofs(context)).containsExactly(createProof(1, 100, 1));
   }
@@ -56,7 +56,8 @@ final class CausalContextTest {
   @Test
   void refusesEveryTruncationAndEveryChangedCharacter() {
     String token =
-        new CausalToken(CLUSTER_ID, 2, TIMESTAMP, Coverage.EXACT, List.of(createProof(1, 100, 1)))
+        new CausalToken(
+                CLUSTER_ID, 2, TIMESTAMP, /* isComplete= */ true, List.of(createProof(1, 100, 1)))
             .encode();
     for (int index = 0; index < token.length(); index++) {
       String prefix = token.substring(0, index);
@@ -94,12 +95,12 @@ final class CausalContextTest {
     CausalContext scope = context.createScope();
     scope.importOrdering(VERSION_1_TOKEN);
     assertThat(context.getTimestamp()).isEqualTo(TIMESTAMP);
-    assertThat(exportToken(scope).coverage()).isEqualTo(Coverage.EXACT);
+    assertThat(exportToken(scope).isComplete()).isTrue();
 
     scope.importToken(VERSION_1_TOKEN);
-    assertThat(exportToken(scope).coverage()).isEqualTo(Coverage.INCOMPLETE);
-    assertThat(exportToken(context).coverage()).isEqualTo(Coverage.INCOMPLETE);
-    assertThat(exportToken(context.createScope()).coverage()).isEqualTo(Coverage.EXACT);
+    assertThat(exportToken(scope).isComplete()).isFalse();
+    assertThat(exportToken(context).isComplete()).isFalse();
+    assertThat(exportToken(context.createScope()).isComplete()).isTrue();
   }
 
   @Test
@@ -134,40 +135,57 @@ final class CausalContextTest {
     assertThat(listProofs(scope)).hasSize(CausalToken.MAX_PROOF_COUNT);
 
     scope.observeReply(TIMESTAMP, createProof(1, 1_000, 1_000));
-    assertThat(exportToken(scope).coverage()).isEqualTo(Coverage.INCOMPLETE);
+    assertThat(exportToken(scope).isComplete()).isFalse();
   }
 
   @Test
-  void processContextStaysBoundedAndKeepsWriteThatRollbackLost() {
+  void processTokenNamesAWriteThatAMemorySnapshotLostOrIsIncomplete() {
     WriteProof lost = createProof(1, 150, -1);
     context.observeReply(TIMESTAMP, lost);
-    for (int runId = 2; runId < 2_000; runId++) {
-      context.observeRuns(
-          "db",
-          IntStream.rangeClosed(1, runId)
-              .mapToObj(endedId -> new LogRun(endedId, 100L * endedId))
-              .toList());
-      context.observeReply(TIMESTAMP, createProof(runId, 100L * runId - 1, 2L * runId));
-      context.observeReply(TIMESTAMP, createProof(runId, 100L * runId, 2L * runId + 1));
-    }
+    for (int index = 1; index <= 2_000; index++) {
+      context.observeReply(TIMESTAMP, createProof(1, 150 + index, index));
 
-    assertThat(listProofs(context))
-        .hasSize(17)
-        .startsWith(lost)
-        .endsWith(createProof(1_999, 199_900, 3_999));
+      CausalToken token = exportToken(context);
+      assertThat(token.proofs().contains(lost)).isEqualTo(token.isComplete());
+    }
+    assertThat(context.listProofs()).hasSize(ProofSet.MAX_PROOF_COUNT).contains(lost);
   }
 
   @Test
-  void processContextKeepsNewestProofsOfManyConnections() {
-    for (int index = 1; index <= 10_000; index++) {
+  void serviceReplacesOnlyTheProofsThatItsLogContains() {
+    for (int index = 1; index <= 200; index++) {
       context.observeReply(TIMESTAMP, createProof(1, index, index));
     }
+    assertThat(context.needsFewerProofs()).as("before any export").isFalse();
+    assertThat(exportToken(context).isComplete()).isFalse();
+    assertThat(context.needsFewerProofs()).isTrue();
+    Set<WriteProof> contained = Set.copyOf(context.listProofs().subList(1, 200));
+    // Arrives after the check on a checked connection, and is lost.
+    context.observeReply(TIMESTAMP, createProof(1, 250, 200));
+    HybridTimestamp later = new HybridTimestamp(9, 0, 0);
 
-    assertThat(listProofs(context)).hasSize(48).endsWith(createProof(1, 10_000, 10_000));
+    context.replaceProofs(contained, later, createProof(1, 300, 300));
+
+    assertThat(listProofs(context))
+        .containsExactly(createProof(1, 1, 1), createProof(1, 250, 200), createProof(1, 300, 300));
+    assertThat(context.getTimestamp()).isEqualTo(later);
+  }
+
+  @Test
+  void largestTokenOfAProcessFitsAHeaderAfterYearsAtThePeak() {
+    for (int index = 0; index < 128; index++) {
+      context.observeReply(
+          TIMESTAMP,
+          new WriteProof(
+              "source-" + index % 24, (1L << 48) + index, -1, 1L << 33, 1L << 33, -1, index));
+    }
+
+    assertThat(listProofs(context)).hasSize(128).isEqualTo(context.listProofs());
+    assertThat(context.exportToken()).hasSizeLessThan(8_000);
   }
 
   private static WriteProof createProof(long runId, long position, long connectionId) {
-    return new WriteProof("db", runId, position, ~position, 7, connectionId);
+    return new WriteProof("db", position, (runId << 32) + position, 7, 5, ~position, connectionId);
   }
 
   private static CausalToken exportToken(CausalContext exporter) {

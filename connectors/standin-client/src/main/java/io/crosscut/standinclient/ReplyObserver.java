@@ -4,7 +4,6 @@ import io.crosscut.client.CausalContext;
 import io.crosscut.client.WriteProof;
 import io.crosscut.standinclient.wire.ProofFrame;
 import io.crosscut.standinclient.wire.Reply;
-import io.crosscut.standinclient.wire.SignedProof;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -13,27 +12,14 @@ final class ReplyObserver {
   private static final SecureRandom CONNECTION_IDS = new SecureRandom();
 
   private final long connectionId = CONNECTION_IDS.nextLong();
-  private final RecentProofs recentProofs;
 
   /** Stays null with a server of release 1.0.0. */
   private @Nullable WriteProof proof;
 
-  ReplyObserver(RecentProofs recentProofs) {
-    this.recentProofs = recentProofs;
-  }
-
-  /** Merges a {@link ProofFrame} into the context of the whole client. */
-  void observeProof(Reply frame, CausalContext context) {
-    ProofFrame decoded = ProofFrame.decode(frame, connectionId);
-    proof = decoded.proof();
-    SignedProof signedProof = decoded.signedProof();
-    if (signedProof != null) {
-      recentProofs.recordProof(connectionId, signedProof);
-    }
-    if (!decoded.runs().isEmpty()) {
-      context.observeRuns(proof.source(), decoded.runs());
-    }
-    observeReply(frame, context);
+  /** Keeps a {@link ProofFrame} for the replies that follow it, and returns its source. */
+  String observeProof(Reply frame) {
+    proof = ProofFrame.readProof(frame.fields(), connectionId);
+    return proof.source();
   }
 
   void observeReply(Reply reply, CausalContext context) {

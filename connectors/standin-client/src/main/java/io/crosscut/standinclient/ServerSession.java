@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.client.CausalContext;
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.WriteProof;
 import io.crosscut.client.net.HostAddresses;
 import io.crosscut.standinclient.StandinException.Code;
 import io.crosscut.standinclient.wire.FrameChannel;
@@ -30,11 +31,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -92,7 +95,6 @@ final class ServerSession implements Closeable {
   private final AtomicLong callCount = new AtomicLong();
   private final StreamTable streams;
   private final InetSocketAddress address;
-  private final RecentProofs recentProofs;
   private final long sessionId = SESSION_IDS.nextLong() | 1;
   private final CausalContext context;
   private final Duration outageTimeout;
@@ -125,15 +127,16 @@ final class ServerSession implements Closeable {
   /** Guarded by this. */
   private long replyCount;
 
+  /** The name in the server's last proof. */
+  private volatile @Nullable String source;
+
   ServerSession(
       StreamTable streams,
       InetSocketAddress address,
-      RecentProofs recentProofs,
       CausalContext context,
       Duration outageTimeout) {
     this.streams = streams;
     this.address = address;
-    this.recentProofs = recentProofs;
     this.context = context;
     this.outageTimeout = outageTimeout;
   }
@@ -162,6 +165,37 @@ final class ServerSession implements Closeable {
       request.result().completeExceptionally(refusal);
     }
     return request.result();
+  }
+
+  /** Returns null until the server has sent a proof. */
+  @Nullable String findSource() {
+    return source;
+  }
+
+  /** Returns those of {@code proofs} that the server's log contains. Needs no open stream. */
+  CompletableFuture<Set<WriteProof>> checkProofs(CausalContext scope, List<WriteProof> proofs) {
+    FrameWriter writer =
+        Request.startFrame(Operation.OPEN_STREAM, HybridTimestamp.ZERO, ProofFrame.CHECK_STREAM);
+    writer.writeList(proofs, proof -> ProofFrame.writeProof(writer, proof));
+    CompletableFuture<Set<WriteProof>> result = new CompletableFuture<>();
+    enqueueRequest(
+        new PendingRequest<>(
+            0,
+            Operation.OPEN_STREAM,
+            ProofFrame.CHECK_STREAM,
+            scope,
+            writer.toFrame(),
+            reply -> {
+              Set<WriteProof> contained = new HashSet<>();
+              for (WriteProof proof : proofs) {
+                if (reply.readBoolean()) {
+                  contained.add(proof);
+                }
+              }
+              return contained;
+            },
+            result));
+    return result;
   }
 
   private synchronized void acceptRequest(String stream, PendingRequest<?> request) {
@@ -296,14 +330,14 @@ final class ServerSession implements Closeable {
       lastResentSequence = lastSentSequence;
       listPendingRequests().forEach(sent -> channel.sendFrame(sent.request().frame()));
     }
-    ReplyObserver observer = new ReplyObserver(recentProofs);
+    ReplyObserver observer = new ReplyObserver();
     try {
       awaitEnd(
           channel.receiveFrames(
               frame -> {
                 Reply reply = Reply.decode(frame);
                 if (reply.sequence() == ProofFrame.SEQUENCE) {
-                  observer.observeProof(reply, context);
+                  source = observer.observeProof(reply);
                   return true;
                 }
                 SentRequest sent = removeRequest(channel, reply.sequence());
@@ -420,8 +454,7 @@ final class ServerSession implements Closeable {
                 sessionId,
                 lastSentSequence,
                 sentAfterPosition,
-                /* requestsProofs= */ true,
-                recentProofs.listProofs())
+                /* requestsProofs= */ true)
             .performOn(new FrameSocket(socket));
     if (!hasWriteToResend()) {
       sentAfterPosition = position;

@@ -6,7 +6,6 @@ import io.crosscut.client.CausalContext;
 import java.io.Closeable;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,9 +16,9 @@ final class SessionPool implements Closeable {
   private final CausalContext context;
   private final Duration outageTimeout;
   private final Map<String, ServerSession> sessionsByStream = new ConcurrentHashMap<>();
-  private final Map<InetSocketAddress, ServerSession> sessionsByAddress = new HashMap<>();
-  private final Map<InetSocketAddress, RecentProofs> proofsByAddress = new ConcurrentHashMap<>();
+  private final Map<InetSocketAddress, ServerSession> sessionsByAddress = new ConcurrentHashMap<>();
   private final Set<ServerSession> dedicatedSessions = ConcurrentHashMap.newKeySet();
+  private final ProofRefresher refresher;
   private volatile boolean isClosed;
 
   SessionPool(ServiceDirectory directory, CausalContext context, Duration outageTimeout) {
@@ -27,6 +26,7 @@ final class SessionPool implements Closeable {
     this.context = context;
     this.outageTimeout = outageTimeout;
     updateDirectory(directory);
+    refresher = new ProofRefresher(directory, context, sessionsByAddress.values());
   }
 
   synchronized void updateDirectory(ServiceDirectory extended) {
@@ -66,8 +66,7 @@ final class SessionPool implements Closeable {
   }
 
   private ServerSession createSession(InetSocketAddress address) {
-    RecentProofs proofs = proofsByAddress.computeIfAbsent(address, key -> new RecentProofs());
-    return new ServerSession(streams, address, proofs, context, outageTimeout);
+    return new ServerSession(streams, address, context, outageTimeout);
   }
 
   @Override
@@ -75,6 +74,7 @@ final class SessionPool implements Closeable {
     synchronized (this) {
       isClosed = true;
     }
+    refresher.close();
     sessionsByStream.values().forEach(ServerSession::close);
     dedicatedSessions.forEach(this::closeDedicatedSession);
   }

@@ -99,8 +99,7 @@ final class StandinClientTest {
                     handshake.sessionId(),
                     4,
                     LOG_POSITION,
-                    /* requestsProofs= */ true,
-                    List.of()));
+                    /* requestsProofs= */ true));
         assertThat(Request.decode(connection.readFrame()).sequence()).isEqualTo(3);
         Request request = Request.decode(connection.readFrame());
         assertThat(request.firstPendingSequence()).isEqualTo(3);

@@ -43,7 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class StandinServer implements Closeable {
   private static final int ACCEPT_BACKLOG = 1024;
   private static final long ADMISSION_INTERVAL_MS = 20;
-  private static final long EVIDENCE_INTERVAL_MS = 20;
+  private static final long SAVED_EPOCH_INTERVAL_MS = 100;
   private static final long PACER_INTERVAL_MS = 50;
   private static final long TRIM_INTERVAL_MS = 100;
   private static final long COLLECTOR_INTERVAL_MS = 1000;
@@ -115,10 +115,13 @@ public final class StandinServer implements Closeable {
     resources.add(
         new PeriodicTask(
             "standin-trimmer", TRIM_INTERVAL_MS, this::trimBacklog, failure::complete));
-    ClientEvidence evidence = new ClientEvidence(config, name, clock, disk, controlBlocks, log);
+    ClientEvidence evidence = new ClientEvidence(config, name, clock, disk, log);
     resources.add(
         new PeriodicTask(
-            "standin-evidence", EVIDENCE_INTERVAL_MS, evidence::runChecks, failure::complete));
+            "standin-saved-epoch",
+            SAVED_EPOCH_INTERVAL_MS,
+            evidence::storeSavedEpoch,
+            failure::complete));
     resources.add(
         new ConnectionListener(
             serverSocket,

@@ -20,7 +20,6 @@ import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.connector.source.SourceReplacedException;
-import io.crosscut.connector.source.SourceRun;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.connector.source.UploadListing;
@@ -259,11 +258,6 @@ public final class StandinSource
   @Override
   public void verifyMarker(Marker marker) throws IOException {
     getLog().verifyMarker(marker);
-  }
-
-  @Override
-  public List<SourceRun> listRuns(Marker marker) throws IOException {
-    return getLog().listRuns(marker);
   }
 
   @Override

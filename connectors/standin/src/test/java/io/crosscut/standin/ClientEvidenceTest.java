@@ -3,17 +3,18 @@ package io.crosscut.standin;
 import static io.crosscut.standin.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.client.CausalToken;
+import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.LostWrites;
-import io.crosscut.platform.Address;
+import io.crosscut.platform.storage.LogReader;
+import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standinclient.StandinClient;
-import io.crosscut.standinclient.wire.FrameSocket;
-import io.crosscut.standinclient.wire.Handshake;
-import io.crosscut.standinclient.wire.SignedProof;
 import java.io.IOException;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The database is in epoch 50, and has an epoch key. */
 @Timeout(60)
@@ -51,7 +54,7 @@ final class ClientEvidenceTest {
 
   @Test
   void rebootsAndInventedProofsLeaveNoEvidence() throws Exception {
-    for (int index = 0; index < Handshake.MAX_PROOF_COUNT + 2; index++) {
+    for (int index = 0; index < 10; index++) {
       cluster.stopServer(NAME);
       bootDatabase();
       client.getDatabase().get(0, "first").join();
@@ -59,16 +62,13 @@ final class ClientEvidenceTest {
         writeRow(client, "row-" + index);
       }
     }
-    Address address = cluster.config.getSource(NAME, StandinConfig.class).address();
-    try (Socket socket = new Socket(address.host(), address.port())) {
-      SignedProof invented = new SignedProof(1, Long.MAX_VALUE, 1, EPOCH, 0, 1);
-      new Handshake(cluster.config.clusterId(), 1, 1, 0, 0, true, List.of(invented))
-          .performOn(new FrameSocket(socket));
-    }
+    WriteProof invented = new WriteProof(NAME, Long.MAX_VALUE, 1, EPOCH, 0, 1, 1);
+    client.getCausalContext().observeReply(HybridTimestamp.ZERO, invented);
+    writeRow(cluster.createClient(), "of-another-client");
 
-    // The service stores the epoch after it has checked the pending proofs.
-    saveCut(EPOCH);
+    awaitCheck(client);
 
+    assertThat(client.getCausalContext().listProofs()).hasSize(2).contains(invented);
     assertThat(cluster.openSource(NAME).listLostWrites()).isEmpty();
   }
 
@@ -79,11 +79,12 @@ final class ClientEvidenceTest {
     writeRow(client, "lost-early");
     cluster.admitStreams(NAME, 2, 90);
     writeRow(client, "lost-late");
+    WriteProof lost = client.getCausalContext().listProofs().getLast();
     restoreDisk(image);
 
-    writeRow(client, "after-the-rollback");
-
-    List<LostWrites> expected = List.of(new LostWrites(EPOCH, 90, EPOCH + 1));
+    // The application sends no further request.
+    List<LostWrites> expected =
+        List.of(new LostWrites(EPOCH, 90, EPOCH + 1, lost.position(), lost.fingerprint()));
     assertThat(awaitLostWrites()).isEqualTo(expected);
 
     cluster.stopServer(NAME);
@@ -91,14 +92,20 @@ final class ClientEvidenceTest {
     bootDatabase();
     cluster.admitStreams(NAME, 2, 200);
     writeRow(client, "with-the-same-evidence");
-    saveCut(200);
+    awaitCheck(client);
     assertThat(cluster.openSource(NAME).listLostWrites()).isEqualTo(expected);
   }
 
-  @Test
-  void rollbackThatKeepsTheRunIdIsRecorded() throws Exception {
+  /** An application of release 1.0.0 waits for the token of its process. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackThatKeepsTheRunIdStaysInTheTokenAndIsRecorded(boolean deletesLog) throws Exception {
+    cluster.updateConfig(TestCluster.limitBacklog(cluster.config, 64 << 10));
     Path image = copyDisk();
     writeRow(client, "lost");
+    client.close();
+    String lostToken = client.getCausalContext().exportToken();
+    WriteProof lost = CausalToken.parse(lostToken).proofs().getLast();
     byte[] history = Files.readAllBytes(dataDirectory.resolve("history"));
     restoreDisk(image);
     writeRow(cluster.createClient(), "at-a-higher-position");
@@ -106,10 +113,47 @@ final class ClientEvidenceTest {
     // As after a snapshot with memory, the lost run now covers the other write.
     Files.write(dataDirectory.resolve("history"), history);
     bootDatabase();
+    if (deletesLog) {
+      deleteLogThrough(lost.position());
+      cluster.restartServer(NAME);
+    }
 
-    client.getDatabase().get(0, "lost").join();
+    StandinClient importer = cluster.createClient();
+    importer.getCausalContext().importToken(lostToken);
+    for (int index = 0; index < 100; index++) {
+      try (StandinClient other = cluster.createClient()) {
+        writeRow(other, "row-" + index);
+        importer.getCausalContext().importToken(other.getCausalContext().exportToken());
+      }
+    }
 
     assertThat(awaitLostWrites()).hasSize(1);
+    waitUntil(() -> importer.getCausalContext().listProofs().size() == 2);
+    assertThat(CausalToken.parse(importer.getCausalContext().exportToken()).proofs())
+        .contains(lost);
+  }
+
+  /** Returns after a check that started after this call. */
+  private void awaitCheck(StandinClient presenter) throws Exception {
+    try (StandinClient other = cluster.createClient()) {
+      writeRow(other, "checked");
+      List<WriteProof> proofs = other.getCausalContext().listProofs();
+      other.close();
+      presenter.getCausalContext().importToken(other.getCausalContext().exportToken());
+      waitUntil(() -> Collections.disjoint(presenter.getCausalContext().listProofs(), proofs));
+    }
+  }
+
+  private void deleteLogThrough(long position) throws Exception {
+    StandinClient writer = cluster.createClient();
+    waitUntil(
+        () -> {
+          writer.getDatabase().put(0, "filler", new byte[16 << 10]).join();
+          try (LogReader reader =
+              new LogReader(cluster.disk, CommitLog.getLogDirectory(dataDirectory))) {
+            return reader.findNextSegment(-1).orElseThrow() > position;
+          }
+        });
   }
 
   @Test
@@ -117,10 +161,8 @@ final class ClientEvidenceTest {
     Path image = copyDisk();
     writeRow(client, "lost");
     restoreDisk(image);
-    client.getDatabase().get(0, "lost").join();
+    awaitLostWrites();
     restoreDisk(image);
-
-    client.getDatabase().get(0, "lost").join();
 
     assertThat(awaitLostWrites()).hasSize(1);
   }

@@ -7,6 +7,7 @@ import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Reports the writes that clients have proven and the writer's log lacks. They may be a clone's, so
@@ -16,15 +17,17 @@ import java.util.Optional;
 final class LostWritesReports {
   private LostWritesReports() {}
 
-  /** Returns the report with the oldest last closed cut among those that are still needed. */
-  static Optional<ReportCopy> findReport(List<LostWrites> losses, SourceHistory history) {
-    if (history.isCurrentGenerationBroken()) {
-      return Optional.empty();
-    }
+  /**
+   * Returns the report with the oldest last closed cut among those that are still needed.
+   *
+   * @param earlierLosses those that a later break does not explain; see {@link EarlierLossDetector}
+   */
+  static Optional<ReportCopy> findReport(
+      List<LostWrites> losses, Set<LostWrites> earlierLosses, SourceHistory history) {
     return losses.stream()
         // An earlier proof precedes the source's first cut on this timeline.
         .filter(loss -> loss.proofEpoch() >= history.getFirstEpoch())
-        .filter(loss -> !isAcceptedByReseed(loss, history))
+        .filter(loss -> earlierLosses.contains(loss) || findLaterBreak(loss, history).isEmpty())
         .filter(loss -> findCopyBreak(loss, loss.detectionEpoch(), history).isEmpty())
         .min(Comparator.comparingLong(LostWrites::lastClosedEpoch))
         .map(loss -> createReport(loss, history));
@@ -61,10 +64,13 @@ final class LostWritesReports {
         .max(Comparator.comparingLong(HistoryBreak::lastClosedEpoch));
   }
 
-  /** The reseed after a break accepts the loss of what the source had until then. */
-  private static boolean isAcceptedByReseed(LostWrites loss, SourceHistory history) {
-    long generation = history.getGenerationAt(loss.proofEpoch()).firstEpoch();
-    return history.breaks().stream().anyMatch(known -> known.generation() >= generation);
+  /** Returns the first break that ends the generation of {@code loss} or a later one. */
+  static Optional<HistoryBreak> findLaterBreak(LostWrites loss, SourceHistory history) {
+    long generation =
+        history.getGenerationAt(Math.max(loss.proofEpoch(), history.getFirstEpoch())).firstEpoch();
+    return history.breaks().stream()
+        .filter(known -> known.generation() >= generation)
+        .min(Comparator.comparingLong(HistoryBreak::generation));
   }
 
   private static long getLastClosedEpoch(LostWrites loss, SourceHistory history) {

@@ -17,7 +17,6 @@ import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceReplacedException;
-import io.crosscut.connector.source.SourceRun;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.connector.source.UploadListing;
@@ -86,10 +85,6 @@ final class SourceAdapter {
 
   void verifyMarker(Marker marker) throws IOException {
     runAction("verify a marker", () -> source.verifyMarker(marker));
-  }
-
-  List<SourceRun> listRuns(Marker marker) throws IOException {
-    return callSource("list runs", () -> source.listRuns(marker));
   }
 
   int comparePositions(Position left, Position right) {

@@ -12,6 +12,7 @@ import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
 import io.crosscut.protocol.message.CatalogProtocol.Deltas;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
+import io.crosscut.protocol.message.CatalogProtocol.Verdicts;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
@@ -23,6 +24,7 @@ import io.crosscut.protocol.session.Endpoint;
 import io.crosscut.protocol.session.StripeSelector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +79,7 @@ final class StandbyLink {
   private long forwardingDelayNanos;
   private long recentDelayNanos;
   private boolean timelineSealed;
+  private Map.@Nullable Entry<Long, Verdicts> lastVerdicts;
 
   /** A data connection has opened since the last acknowledgement. */
   private boolean hasUnconfirmedConnection;
@@ -140,6 +143,15 @@ final class StandbyLink {
     if (controlDialer.getQueuedBytes() < MAX_QUEUED_CONTROL_BYTES) {
       controlDialer.send(message);
     }
+  }
+
+  /**
+   * Returns the node's answer to request {@code requestId}, if that is its latest check of proofs.
+   */
+  Optional<Verdicts> findVerdicts(long requestId) {
+    return Optional.ofNullable(lastVerdicts)
+        .filter(reply -> reply.getKey() == requestId)
+        .map(Map.Entry::getValue);
   }
 
   /** Returns the node's latest acknowledgement on the current connection. */
@@ -273,6 +285,8 @@ final class StandbyLink {
       } else if (message instanceof Reply reply
           && reply.answer() instanceof Deltas(List<Delta> deltas)) {
         listener.onDeltas(deltas);
+      } else if (message instanceof Reply(long id, Verdicts answer)) {
+        lastVerdicts = Map.entry(id, answer);
       } else if (message instanceof TimelineSealed) {
         timelineSealed = true;
       } else {

@@ -95,7 +95,7 @@ final class TransferReader {
     DeltaManifest.Context context =
         new DeltaManifest.Context(
             progress.topologyEpoch, progress.getSavedEpoch(), source.isSealedAt(entry.marker()));
-    encoder.setRuns(source.listRuns(entry.marker()));
+    source.verifyMarker(entry.marker());
     encoder.finishDelta(entry, context, null);
   }
 }

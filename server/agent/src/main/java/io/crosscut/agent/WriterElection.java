@@ -4,6 +4,7 @@ import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Message;
@@ -60,6 +61,7 @@ final class WriterElection {
   private final ReplicaGroups groups;
   private final Runnable listener;
   private final CopyTracker copies;
+  private final EarlierLossDetector earlierLosses;
   private final @Nullable Marker startMarker;
   private final Map<Ballot, Consumer<Message>> coordinators = new LinkedHashMap<>();
   private @Nullable SourceHistory history;
@@ -88,6 +90,7 @@ final class WriterElection {
     this.listener = listener;
     clock = context.platform().clock();
     process = groups.getProcess();
+    earlierLosses = new EarlierLossDetector(clock, groups);
     copies = new CopyTracker(clock, context.source()::comparePositions);
     MarkerEntry lastEntry = context.journal().getLastEntry();
     startMarker = lastEntry == null ? null : lastEntry.marker();
@@ -177,8 +180,12 @@ final class WriterElection {
     }
     List<ReportCopy> reports = new ArrayList<>(copies.listReports(history));
     // The clients of the writer also present their proofs to an old image, which lacks them.
-    if (priority == Priority.WRITER && inspection != null) {
-      LostWritesReports.findReport(inspection.lostWrites(), history).ifPresent(reports::add);
+    if (inspection != null
+        && (priority == Priority.WRITER || history.isCurrentGenerationBroken())) {
+      List<LostWrites> losses = inspection.lostWrites();
+      LostWritesReports.findReport(
+              losses, earlierLosses.detectEarlierLosses(losses, history), history)
+          .ifPresent(reports::add);
     }
     // The reports come first, so that the cuts that depend on a copy's writes are flagged
     // throughout.

@@ -11,7 +11,6 @@ import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.Sealing;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
-import io.crosscut.connector.source.SourceRun;
 import io.crosscut.connector.source.SourceSnapshot;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -156,11 +155,6 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
 
   @Override
   public void verifyMarker(Marker marker) {}
-
-  @Override
-  public List<SourceRun> listRuns(Marker marker) {
-    return List.of();
-  }
 
   @Override
   public boolean isSealedAt(Marker marker) {

@@ -17,6 +17,7 @@ import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +26,7 @@ final class LostWritesReportsTest {
   private static final long FIRST_EPOCH = 1;
 
   private Topology topology = Topology.NONE;
+  private Set<LostWrites> earlierLosses = Set.of();
 
   @BeforeEach
   void defineSource() {
@@ -33,7 +35,7 @@ final class LostWritesReportsTest {
 
   @Test
   void oneReportFlagsFromTheOldestSavedCutAndKeepsTheSourceActive() {
-    reportLosses(100, new LostWrites(30, 60, 90), new LostWrites(20, 60, 90));
+    reportLosses(100, createLoss(30, 60, 90), createLoss(20, 60, 90));
 
     assertThat(getHistory().state()).isEqualTo(SourceHistory.State.ACTIVE);
     assertThat(listClosedEpochs()).containsExactly(20L);
@@ -41,41 +43,52 @@ final class LostWritesReportsTest {
 
   @Test
   void laterEvidenceRenewsOnlyABreakThatSpansItsWrites() {
-    reportLosses(100, new LostWrites(20, 60, 90));
+    reportLosses(100, createLoss(20, 60, 90));
 
-    reportLosses(200, new LostWrites(21, 70, 190));
+    reportLosses(200, createLoss(21, 70, 190));
     assertThat(getHistory().breaks()).map(HistoryBreak::getReportEpoch).containsExactly(200L);
 
-    reportLosses(400, new LostWrites(300, 310, 390));
-    reportLosses(500, new LostWrites(15, 16, 490));
+    reportLosses(400, createLoss(300, 310, 390));
+    reportLosses(500, createLoss(15, 16, 490));
     assertThat(listClosedEpochs()).containsExactly(20L, 300L, 15L);
   }
 
   @Test
   void reseedAfterABreakAcceptsOnlyEarlierWrites() {
-    LostWrites earlier = new LostWrites(20, 60, 90);
+    LostWrites earlier = createLoss(20, 60, 90);
     applyChange(new ReportBreak(SOURCE, FIRST_EPOCH, 50, "old disk"), 100);
     assertThat(findReport(earlier)).isEmpty();
 
     applyChange(RequestReseed.fromHistory(getHistory()), 110);
     startGeneration(Generation.Cause.OPERATOR_REQUEST, 120);
 
-    assertThat(findReport(earlier, new LostWrites(20, 60, 130))).isEmpty();
-    assertThat(findReport(new LostWrites(20, 120, 130))).isPresent();
+    assertThat(findReport(earlier, createLoss(20, 60, 130))).isEmpty();
+    assertThat(findReport(createLoss(20, 120, 130))).isPresent();
+  }
+
+  @Test
+  void lossThatPrecedesTheLastClosedCutOfABreakIsReportedBeforeItsReseed() {
+    LostWrites loss = createLoss(20, 30, 90);
+    applyChange(new ReportBreak(SOURCE, FIRST_EPOCH, 50, "old disk"), 100);
+    earlierLosses = Set.of(loss);
+
+    reportLosses(110, loss);
+
+    assertThat(listClosedEpochs()).containsExactly(50L, 20L);
   }
 
   @Test
   void automaticReseedAcceptsNoLoss() {
     startGeneration(Generation.Cause.BACKLOG_DROPPED, 120);
 
-    assertThat(findReport(new LostWrites(20, 60, 130))).isPresent();
+    assertThat(findReport(createLoss(20, 60, 130))).isPresent();
   }
 
   @Test
   void evidenceFromBeforeTheTimelineIsIgnored() {
     startTimeline(2, 100);
 
-    assertThat(findReport(new LostWrites(20, 60, 130))).isEmpty();
+    assertThat(findReport(createLoss(20, 60, 130))).isEmpty();
   }
 
   private void startTimeline(int timeline, long epoch) {
@@ -96,7 +109,11 @@ final class LostWritesReportsTest {
   }
 
   private Optional<ReportCopy> findReport(LostWrites... losses) {
-    return LostWritesReports.findReport(List.of(losses), getHistory());
+    return LostWritesReports.findReport(List.of(losses), earlierLosses, getHistory());
+  }
+
+  private static LostWrites createLoss(long lastClosedEpoch, long proofEpoch, long detectionEpoch) {
+    return new LostWrites(lastClosedEpoch, proofEpoch, detectionEpoch, 1, 1);
   }
 
   private List<Long> listClosedEpochs() {

@@ -8,7 +8,9 @@ import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.frame.PartialSetTable;
 import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
 import io.crosscut.protocol.message.CatalogProtocol.ReadDeltas;
+import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
@@ -225,6 +227,8 @@ final class AgentService {
         }
         case Request(long id, ReadDeltas query) when ownsSequence(query.sequence()) ->
             readService.scheduleRead(connection, id, reply -> readService.readDeltas(query, reply));
+        case Request(long id, CheckProofs query) when ownsSequence(query.sequence()) ->
+            readService.checkProofs(query, answer -> connection.send(new Reply(id, answer)));
         default -> connection.close();
       }
     }

@@ -2,7 +2,6 @@ package io.crosscut.standby;
 
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
-import io.crosscut.connector.source.SourceRun;
 import io.crosscut.protocol.frame.CommitIndex;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.SequenceId;
@@ -65,7 +64,7 @@ final class ProofChecker {
     }
     return lastIndex.covers(position)
         ? compareFingerprint(proof, lastIndex.findFingerprint(position))
-        : checkRun(proof);
+        : Verdict.UNKNOWN;
   }
 
   private static Verdict compareFingerprint(Proof proof, OptionalLong fingerprint) {
@@ -94,20 +93,5 @@ final class ProofChecker {
       }
     }
     return highEpoch == cutMarker.epoch() ? cutIndex : reader.readCommitIndex(sequence, highEpoch);
-  }
-
-  /** Needs no delta but the cut's, so it also answers for commits that are in a base. */
-  private Verdict checkRun(Proof proof) {
-    List<SourceRun> runs = cutIndex.runs();
-    for (SourceRun run : runs) {
-      if (run.id() == proof.runId()) {
-        return proof.position() <= run.endPosition() ? Verdict.IN_RUN : Verdict.ABSENT;
-      }
-    }
-    boolean mayBeUnlisted =
-        runs.isEmpty()
-            || (runs.size() == SourceRun.MAX_LISTED_COUNT
-                && proof.position() < runs.getFirst().endPosition());
-    return mayBeUnlisted ? Verdict.UNKNOWN : Verdict.ABSENT;
   }
 }

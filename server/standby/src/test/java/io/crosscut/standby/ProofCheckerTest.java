@@ -3,7 +3,6 @@ package io.crosscut.standby;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.connector.source.LogPosition;
-import io.crosscut.connector.source.SourceRun;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.DeltaEncoder;
 import io.crosscut.protocol.frame.DeltaManifest;
@@ -25,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Delta {@code e} has commits at {@code 100 * e - 50} and {@code 100 * e}, each with the negated
- * position as its fingerprint. Run 1 wrote up to position 1,000, and run 2 the rest.
+ * position as its fingerprint.
  */
 final class ProofCheckerTest {
   private static final SequenceId SEQUENCE = new SequenceId("db", 1, 1, 0);
@@ -51,7 +50,6 @@ final class ProofCheckerTest {
       long position = 100 * epoch;
       encoder.acceptCommit(position - 50, 50 - position);
       encoder.acceptCommit(position, -position);
-      encoder.setRuns(List.of(new SourceRun(1, 1_000), new SourceRun(2, position)));
       encoder.finishDelta(
           new MarkerEntry(1, new LogPosition(position, -position).toMarker(epoch, 1), null, 0),
           DeltaManifest.Context.NONE,
@@ -65,14 +63,13 @@ final class ProofCheckerTest {
   }
 
   @Test
-  void findsEveryCommitOfTheCutAndNoOtherStateOfTheSameRun() throws IOException {
+  void findsEveryCommitOfTheCutAndNoOtherState() throws IOException {
     for (long position = 50; position <= 100 * CUT_EPOCH; position += 50) {
-      long runId = position <= 1_000 ? 1 : 2;
       assertThat(
               checkProofs(
-                  new Proof(runId, position, -position),
-                  new Proof(runId, position, 7),
-                  new Proof(runId, position - 1, 1 - position)))
+                  new Proof(position, -position),
+                  new Proof(position, 7),
+                  new Proof(position - 1, 1 - position)))
           .as("position %d", position)
           .containsExactly(Verdict.MATCHES, Verdict.ABSENT, Verdict.ABSENT);
     }
@@ -80,29 +77,22 @@ final class ProofCheckerTest {
 
   @Test
   void refusesAStoredCommitAfterTheCut() throws IOException {
-    assertThat(checkProofs(new Proof(2, 4_050, -4_050))).containsExactly(Verdict.ABSENT);
+    assertThat(checkProofs(new Proof(4_050, -4_050))).containsExactly(Verdict.ABSENT);
   }
 
   @Test
-  void knowsOnlyTheRunOfACompactedCommit() throws IOException {
+  void knowsNothingOfACompactedCommit() throws IOException {
     expiredThrough = 20;
 
-    assertThat(
-            checkProofs(
-                new Proof(2, 2_000, -2_000),
-                new Proof(2, 1_950, -1_950),
-                new Proof(1, 1_000, -1_000),
-                new Proof(1, 1_050, -1_050),
-                new Proof(3, 1_050, -1_050)))
-        .containsExactly(
-            Verdict.MATCHES, Verdict.IN_RUN, Verdict.IN_RUN, Verdict.ABSENT, Verdict.ABSENT);
+    assertThat(checkProofs(new Proof(2_000, -2_000), new Proof(1_950, -1_950), new Proof(1_050, 7)))
+        .containsExactly(Verdict.MATCHES, Verdict.UNKNOWN, Verdict.UNKNOWN);
   }
 
   @Test
   void knowsOnlyTheMarkerOfACompactedCut() throws IOException {
     expiredThrough = CUT_EPOCH;
 
-    assertThat(checkProofs(new Proof(2, 4_000, -4_000), new Proof(2, 3_950, -3_950)))
+    assertThat(checkProofs(new Proof(4_000, -4_000), new Proof(3_950, -3_950)))
         .containsExactly(Verdict.MATCHES, Verdict.UNKNOWN);
   }
 

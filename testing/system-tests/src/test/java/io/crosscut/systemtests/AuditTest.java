@@ -20,7 +20,6 @@ import io.crosscut.bench.local.LocalClusterControl;
 import io.crosscut.bench.local.Workspace;
 import io.crosscut.client.CausalContext;
 import io.crosscut.client.CausalToken;
-import io.crosscut.client.CausalToken.Coverage;
 import io.crosscut.client.EndedTimelineException;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.InvalidTokenException;
@@ -517,8 +516,8 @@ class AuditTest {
             clusterId,
             timeline,
             new HybridTimestamp(epoch, 0, 0),
-            Coverage.EXACT,
-            List.of(new WriteProof(getSourceName("database"), 0, 0, 0, epoch, 0)))
+            /* isComplete= */ true,
+            List.of(new WriteProof(getSourceName("database"), 0, 0, epoch, 0, 0, 0)))
         .encode();
   }
 

@@ -10,8 +10,8 @@ import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.local.Workspace;
+import io.crosscut.client.CausalContext;
 import io.crosscut.client.CausalToken;
-import io.crosscut.client.CausalToken.Coverage;
 import io.crosscut.client.wait.NotSavedException;
 import io.crosscut.client.wait.NotSavedException.Reason;
 import io.crosscut.client.wait.SavedCut;
@@ -79,10 +79,11 @@ class WaitTest {
   }
 
   @Test
-  void refusesTheTokensOfAnUnnoticedRollbackAndFlagsCutsOnceAClientReconnects() throws Exception {
+  void refusesTheTokensOfAnUnnoticedRollbackAndFlagsCutsOnceAClientHasAProof() throws Exception {
     try (StandinClient writer = createClient();
         StandinClient reader = createClient();
         StandinClient importer = createClient();
+        StandinClient witness = createClient();
         CatalogClient catalog = new CatalogClient(config)) {
       String savedToken = writeRow(writer.createScope(), "saved", 1);
       backup.awaitSaved(savedToken, TIMEOUT);
@@ -101,48 +102,55 @@ class WaitTest {
       cluster.startNodes(service);
       String lostToken = writeRow(writer, "lost", 1);
       assertThat(reader.getDatabase().get("lost").join()).isPresent();
+      // Nothing presents the proofs of a closed client, or of one that imports only an ordering.
+      writer.close();
+      reader.close();
       cluster.killNodes(service);
       new SystemDisk().deleteRecursively(database.dataDirectory());
       Files.move(oldDisk, database.dataDirectory());
       deleteControlBlock();
       cluster.startNodes(service);
-      importer.getCausalContext().importToken(lostToken);
-      String importerToken = writeRow(importer, "after-the-import", 10_000);
+      importer.getCausalContext().importOrdering(lostToken);
+      CausalContext relay = new CausalContext(config.clusterId(), 1);
+      relay.importToken(lostToken);
+      relay.importToken(writeRow(importer, "after-the-import", 10_000));
       cluster.startNodes(agent);
 
-      // No client with a proof of the lost write has reconnected yet.
+      // No client with a proof of the lost write is running.
       assertThat(saveNewRow(importer).flagged()).isFalse();
       backup.awaitSaved(savedToken, TIMEOUT);
-      List.of(lostToken, importerToken, reader.getCausalContext().exportToken())
+      List.of(lostToken, relay.exportToken(), reader.getCausalContext().exportToken())
           .forEach(this::assertRefusedAsLost);
-      StandinClient publisher = writer.createScope();
+      StandinClient publisher = importer.createScope();
       publisher.getQueue().publish(SampleData.TOPIC, "lost", new byte[1]).join();
       long dependentEpoch =
           backup.awaitSaved(publisher.getCausalContext().exportToken(), TIMEOUT).epoch();
 
-      assertRefusedAsLost(writeRow(writer, "at-a-higher-position", 10_000));
+      // This client sends no request of its own.
+      witness.getCausalContext().importToken(lostToken);
 
       waitUntil("the loss is reported", () -> !listBreaks(catalog).isEmpty());
+      assertRefusedAsLost(writeRow(witness, "at-a-higher-position", 10_000));
       HistoryBreak loss = listBreaks(catalog).getFirst();
       assertThat(loss.lastClosedEpoch())
           .isPositive()
           .isLessThan(CausalToken.parse(lostToken).timestamp().epoch());
       assertThat(catalog.readCaveats(dependentEpoch, List.of()).breaks()).containsExactly(loss);
-      assertThat(saveNewRow(writer).flagged()).isTrue();
+      assertThat(saveNewRow(witness).flagged()).isTrue();
       waitUntil(
           "the last closed cut is held",
           () -> catalog.getStatus().restorable().heldEpochs().contains(loss.lastClosedEpoch()));
 
-      // The writer and the reader present the same proof to restarted processes.
+      // The witness presents the same proof to restarted processes.
       CrosscutProcess.runCommand(directory, "acknowledge", "--config", cluster.getConfigFile());
       cluster.killNodes(agent);
       cluster.killNodes(service);
       cluster.startNodes(service);
-      assertThat(reader.getDatabase().get("lost").join()).isEmpty();
-      writeRow(writer, "after-the-acknowledgement", 1);
+      assertThat(witness.getDatabase().get("lost").join()).isEmpty();
+      writeRow(witness, "after-the-acknowledgement", 1);
       cluster.startNodes(agent);
-      CrosscutProcess.awaitSavedCut(catalog, saveNewRow(writer).epoch() + 20);
-      assertThat(saveNewRow(writer).flagged()).isFalse();
+      CrosscutProcess.awaitSavedCut(catalog, saveNewRow(witness).epoch() + 20);
+      assertThat(saveNewRow(witness).flagged()).isFalse();
       assertThat(listBreaks(catalog)).containsExactly(loss);
     }
   }
@@ -212,7 +220,7 @@ class WaitTest {
         .thenCompose(
             _ -> {
               String token = scope.getCausalContext().exportToken();
-              assertThat(CausalToken.parse(token).coverage()).isEqualTo(Coverage.EXACT);
+              assertThat(CausalToken.parse(token).isComplete()).isTrue();
               assertThat(CausalToken.parse(token).proofs()).hasSize(1);
               return backup.awaitSavedAsync(token, TIMEOUT);
             });

@@ -7,5 +7,8 @@ package io.crosscut.connector.source;
  * @param lastClosedEpoch a saved cut. Each of the writes was revealed with a later epoch
  * @param proofEpoch the epoch of the reply with the newest proof
  * @param detectionEpoch the source's open epoch when it first received that proof
+ * @param position of that proof
+ * @param fingerprint of that proof
  */
-public record LostWrites(long lastClosedEpoch, long proofEpoch, long detectionEpoch) {}
+public record LostWrites(
+    long lastClosedEpoch, long proofEpoch, long detectionEpoch, long position, long fingerprint) {}

@@ -70,12 +70,6 @@ public interface Source extends Closeable {
   void verifyMarker(Marker marker) throws IOException;
 
   /**
-   * Returns the newest {@link SourceRun#MAX_LISTED_COUNT} runs that wrote the log up to {@code
-   * marker}, oldest first, after {@link #verifyMarker}.
-   */
-  List<SourceRun> listRuns(Marker marker) throws IOException;
-
-  /**
    * Opens a cursor on the records after {@code marker}, or on all records if it is null. Throws
    * {@link SourceTrimmedException} if the source holds data that those records cannot reproduce.
    */

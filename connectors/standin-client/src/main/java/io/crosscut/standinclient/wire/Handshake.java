@@ -16,8 +16,6 @@ import java.util.UUID;
  *     of those writes was sent
  * @param requestsProofs the client reads {@link ProofFrame}s. Release 1.0.0 neither sends nor reads
  *     this field
- * @param proofs at most {@value #MAX_PROOF_COUNT} from the client's other connections to this
- *     address. Release 1.0.0 neither sends nor reads this field
  */
 public record Handshake(
     UUID clusterId,
@@ -25,20 +23,13 @@ public record Handshake(
     long sessionId,
     long lastSentSequence,
     long sentAfterPosition,
-    boolean requestsProofs,
-    List<SignedProof> proofs) {
-  public static final int MAX_PROOF_COUNT = 8;
-
+    boolean requestsProofs) {
   private static final int MAGIC_AND_VERSION = 0x58534901;
-
-  public Handshake {
-    Limits.checkRange("proof count", proofs.size(), 0, MAX_PROOF_COUNT);
-  }
 
   /** Creates a handshake after which the server sends only replies. */
   public Handshake(
       UUID clusterId, int timeline, long sessionId, long lastSentSequence, long sentAfterPosition) {
-    this(clusterId, timeline, sessionId, lastSentSequence, sentAfterPosition, false, List.of());
+    this(clusterId, timeline, sessionId, lastSentSequence, sentAfterPosition, false);
   }
 
   /** Creates the handshake of a session's first connection. */
@@ -47,16 +38,15 @@ public record Handshake(
   }
 
   public ByteBuffer encode() {
-    FrameWriter frame =
-        new FrameWriter()
-            .writeInt(MAGIC_AND_VERSION)
-            .writeUuid(clusterId)
-            .writeInt(timeline)
-            .writeLong(sessionId)
-            .writeLong(lastSentSequence)
-            .writeLong(sentAfterPosition)
-            .writeBoolean(requestsProofs);
-    return frame.writeList(proofs, proof -> proof.writeTo(frame)).toFrame();
+    return new FrameWriter()
+        .writeInt(MAGIC_AND_VERSION)
+        .writeUuid(clusterId)
+        .writeInt(timeline)
+        .writeLong(sessionId)
+        .writeLong(lastSentSequence)
+        .writeLong(sentAfterPosition)
+        .writeBoolean(requestsProofs)
+        .toFrame();
   }
 
   /**
@@ -84,7 +74,6 @@ public record Handshake(
         frame.readLong(),
         frame.readLong(),
         frame.readLong(),
-        frame.hasRemaining() && frame.readBoolean(),
-        frame.hasRemaining() ? frame.readList(() -> SignedProof.readFrom(frame)) : List.of());
+        frame.hasRemaining() && frame.readBoolean());
   }
 }

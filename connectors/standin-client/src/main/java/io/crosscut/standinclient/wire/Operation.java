@@ -47,7 +47,10 @@ public enum Operation {
   FINISH_UPLOAD(Kind.UPLOAD),
   /** Key, blob id. */
   COMMIT_UPLOAD(Kind.WRITE),
-  /** The hashed stream count of the stream's group: nothing. Precedes a client's first request. */
+  /**
+   * The hashed stream count of the stream's group: nothing. Precedes a client's first request. See
+   * also {@link ProofFrame#CHECK_STREAM}.
+   */
   OPEN_STREAM(Kind.CONTROL);
 
   /** How a server schedules an operation. */

@@ -13,23 +13,22 @@ import io.crosscut.platform.storage.LogReader;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.ControlBlock.Field;
-import io.crosscut.standinclient.wire.SignedProof;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Signs the proofs that a service sends, and stores those that clients return and its log lacks.
- * One thread calls {@link #runChecks}, which does all I/O. Any thread may call the other methods.
+ * Signs the proofs that a service sends, checks those that clients return, and stores those that
+ * its log lacks. One thread calls {@link #storeSavedEpoch}. Any thread may call the other methods.
  * See journal/client-evidence.md.
  */
 public final class ClientEvidence {
-  /** Keeps {@link SignedProof#savedEpoch} for a reboot after which the agent stays down. */
+  /** Keeps {@link WriteProof#savedEpoch} for a reboot after which the agent stays down. */
   private record SavedEpochFile(long epoch) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientEvidence.class);
@@ -37,9 +36,6 @@ public final class ClientEvidence {
 
   /** An older saved epoch is safe, and flags that many more cuts. */
   private static final long SAVED_EPOCH_INTERVAL_NANOS = SECONDS.toNanos(5);
-
-  /** Holds the handshakes of all 2,048 connections. */
-  private static final int MAX_PENDING_COUNT = 16_384;
 
   private final String name;
   private final Clock clock;
@@ -50,23 +46,14 @@ public final class ClientEvidence {
   private final ControlBlock control;
   private final ProofSigner signer;
 
-  /** Its runs do not change while the service runs, but its trim position does. */
-  private final LogHistory history;
-
-  private final Set<SignedProof> pendingProofs = ConcurrentHashMap.newKeySet();
-  private volatile @Nullable SignedProof lastSignedProof;
+  private volatile @Nullable WriteProof lastSignedProof;
   private volatile long storedSavedEpoch;
   private long nextStoreAtNanos;
+
+  /** Guarded by this. */
   private LostWritesFile lostWrites;
 
-  /** Creates the instance for {@code log}, which was opened with {@code controlBlocks}. */
-  public ClientEvidence(
-      ClusterConfig config,
-      String name,
-      Clock clock,
-      Disk disk,
-      ControlBlockDirectory controlBlocks,
-      CommitLog log)
+  public ClientEvidence(ClusterConfig config, String name, Clock clock, Disk disk, CommitLog log)
       throws IOException {
     this.name = name;
     this.clock = clock;
@@ -74,16 +61,8 @@ public final class ClientEvidence {
     this.log = log;
     dataDirectory = config.getSource(name, StandinConfig.class).dataDirectory();
     savedEpochPath = dataDirectory.resolve("saved-epoch");
-    String blockName = ControlBlockDirectory.getBlockName(config, name, clock);
-    control =
-        controlBlocks
-            .findBlock(blockName)
-            .orElseThrow(
-                () ->
-                    new IOException(
-                        "control block " + blockName + " was deleted during the start"));
+    control = log.getControlBlock();
     signer = new ProofSigner(config.clusterId(), config.getTimeline(), name);
-    history = LogHistory.read(disk, dataDirectory).orElseThrow();
     storedSavedEpoch = readSavedEpoch();
     nextStoreAtNanos = clock.getMonotonicNanos();
     lostWrites = LostWritesFile.read(disk, dataDirectory);
@@ -92,13 +71,13 @@ public final class ClientEvidence {
     var _ = signer.signProof(new EpochKey(0, 0, 0), log.readProof(), 0, 0);
   }
 
-  /** Signs a result of {@link CommitLog#readProof}. Returns null until the service has a key. */
-  public @Nullable SignedProof signProof(WriteProof proof) {
-    SignedProof signed = lastSignedProof;
+  /** Signs a result of {@link CommitLog#readProof}. Returns it unchanged without a key. */
+  public WriteProof signProof(WriteProof proof) {
+    WriteProof signed = lastSignedProof;
     if (signed == null || signed.position() != proof.position()) {
       EpochKey key = EpochKeyStore.findKey(control);
       if (key == null) {
-        return null;
+        return proof;
       }
       signed = signer.signProof(key, proof, log.readClock().epoch(), getSavedEpoch());
       lastSignedProof = signed;
@@ -106,25 +85,32 @@ public final class ClientEvidence {
     return signed;
   }
 
-  /** Queues the proofs of a handshake. Without a key, their MACs are verified later. */
-  public void submitProofs(List<SignedProof> proofs) {
+  /**
+   * Returns for each of {@code proofs} whether the log contains it, and stores the authentic ones
+   * that it lacks. A client presents those again, so none is missed for lack of a key. Blocks.
+   */
+  public List<Boolean> checkProofs(List<WriteProof> proofs) throws IOException {
+    List<Boolean> results = new ArrayList<>();
+    List<WriteProof> lostProofs = new ArrayList<>();
     EpochKey key = EpochKeyStore.findKey(control);
-    for (SignedProof proof : proofs) {
-      if (pendingProofs.size() < MAX_PENDING_COUNT
-          && (key == null || signer.verifyProof(key, proof))) {
-        pendingProofs.add(proof);
+    try (LogReader reader = new LogReader(disk, CommitLog.getLogDirectory(dataDirectory))) {
+      for (WriteProof proof : proofs) {
+        Optional<Boolean> isContained =
+            proof.source().equals(name) ? log.findProof(proof, reader) : Optional.empty();
+        results.add(isContained.orElse(false));
+        if (!isContained.orElse(true) && key != null && signer.verifyProof(key, proof)) {
+          lostProofs.add(proof);
+        }
       }
     }
+    if (!lostProofs.isEmpty()) {
+      recordLostProofs(lostProofs);
+    }
+    return results;
   }
 
-  /** Checks the queued proofs, and stores the saved epoch. Can be repeated after a failure. */
-  public void runChecks() throws IOException {
-    EpochKey key = EpochKeyStore.findKey(control);
-    if (key != null && !pendingProofs.isEmpty()) {
-      List<SignedProof> proofs = List.copyOf(pendingProofs);
-      recordLostProofs(proofs.stream().filter(proof -> signer.verifyProof(key, proof)).toList());
-      proofs.forEach(pendingProofs::remove);
-    }
+  /** Copies the saved epoch from the control block to disk. Can be repeated after a failure. */
+  public void storeSavedEpoch() throws IOException {
     long savedEpoch = getSavedEpoch();
     if (savedEpoch > storedSavedEpoch && clock.getMonotonicNanos() - nextStoreAtNanos >= 0) {
       nextStoreAtNanos = clock.getMonotonicNanos() + SAVED_EPOCH_INTERVAL_NANOS;
@@ -134,14 +120,10 @@ public final class ClientEvidence {
     }
   }
 
-  private void recordLostProofs(List<SignedProof> proofs) throws IOException {
+  private synchronized void recordLostProofs(List<WriteProof> proofs) throws IOException {
     LostWritesFile extended = lostWrites;
-    try (LogReader reader = new LogReader(disk, CommitLog.getLogDirectory(dataDirectory))) {
-      for (SignedProof proof : proofs) {
-        if (!containsProof(reader, proof)) {
-          extended = extended.addProof(proof, control.load(Field.OPEN_EPOCH));
-        }
-      }
+    for (WriteProof proof : proofs) {
+      extended = extended.addProof(proof, control.load(Field.OPEN_EPOCH));
     }
     if (!extended.equals(lostWrites)) {
       extended.write(disk, dataDirectory);
@@ -151,20 +133,6 @@ public final class ClientEvidence {
           "a client has seen writes that {} lacks, so it was rolled back or cloned; see 'crosscut"
               + " status'",
           name);
-    }
-  }
-
-  /** A proof names only synced records, which a crash keeps. Judges a deleted one by its run. */
-  private boolean containsProof(LogReader reader, SignedProof proof) throws IOException {
-    long position = proof.position();
-    if (position > log.getCheckpoint().position() || history.findRunId(position) != proof.runId()) {
-      return false;
-    }
-    try {
-      return history.computeMarkerFingerprint(position, reader.readFingerprint(position))
-          == proof.fingerprint();
-    } catch (CorruptDataException absent) {
-      return position < log.getTrimPosition();
     }
   }
 

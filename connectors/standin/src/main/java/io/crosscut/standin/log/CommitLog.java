@@ -1,7 +1,6 @@
 package io.crosscut.standin.log;
 
 import io.crosscut.client.HybridTimestamp;
-import io.crosscut.client.LogRun;
 import io.crosscut.client.WriteProof;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
@@ -46,9 +45,6 @@ public final class CommitLog implements Closeable {
   /** No honest token has a later physical time, and this leaves room for its successors. */
   private static final long MAX_TOKEN_MICROS = 1L << 61;
 
-  /** A client that has missed a crash loop needs its runs to merge an earlier proof. */
-  private static final int MAX_RUNS_FOR_CLIENTS = 4096;
-
   private final String name;
   private final Clock clock;
   private final Disk disk;
@@ -56,6 +52,7 @@ public final class CommitLog implements Closeable {
   private final long segmentBytes;
   private final RecordLog log;
   private final ControlBlock control;
+  private final FingerprintArchive archive;
   private final Seal seal;
   private final EpochKeyStore epochKeys;
   private final EpochAuthenticator authenticator;
@@ -102,6 +99,7 @@ public final class CommitLog implements Closeable {
             record -> lastTimestamp = record.timestamp());
     try (LogReader reader = new LogReader(disk, getLogDirectory(dataDirectory))) {
       history = recoverHistory(checkpoint);
+      archive = new FingerprintArchive(disk, dataDirectory, history.trimPosition());
       log.reuseSegments();
       control = openControlBlock(config, name, controlBlocks, reader);
       seal = new Seal(disk, dataDirectory, control);
@@ -255,18 +253,40 @@ public final class CommitLog implements Closeable {
   }
 
   /**
-   * Returns a proof of the published records, without its epoch and connection. Call it after
+   * Returns a proof of the published records, with only its position and fingerprint. Call it after
    * reading a reply's data, and before {@link #readClock}.
    */
   public WriteProof readProof() {
     return publishedProof;
   }
 
-  /** Returns the newest runs of the log, oldest first. */
-  public List<LogRun> listRuns() {
-    return history.listRuns(Long.MAX_VALUE, MAX_RUNS_FOR_CLIENTS).stream()
-        .map(run -> new LogRun(run.id(), run.endPosition()))
-        .toList();
+  /**
+   * Returns whether the published log has the writes of {@code proof}; empty if the fingerprint at
+   * its position is no longer known. A proof names only synced records, which a crash keeps.
+   */
+  Optional<Boolean> findProof(WriteProof proof, LogReader reader) throws IOException {
+    long position = proof.position();
+    if (position > publishedProof.position()
+        || !history.matchesRun(position, proof.fingerprint())) {
+      return Optional.of(false);
+    }
+    try {
+      return Optional.of(
+          history.computeMarkerFingerprint(position, reader.readFingerprint(position))
+              == proof.fingerprint());
+    } catch (CorruptDataException absent) {
+      return position >= history.trimPosition()
+          ? Optional.of(false)
+          : archive
+              .findIndex(position)
+              .map(
+                  index ->
+                      index.findFingerprint(position).equals(OptionalLong.of(proof.fingerprint())));
+    }
+  }
+
+  ControlBlock getControlBlock() {
+    return control;
   }
 
   /** Returns the end of the published records. */
@@ -323,6 +343,7 @@ public final class CommitLog implements Closeable {
   public void raiseTrimPosition(long position) throws IOException {
     if (position > history.trimPosition()) {
       LogHistory trimmed = new LogHistory(history.runs(), position);
+      archive.storeFingerprints(trimmed, published.position());
       trimmed.write(disk, dataDirectory);
       control.store(Field.TRIM_POSITION, position);
       history = trimmed;
@@ -331,6 +352,7 @@ public final class CommitLog implements Closeable {
 
   /** Keeps the block that ends at the trim position, which has that position's fingerprint. */
   public void deleteTrimmedSegments() throws IOException {
+    archive.storeFingerprints(history, published.position());
     log.trimBefore(history.trimPosition() - 1);
   }
 
@@ -423,9 +445,10 @@ public final class CommitLog implements Closeable {
     long position = log.getEndPosition();
     return new WriteProof(
         name,
-        history.findRunId(position),
         position,
         history.computeMarkerFingerprint(position, log.getFingerprint()),
+        0,
+        0,
         0,
         0);
   }

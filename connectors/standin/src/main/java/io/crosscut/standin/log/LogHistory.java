@@ -1,6 +1,5 @@
 package io.crosscut.standin.log;
 
-import io.crosscut.connector.source.SourceRun;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.AtomicFiles;
@@ -8,7 +7,6 @@ import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.standin.log.ControlBlock.Field;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -33,7 +31,7 @@ public record LogHistory(List<Run> runs, long trimPosition) {
 
   private static final FileFormat FORMAT = new FileFormat("XHIS", 1);
   private static final String FILE_NAME = "history";
-  private static final long RUN_ID_MASK = -1L << Integer.SIZE;
+  static final long RUN_ID_MASK = -1L << Integer.SIZE;
 
   public static Optional<LogHistory> read(Disk disk, Path dataDirectory) throws IOException {
     return AtomicFiles.readValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, LogHistory.class);
@@ -115,20 +113,7 @@ public record LogHistory(List<Run> runs, long trimPosition) {
         .findFirst();
   }
 
-  /** Returns the newest runs that wrote the log up to {@code endPosition}, oldest first. */
-  List<SourceRun> listRuns(long endPosition, int maxCount) {
-    List<SourceRun> listed = new ArrayList<>();
-    long runEndPosition = endPosition;
-    for (Run run : runs.reversed()) {
-      if (run.startPosition() < runEndPosition && listed.size() < maxCount) {
-        listed.add(new SourceRun(run.id(), runEndPosition));
-        runEndPosition = run.startPosition();
-      }
-    }
-    return listed.reversed();
-  }
-
-  long findRunId(long position) {
+  private long findRunId(long position) {
     for (Run run : runs.reversed()) {
       if (run.startPosition() < position) {
         return run.id();

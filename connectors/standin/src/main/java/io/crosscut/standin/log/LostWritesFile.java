@@ -1,5 +1,6 @@
 package io.crosscut.standin.log;
 
+import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.LostWrites;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.Cbor;
@@ -7,7 +8,6 @@ import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
-import io.crosscut.standinclient.wire.SignedProof;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,9 +25,10 @@ record LostWritesFile(List<Branch> branches) {
    * The greatest proven position of one lost history. A memory snapshot keeps its run id, so the
    * saved epoch is part of the identity.
    */
-  record Branch(long runId, long position, LostWrites writes) {
-    boolean hasIdentityOf(SignedProof proof) {
-      return runId == proof.runId() && writes.lastClosedEpoch() == proof.savedEpoch();
+  record Branch(LostWrites writes) {
+    boolean hasIdentityOf(WriteProof proof) {
+      return ((writes.fingerprint() ^ proof.fingerprint()) & LogHistory.RUN_ID_MASK) == 0
+          && writes.lastClosedEpoch() == proof.savedEpoch();
     }
   }
 
@@ -55,17 +56,21 @@ record LostWritesFile(List<Branch> branches) {
   }
 
   /** Returns an equal value if {@code proof} shows no further lost write. */
-  LostWritesFile addProof(SignedProof proof, long detectionEpoch) {
+  LostWritesFile addProof(WriteProof proof, long detectionEpoch) {
     if (branches.stream()
-        .anyMatch(known -> known.hasIdentityOf(proof) && known.position() >= proof.position())) {
+        .anyMatch(
+            known -> known.hasIdentityOf(proof) && known.writes().position() >= proof.position())) {
       return this;
     }
     List<Branch> others = branches.stream().filter(known -> !known.hasIdentityOf(proof)).toList();
     Branch added =
         new Branch(
-            proof.runId(),
-            proof.position(),
-            new LostWrites(proof.savedEpoch(), proof.epoch(), detectionEpoch));
+            new LostWrites(
+                proof.savedEpoch(),
+                proof.epoch(),
+                detectionEpoch,
+                proof.position(),
+                proof.fingerprint()));
     return new LostWritesFile(
         Stream.concat(others.stream(), Stream.of(added))
             .skip(Math.max(0, others.size() + 1 - MAX_BRANCH_COUNT))

@@ -5,11 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.platform.codec.Hashes;
-import io.crosscut.standinclient.wire.SignedProof;
 import java.nio.ByteBuffer;
 import java.util.UUID;
 
-/** Computes the MACs of one source's {@link SignedProof}s. Thread-safe. */
+/** Computes the MACs of one source's proofs. Thread-safe. */
 final class ProofSigner {
   private final byte[] domain;
 
@@ -19,25 +18,14 @@ final class ProofSigner {
             .digest(("proof/" + clusterId + "/" + timeline + "/" + source).getBytes(UTF_8));
   }
 
-  SignedProof signProof(EpochKey key, WriteProof proof, long epoch, long savedEpoch) {
-    return new SignedProof(
-        proof.runId(),
-        proof.position(),
-        proof.fingerprint(),
-        epoch,
-        savedEpoch,
-        computeMac(key, proof.runId(), proof.position(), proof.fingerprint(), epoch, savedEpoch));
+  WriteProof signProof(EpochKey key, WriteProof proof, long epoch, long savedEpoch) {
+    long mac = computeMac(key, proof.position(), proof.fingerprint(), epoch, savedEpoch);
+    return new WriteProof(
+        proof.source(), proof.position(), proof.fingerprint(), epoch, savedEpoch, mac, 0);
   }
 
-  boolean verifyProof(EpochKey key, SignedProof proof) {
-    return proof.mac()
-        == computeMac(
-            key,
-            proof.runId(),
-            proof.position(),
-            proof.fingerprint(),
-            proof.epoch(),
-            proof.savedEpoch());
+  boolean verifyProof(EpochKey key, WriteProof proof) {
+    return proof.mac() == signProof(key, proof, proof.epoch(), proof.savedEpoch()).mac();
   }
 
   /** All inputs have one length, which differs from that of the {@link EpochAuthenticator}'s. */

@@ -8,7 +8,6 @@ import io.crosscut.connector.source.MarkerProgressStore.MarkerProgress;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceReplacedException;
-import io.crosscut.connector.source.SourceRun;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
@@ -135,12 +134,6 @@ public final class PublishedLog implements Closeable {
 
   public void verifyMarker(Marker marker) throws IOException {
     verifyPosition(marker, getCommittedPosition());
-  }
-
-  /** See {@link Source#listRuns}. */
-  public List<SourceRun> listRuns(Marker marker) throws IOException {
-    verifyMarker(marker);
-    return history.listRuns(getPosition(marker), SourceRun.MAX_LISTED_COUNT);
   }
 
   /** Returns whether applying all retained records to an empty state gives the service's state. */

@@ -3,7 +3,6 @@ package io.crosscut.standin.server;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.client.HybridTimestamp;
-import io.crosscut.client.LogRun;
 import io.crosscut.client.WriteProof;
 import io.crosscut.standin.service.ObjectService;
 import io.crosscut.standin.service.Service;
@@ -11,6 +10,7 @@ import io.crosscut.standin.service.UploadReceiver;
 import io.crosscut.standinclient.StandinException;
 import io.crosscut.standinclient.wire.FrameChannel;
 import io.crosscut.standinclient.wire.FrameLoop;
+import io.crosscut.standinclient.wire.FrameReader;
 import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Handshake;
 import io.crosscut.standinclient.wire.Operation;
@@ -32,6 +32,11 @@ import org.jspecify.annotations.Nullable;
  * thread per read. Its own thread does what blocks: uploads and back pressure.
  */
 final class ClientConnection {
+  @FunctionalInterface
+  private interface PendingRead {
+    Service.Read awaitRead() throws IOException, InterruptedException;
+  }
+
   private static final int MAX_WAITING_READS = 16_384;
   private static final int MAX_RUNNING_READS = 8;
 
@@ -75,7 +80,6 @@ final class ClientConnection {
                 : null;
         ExecutorService readThreads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
-        server.evidence().submitProofs(handshake.proofs());
         queueReplies(
             List.of(Reply.startSuccess(0).writeLong(server.log().getCheckpoint().position())));
         socket.flushFrames();
@@ -116,6 +120,11 @@ final class ClientConnection {
   private void dispatchRequest(
       Request request, @Nullable UploadReceiver uploads, Executor readThreads) {
     try {
+      if (request.operation() == Operation.OPEN_STREAM
+          && request.stream().equals(ProofFrame.CHECK_STREAM)) {
+        startRead(request, readThreads, () -> reply -> checkProofs(request.arguments(), reply));
+        return;
+      }
       Integer streamIndex = server.streamIndexes().get(request.stream());
       if (streamIndex == null) {
         throw new IllegalArgumentException(
@@ -152,10 +161,8 @@ final class ClientConnection {
       switch (request.operation().getKind()) {
         case CONTROL -> openStream(request);
         case WRITE -> server.commitThread().submitWrite(this, streamIndex, request);
-        case READ -> {
-          waitingReadPermits.acquireUninterruptibly();
-          readThreads.execute(() -> executeRead(streamIndex, request));
-        }
+        case READ ->
+            startRead(request, readThreads, () -> server.service().awaitRead(streamIndex, request));
         case UPLOAD -> {
           if (uploads == null) {
             throw Service.createUnsupportedError(request);
@@ -186,9 +193,21 @@ final class ClientConnection {
     sendReplies(List.of(Reply.startSuccess(request.sequence())));
   }
 
-  private void executeRead(int streamIndex, Request request) {
+  private void checkProofs(FrameReader arguments, FrameWriter reply) throws IOException {
+    server
+        .evidence()
+        .checkProofs(arguments.readList(() -> ProofFrame.readProof(arguments, 0)))
+        .forEach(reply::writeBoolean);
+  }
+
+  private void startRead(Request request, Executor readThreads, PendingRead pendingRead) {
+    waitingReadPermits.acquireUninterruptibly();
+    readThreads.execute(() -> executeRead(request, pendingRead));
+  }
+
+  private void executeRead(Request request, PendingRead pendingRead) {
     try {
-      Service.Read read = server.service().awaitRead(streamIndex, request);
+      Service.Read read = pendingRead.awaitRead();
       runningReadPermits.acquire();
       try {
         socket.awaitBacklogAtMost(MAX_UNSENT_BYTES);
@@ -226,9 +245,7 @@ final class ClientConnection {
   private synchronized void queueProofIfChanged() {
     WriteProof proof = server.log().readProof();
     if (proof.position() != provenPosition) {
-      List<LogRun> runs = provenPosition < 0 ? server.log().listRuns() : List.of();
-      ProofFrame frame = new ProofFrame(proof, runs, server.evidence().signProof(proof));
-      queueReplies(List.of(frame.startFrame()));
+      queueReplies(List.of(ProofFrame.startFrame(server.evidence().signProof(proof))));
       provenPosition = proof.position();
     }
   }

@@ -1,27 +1,24 @@
 package io.crosscut.protocol.frame;
 
-import io.crosscut.connector.source.SourceRun;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.List;
 import java.util.OptionalLong;
 
 /**
  * The states of a source that replies can have revealed during one delta. A wait compares the
  * proofs of a token with them.
  *
- * @param runs the newest runs of the source's log up to the delta's marker, oldest first
  * @param positions the previous marker, and then the end of each commit; of a delta with more than
  *     {@link #MAX_COMMIT_COUNT}, only the last ones
  * @param fingerprints for each of {@code positions}, the fingerprint that a marker there would have
  */
-public record CommitIndex(List<SourceRun> runs, long[] positions, long[] fingerprints) {
+public record CommitIndex(long[] positions, long[] fingerprints) {
   /** Bounds the index at about 1 MiB, which is over two minutes of group commits. */
   static final int MAX_COMMIT_COUNT = 1 << 16;
 
   /** The index of a delta that release 1.0.0 stored, and of a part of a base. */
-  public static final CommitIndex NONE = new CommitIndex(List.of(), new long[0], new long[0]);
+  public static final CommitIndex NONE = new CommitIndex(new long[0], new long[0]);
 
   public CommitIndex {
     if (positions.length != fingerprints.length) {
@@ -56,10 +53,9 @@ public record CommitIndex(List<SourceRun> runs, long[] positions, long[] fingerp
     }
 
     /** Ends a delta. Its last commit is the first of the next index. */
-    public CommitIndex finishIndex(List<SourceRun> runs) {
+    public CommitIndex finishIndex() {
       CommitIndex index =
           new CommitIndex(
-              runs,
               commits.stream().mapToLong(Commit::position).toArray(),
               commits.stream().mapToLong(Commit::fingerprint).toArray());
       while (commits.size() > 1) {

@@ -2,7 +2,6 @@ package io.crosscut.protocol.frame;
 
 import io.crosscut.connector.source.BlobObject;
 import io.crosscut.connector.source.RecordSink;
-import io.crosscut.connector.source.SourceRun;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.protocol.frame.Transfer.BlobTransfer;
 import io.crosscut.protocol.frame.Transfer.FrameTransfer;
@@ -25,7 +24,6 @@ public final class DeltaEncoder implements RecordSink {
   private final List<BlobExtent> blobs = new ArrayList<>();
   private final Consumer<BlobObject> blobConsumer = this::addBlob;
   private final CommitIndex.Builder commits = new CommitIndex.Builder();
-  private List<SourceRun> runs = List.of();
   private long epoch;
   private long previousChain;
   private int recordFrameCount;
@@ -98,11 +96,6 @@ public final class DeltaEncoder implements RecordSink {
     }
   }
 
-  /** Sets the runs that the next manifest lists. */
-  public void setRuns(List<SourceRun> newRuns) {
-    runs = newRuns;
-  }
-
   /** Ends the current frame early, unless it is empty. */
   public void finishFrame() {
     if (frameContent.getSize() > 0) {
@@ -139,7 +132,7 @@ public final class DeltaEncoder implements RecordSink {
             epoch,
             sequence.isBase()
                 ? manifest.toFrame(sequence)
-                : manifest.toIndexedFrame(sequence, commits.finishIndex(runs))));
+                : manifest.toIndexedFrame(sequence, commits.finishIndex())));
     previousChain = manifest.getChain();
     epoch++;
     recordFrameCount = 0;

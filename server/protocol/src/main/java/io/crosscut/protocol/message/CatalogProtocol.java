@@ -83,16 +83,15 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
   record CheckProofs(SequenceId sequence, long epoch, List<Proof> proofs) implements Query {}
 
   /** Names the writes of a source up to {@code position}, as a causal token does. */
-  record Proof(long runId, long position, long fingerprint) {}
+  record Proof(long position, long fingerprint) {}
 
   /** Whether a cut has the writes of a {@link Proof}; the most conclusive first. */
   enum Verdict {
-    /** The cut's history has another fingerprint or run there, or ends before. */
+    /** The cut's history has another fingerprint there, or ends before. */
     ABSENT,
     /** The cut's history has the fingerprint. */
     MATCHES,
-    /** The fingerprint is gone, but the proof's run wrote that position of the cut's history. */
-    IN_RUN,
+    /** The standby has no fingerprint of that position. */
     UNKNOWN;
 
     public Verdict getStronger(Verdict other) {

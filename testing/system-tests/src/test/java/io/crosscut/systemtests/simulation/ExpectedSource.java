@@ -29,6 +29,12 @@ final class ExpectedSource {
   /** The checker cannot read the last marker of such a journal, so it allows no later loss. */
   boolean journalDamaged;
 
+  /**
+   * Otherwise proofs arrive without their MACs. Applications can exit, so the backup must also
+   * detect what it can without their evidence.
+   */
+  boolean receivesEvidence;
+
   private final List<Lineage.Prefix> snapshots = new ArrayList<>();
   private final Set<Generation.Cause> allowedCauses = EnumSet.of(Generation.Cause.ADDED);
 
@@ -195,7 +201,6 @@ final class ExpectedSource {
 
   /** Removes the writes that a restarted service lacks. Without a break, nobody has seen them. */
   void truncateWrites(int recoveredCount) {
-    lineage.runCount++;
     if (lineage.lastEpoch != Long.MAX_VALUE) {
       // Every old disk dates from the first lineage.
       lineage.successor =

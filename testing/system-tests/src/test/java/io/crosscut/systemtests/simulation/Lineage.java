@@ -21,9 +21,6 @@ final class Lineage {
   /** The number of disk losses that precede this lineage on its timeline. */
   final int breakCount;
 
-  /** The number of times that a service has started on this log. */
-  int runCount;
-
   /** The log that the service has written since it lost this one; otherwise null. */
   Lineage successor;
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.client.CausalContext;
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -28,6 +29,8 @@ final class ModelClient {
   private static final long MAX_LATENCY_NANOS = 500_000;
   private static final long REQUEST_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_UPLOAD_INTERVAL_NANOS = SECONDS.toNanos(4);
+
+  private static final long REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
 
   private final Simulation simulation;
   private final RandomGenerator random;
@@ -63,6 +66,7 @@ final class ModelClient {
 
   void start() {
     scheduleRequest(requestCount);
+    refreshProofs();
     if (parameters.hasBlobs()) {
       scheduleUpload();
     }
@@ -95,6 +99,28 @@ final class ModelClient {
         mutations.delete(createKey());
       }
       sendWrite(source, service, record, continuation);
+    }
+  }
+
+  /** Presents the context's proofs to their sources, as the stand-in client does. */
+  private void refreshProofs() {
+    simulation.schedule(random.nextLong(REFRESH_INTERVAL_NANOS), this::refreshProofs);
+    for (String source : sources) {
+      List<WriteProof> proofs =
+          context.listProofs().stream().filter(proof -> proof.source().equals(source)).toList();
+      if (!proofs.isEmpty()) {
+        services
+            .apply(source)
+            .checkProofs(
+                proofs,
+                (contained, response) ->
+                    simulation.schedule(
+                        random.nextLong(MAX_LATENCY_NANOS),
+                        () -> {
+                          context.replaceProofs(contained, response.clock(), response.proof());
+                          observedBreak |= response.followsBreak();
+                        }));
+      }
     }
   }
 
@@ -154,7 +180,6 @@ final class ModelClient {
         simulation.schedule(
             random.nextLong(MAX_LATENCY_NANOS),
             () -> {
-              context.observeRuns(response.proof().source(), response.runs());
               context.observeReply(response.clock(), response.proof());
               observedBreak |= response.followsBreak();
               if (response.write() != null) {

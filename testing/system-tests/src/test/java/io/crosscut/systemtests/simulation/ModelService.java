@@ -3,7 +3,6 @@ package io.crosscut.systemtests.simulation;
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
 import io.crosscut.client.HybridTimestamp;
-import io.crosscut.client.LogRun;
 import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.platform.Platform;
@@ -11,6 +10,7 @@ import io.crosscut.platform.Worker;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.simulation.Simulation;
 import io.crosscut.standin.StandinConfig;
+import io.crosscut.standin.log.ClientEvidence;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.log.ControlBlock;
 import io.crosscut.standin.log.ControlBlockDirectory;
@@ -25,8 +25,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * One run of a service on the real commit log: a commit thread, and reads that run concurrently
@@ -34,12 +37,7 @@ import java.util.function.Consumer;
  */
 final class ModelService {
   /** A write's acknowledgement or a read's result; {@code write} is null for an empty stream. */
-  record Response(
-      Write write,
-      WriteProof proof,
-      HybridTimestamp clock,
-      List<LogRun> runs,
-      boolean followsBreak) {}
+  record Response(Write write, WriteProof proof, HybridTimestamp clock, boolean followsBreak) {}
 
   private record PendingWrite(Write write, Consumer<Response> callback) {}
 
@@ -48,6 +46,7 @@ final class ModelService {
   private final Platform platform;
   private final ExpectedSource history;
   private final Worker commitThread;
+  private final Worker checkThread;
   private final BlobFiles blobs;
   private final Map<Integer, Write> newestWrites = new HashMap<>();
   private final Map<Long, PendingWrite> unpublishedWrites = new HashMap<>();
@@ -55,6 +54,7 @@ final class ModelService {
   private final StandinConfig standin;
   private final Set<Long> unprovenEpochs;
   private CommitLog log;
+  private ClientEvidence evidence;
   private ControlBlock control;
   private FlushedState visibleState;
   private boolean committing;
@@ -74,6 +74,7 @@ final class ModelService {
     this.history = history;
     connectionIdBase = simulation.getRandom().nextLong();
     commitThread = platform.loop().createWorker("commit");
+    checkThread = platform.loop().createWorker("check");
     standin = config.getSource(history.name, StandinConfig.class);
     blobs = new BlobFiles(platform.disk(), standin.dataDirectory());
     commitThread.submit(
@@ -84,7 +85,14 @@ final class ModelService {
                 recovered -> {
                   log = recovered;
                   new ServiceMaintenance(
-                          platform, standin, log, flushed, () -> visibleState, hasAgent, history)
+                          platform,
+                          standin,
+                          log,
+                          evidence,
+                          flushed,
+                          () -> visibleState,
+                          hasAgent,
+                          history)
                       .runRepeatedly();
                 }));
   }
@@ -130,6 +138,29 @@ final class ModelService {
                 token);
           }
         });
+  }
+
+  /** Passes those of {@code proofs} that the log contains to {@code callback}, with a reply. */
+  void checkProofs(List<WriteProof> proofs, BiConsumer<Set<WriteProof>, Response> callback) {
+    runIfReady(
+        () ->
+            checkThread.submit(
+                () -> evidence.checkProofs(history.receivesEvidence ? proofs : removeMacs(proofs)),
+                results ->
+                    callback.accept(
+                        IntStream.range(0, proofs.size())
+                            .filter(results::get)
+                            .mapToObj(proofs::get)
+                            .collect(Collectors.toSet()),
+                        createResponse(null))));
+  }
+
+  private static List<WriteProof> removeMacs(List<WriteProof> proofs) {
+    return proofs.stream()
+        .map(
+            proof ->
+                new WriteProof(proof.source(), proof.position(), proof.fingerprint(), 0, 0, 0, 0))
+        .toList();
   }
 
   boolean verifyToken(HybridTimestamp token) {
@@ -235,6 +266,8 @@ final class ModelService {
     control =
         controlBlocks.openOrCreateBlock(
             ControlBlockDirectory.getBlockName(config, history.name, platform.clock()));
+    evidence =
+        new ClientEvidence(config, history.name, platform.clock(), platform.disk(), recovered);
     startedEmpty = recovered.getServedStreamCount() == 0;
     history.truncateWrites(visibleState.writeCount());
     history.getLineage().writes.forEach(this::publishWrite);
@@ -290,20 +323,20 @@ final class ModelService {
   }
 
   private Response createResponse(Write write) {
-    WriteProof proof = log.readProof();
+    WriteProof proof = evidence.signProof(log.readProof());
     HybridTimestamp clock = readClock();
     // Clients reconnect every few epochs, so that their contexts have to merge proofs.
     return new Response(
         write,
         new WriteProof(
             proof.source(),
-            proof.runId(),
             proof.position(),
             proof.fingerprint(),
-            clock.epoch(),
+            proof.epoch(),
+            proof.savedEpoch(),
+            proof.mac(),
             connectionIdBase + clock.epoch() / 4),
         clock,
-        log.listRuns(),
         history.mayHaveBreak());
   }
 

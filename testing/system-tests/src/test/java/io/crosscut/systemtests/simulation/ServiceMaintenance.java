@@ -9,6 +9,7 @@ import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.backlog.ObsoleteBlob;
 import io.crosscut.standin.backlog.TrimmableState;
 import io.crosscut.standin.backlog.Trimmer;
+import io.crosscut.standin.log.ClientEvidence;
 import io.crosscut.standin.log.CommitLog;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
@@ -23,6 +24,7 @@ final class ServiceMaintenance implements TrimmableState {
   private final Platform platform;
   private final StandinConfig standin;
   private final CommitLog log;
+  private final ClientEvidence evidence;
   private final Supplier<FlushedState> visibleState;
   private final BooleanSupplier hasAgent;
   private final ExpectedSource source;
@@ -34,6 +36,7 @@ final class ServiceMaintenance implements TrimmableState {
       Platform platform,
       StandinConfig standin,
       CommitLog log,
+      ClientEvidence evidence,
       FlushedState flushedState,
       Supplier<FlushedState> visibleState,
       BooleanSupplier hasAgent,
@@ -42,6 +45,7 @@ final class ServiceMaintenance implements TrimmableState {
     this.platform = platform;
     this.standin = standin;
     this.log = log;
+    this.evidence = evidence;
     this.flushedState = flushedState;
     this.visibleState = visibleState;
     this.hasAgent = hasAgent;
@@ -57,6 +61,7 @@ final class ServiceMaintenance implements TrimmableState {
               backedUp ? standin.streams().size() : ClusterLayout.ONE_GROUP.streamsPerSource(),
               backedUp);
           trimmer.trimBacklog(backedUp, standin.getBacklogLimitBytes());
+          evidence.storeSavedEpoch();
           return true;
         },
         _ -> platform.loop().schedule(INTERVAL_NANOS, this::runRepeatedly));

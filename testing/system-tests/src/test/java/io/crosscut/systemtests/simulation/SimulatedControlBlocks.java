@@ -9,7 +9,6 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -19,10 +18,6 @@ import java.util.UUID;
  */
 final class SimulatedControlBlocks implements ControlBlockDirectory {
   private static final int STORES_PER_WRITEBACK = 200;
-
-  /** These serve client connections, which no simulated service has. They always read as 0. */
-  private static final Set<Field> UNSIMULATED_FIELDS =
-      Set.of(Field.SAVED_EPOCH, Field.LOST_WRITES_HASH);
 
   private final Simulation simulation;
   private final Clock clock;
@@ -71,14 +66,11 @@ final class SimulatedControlBlocks implements ControlBlockDirectory {
 
     @Override
     public long load(Field field) {
-      return UNSIMULATED_FIELDS.contains(field) ? 0 : beginAccess().getOrDefault(field, 0L);
+      return beginAccess().getOrDefault(field, 0L);
     }
 
     @Override
     public void store(Field field, long value) {
-      if (UNSIMULATED_FIELDS.contains(field)) {
-        return;
-      }
       beginAccess().put(field, value);
       if (++storeCount % STORES_PER_WRITEBACK == 0) {
         writtenBackValues = new EnumMap<>(values);

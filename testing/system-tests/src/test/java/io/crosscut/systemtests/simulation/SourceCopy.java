@@ -140,6 +140,10 @@ final class SourceCopy {
     }
   }
 
+  ModelService getService() {
+    return service;
+  }
+
   boolean hasOwnWrites() {
     return service != null
         && history.getLineage().breakCount > 0

@@ -9,11 +9,9 @@ import io.crosscut.admin.StandbyClient;
 import io.crosscut.admin.WatermarkReader;
 import io.crosscut.admin.wait.TokenEvaluator;
 import io.crosscut.client.CausalToken;
-import io.crosscut.client.CausalToken.Coverage;
 import io.crosscut.client.WriteProof;
 import io.crosscut.client.wait.WaitResult;
 import io.crosscut.client.wait.WaitResult.State;
-import io.crosscut.connector.source.SourceRun;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
@@ -138,14 +136,14 @@ final class TokenChecker {
     WriteProof twin =
         new WriteProof(
             proof.source(),
-            proof.runId(),
             proof.position(),
             proof.fingerprint() ^ 1,
             proof.epoch(),
+            proof.savedEpoch(),
+            proof.mac(),
             proof.connectionId() + 1);
-    samples.add(createSample(source, write, Coverage.EXACT, List.of(proof)));
-    samples.add(createSample(source, write, Coverage.BY_RUN, List.of(proof)));
-    samples.add(createSample(source, write, Coverage.EXACT, List.of(proof, twin)));
+    samples.add(createSample(source, write, List.of(proof)));
+    samples.add(createSample(source, write, List.of(proof, twin)));
     if (write.clientToken != null) {
       samples.add(
           new Sample(
@@ -155,10 +153,10 @@ final class TokenChecker {
     }
   }
 
-  private static Sample createSample(
-      ExpectedSource source, Write write, Coverage coverage, List<WriteProof> proofs) {
+  private static Sample createSample(ExpectedSource source, Write write, List<WriteProof> proofs) {
     return new Sample(
-        new CausalToken(new UUID(0, 0), source.timeline, write.replyClock, coverage, proofs),
+        new CausalToken(
+            new UUID(0, 0), source.timeline, write.replyClock, /* isComplete= */ true, proofs),
         List.of(write),
         proofs.size() > 1);
   }
@@ -186,7 +184,7 @@ final class TokenChecker {
         && checker.expected.getSources().stream().noneMatch(ExpectedSource::mayHaveBreak)) {
       requireTrue(
           result.state() != State.HISTORY_BREAK
-              && (result.state() != State.UNPROVEN || mayMissEvidence(sample, result.epoch())),
+              && (result.state() != State.UNPROVEN || mayMissEvidence(result.epoch())),
           "wait: no write is lost, but the token of %s is refused: %s",
           sample.writes().getFirst(),
           result.detail());
@@ -194,13 +192,8 @@ final class TokenChecker {
   }
 
   /** Returns whether a token can be unproven although its writes are in cut {@code cutEpoch}. */
-  private boolean mayMissEvidence(Sample sample, long cutEpoch) {
-    return (sample.token().coverage() == Coverage.EXACT && mayHaveBase())
-        || checker.expected.getRetention().floorEpoch() >= cutEpoch
-        || checker.expected.getTopology().sources().stream()
-            .anyMatch(source -> !source.breaks().isEmpty())
-        || checker.expected.getSources().stream()
-            .anyMatch(source -> source.getLineage().runCount > SourceRun.MAX_LISTED_COUNT);
+  private boolean mayMissEvidence(long cutEpoch) {
+    return mayHaveBase() || checker.expected.getRetention().floorEpoch() >= cutEpoch;
   }
 
   /** A base has no fingerprints of the commits in it. */

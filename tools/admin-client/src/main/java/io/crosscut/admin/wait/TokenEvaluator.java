@@ -31,7 +31,7 @@ public final class TokenEvaluator {
     static ProofKey create(CausalToken token, WriteProof proof) {
       return new ProofKey(
           new SourceKey(token.timeline(), proof.source()),
-          new Proof(proof.runId(), proof.position(), proof.fingerprint()));
+          new Proof(proof.position(), proof.fingerprint()));
     }
   }
 

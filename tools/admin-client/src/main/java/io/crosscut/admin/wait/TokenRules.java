@@ -2,7 +2,6 @@ package io.crosscut.admin.wait;
 
 import io.crosscut.admin.SavedHistory;
 import io.crosscut.client.CausalToken;
-import io.crosscut.client.CausalToken.Coverage;
 import io.crosscut.client.WriteProof;
 import io.crosscut.client.wait.WaitResult;
 import io.crosscut.client.wait.WaitResult.State;
@@ -58,14 +57,12 @@ final class TokenRules {
         return Optional.of(createBreakResult(source.getName()));
       }
     }
-    if (token.coverage() == Coverage.INCOMPLETE) {
+    if (!token.isComplete()) {
       return Optional.of(
           createResult(
               State.UNPROVEN,
               "the token does not name all writes of its context, which has seen a service or a"
-                  + " token of release 1.0.0 or more than "
-                  + CausalToken.MAX_PROOF_COUNT
-                  + " histories; "
+                  + " token of release 1.0.0 or the replies of too many connections; "
                   + REMEDY));
     }
     if (!isCovered) {
@@ -116,9 +113,7 @@ final class TokenRules {
                 + ", so that service was rolled back or cloned; "
                 + REMEDY);
       }
-      if (verdict == Verdict.UNKNOWN
-          || (verdict == Verdict.IN_RUN
-              && (token.coverage() == Coverage.EXACT || mayBeFromLostCopy(proof)))) {
+      if (verdict == Verdict.UNKNOWN) {
         result =
             createResult(
                 State.UNPROVEN,
@@ -140,18 +135,6 @@ final class TokenRules {
         .topology()
         .findSource(token.timeline(), name)
         .filter(source -> source.getFirstEpoch() <= savedEpoch);
-  }
-
-  /** A memory snapshot continues its run, so a run proves no write near a known loss. */
-  private boolean mayBeFromLostCopy(WriteProof proof) {
-    SourceHistory source = findSavedSource(proof.source()).orElseThrow();
-    return precedesReseeding(source, proof.epoch())
-        || source.breaks().stream()
-            .anyMatch(
-                loss ->
-                    loss.isFromCopy()
-                        && loss.lastClosedEpoch() <= proof.epoch()
-                        && proof.epoch() <= loss.getReportEpoch());
   }
 
   /**

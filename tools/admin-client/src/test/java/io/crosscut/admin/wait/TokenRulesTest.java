@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.SavedHistory;
 import io.crosscut.client.CausalToken;
-import io.crosscut.client.CausalToken.Coverage;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
 import io.crosscut.client.wait.WaitResult;
@@ -37,26 +36,20 @@ class TokenRulesTest {
   private Watermark watermark = Watermark.NONE;
   private Retention retention = Retention.NONE;
   private LostCuts lost = LostCuts.NONE;
-  private Coverage coverage = Coverage.EXACT;
+  private boolean isComplete = true;
   private Verdict verdict = Verdict.MATCHES;
   private String proofSource = "db";
-  private long maxProofEpoch = Long.MAX_VALUE;
 
   @ParameterizedTest
   @CsvSource({
-    "EXACT, MATCHES, SAVED",
-    "EXACT, IN_RUN, UNPROVEN",
-    "EXACT, UNKNOWN, UNPROVEN",
-    "EXACT, ABSENT, HISTORY_BREAK",
-    "BY_RUN, MATCHES, SAVED",
-    "BY_RUN, IN_RUN, SAVED",
-    "BY_RUN, UNKNOWN, UNPROVEN",
-    "BY_RUN, ABSENT, HISTORY_BREAK",
-    "INCOMPLETE, MATCHES, UNPROVEN"
+    "true, MATCHES, SAVED",
+    "true, UNKNOWN, UNPROVEN",
+    "true, ABSENT, HISTORY_BREAK",
+    "false, MATCHES, UNPROVEN"
   })
   void savedEpochConfirmsOnlyProvenWrites(
-      Coverage tokenCoverage, Verdict cutVerdict, State expectedState) {
-    coverage = tokenCoverage;
+      boolean isTokenComplete, Verdict cutVerdict, State expectedState) {
+    isComplete = isTokenComplete;
     verdict = cutVerdict;
     addTimeline(1, List.of(1L), List.of());
     saveCuts(1, 1, 10);
@@ -98,26 +91,10 @@ class TokenRulesTest {
   }
 
   @Test
-  void runProvesNoWriteFromBeforeABreakBecauseAMemorySnapshotContinuesIt() {
-    addTimeline(1, List.of(1L, 50L), List.of(new HistoryBreak("db", 1, 28, "snapshot")));
-    saveCuts(1, 50, 60);
-    coverage = Coverage.BY_RUN;
-    verdict = Verdict.IN_RUN;
-    assertThat(listStates(1, 55)).containsOnly(State.SAVED);
-
-    maxProofEpoch = 49;
-    assertThat(listStates(1, 55)).containsOnly(State.UNPROVEN);
-  }
-
-  @Test
-  void refusedCopyAffectsOnlyWritesWithoutAFingerprint() {
+  void refusedCopyAffectsNoWriteThatTheCutHas() {
     addTimeline(1, List.of(1L), List.of(new HistoryBreak("db", -30, 20, "clone")));
     saveCuts(1, 1, 60);
-    coverage = Coverage.BY_RUN;
     assertThat(listStates(1, 19, 25, 31)).containsOnly(State.SAVED);
-
-    verdict = Verdict.IN_RUN;
-    assertThat(listStates(1, 19, 25, 31)).containsExactly(State.SAVED, State.UNPROVEN, State.SAVED);
   }
 
   @Test
@@ -241,14 +218,14 @@ class TokenRulesTest {
   private WaitResult evaluateToken(int timeline, long epoch) {
     Topology topology =
         sources.isEmpty() ? Topology.NONE : new Topology(sources.getLast().timeline(), 1, sources);
-    WriteProof proof = new WriteProof(proofSource, 1, 100, 1, Math.min(epoch, maxProofEpoch), 1);
+    WriteProof proof = new WriteProof(proofSource, 100, 1, epoch, 0, 0, 1);
     TokenRules rules =
         new TokenRules(
             new CausalToken(
                 new UUID(0, 0),
                 timeline,
                 new HybridTimestamp(epoch, 0, 0),
-                coverage,
+                isComplete,
                 List.of(proof)),
             new SavedHistory(watermark, topology, retention, lost));
     return rules

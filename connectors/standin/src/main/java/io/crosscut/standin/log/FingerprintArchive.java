@@ -1,0 +1,144 @@
+package io.crosscut.standin.log;
+
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.storage.AtomicFiles;
+import io.crosscut.platform.storage.FileFormat;
+import io.crosscut.platform.storage.LogReader;
+import io.crosscut.protocol.frame.CommitIndex;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the fingerprints of a log's newest blocks after their segments are deleted, so that the
+ * service can still check a client's proof. Each file is a {@link CommitIndex} without a gap, named
+ * after its first position. The trimming thread calls {@link #storeFingerprints}, and any thread
+ * {@link #findIndex}. A failure only leaves a gap, in which proofs cannot be checked.
+ */
+final class FingerprintArchive {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FingerprintArchive.class);
+  private static final FileFormat FORMAT = new FileFormat("XFPR", 1);
+  private static final int BLOCKS_PER_FILE = 4096;
+
+  /** At most 75 MB, which is over an hour at 1,000 commits a second. */
+  private static final int MAX_FILE_COUNT = 1024;
+
+  /** Bounds how long a backlog from release 1.0.0 delays a trim. */
+  private static final int MAX_BLOCKS_PER_CALL = 4 * BLOCKS_PER_FILE;
+
+  /** The log is read in such steps, while it is still in the page cache. */
+  private static final long MIN_UNREAD_BYTES = 1 << 20;
+
+  private final Disk disk;
+  private final Path logDirectory;
+  private final Path directory;
+
+  // The content of the newest file. The first entry repeats the last one of its predecessor.
+  private final long[] positions = new long[BLOCKS_PER_FILE + 1];
+  private final long[] fingerprints = new long[BLOCKS_PER_FILE + 1];
+  private int entryCount;
+  private long storedPosition;
+
+  /** Continues at {@code trimPosition}, which a block ends at. */
+  FingerprintArchive(Disk disk, Path dataDirectory, long trimPosition) {
+    this.disk = disk;
+    storedPosition = trimPosition;
+    logDirectory = CommitLog.getLogDirectory(dataDirectory);
+    directory = dataDirectory.resolve("fingerprints");
+  }
+
+  /**
+   * Reads the log up to {@code endPosition}, and stores at least what {@code history} has trimmed.
+   */
+  void storeFingerprints(LogHistory history, long endPosition) {
+    long position = entryCount == 0 ? storedPosition : positions[entryCount - 1];
+    if (storedPosition >= history.trimPosition() && endPosition - position < MIN_UNREAD_BYTES) {
+      return;
+    }
+    try (LogReader reader = new LogReader(disk, logDirectory)) {
+      if (entryCount == 0) {
+        addEntry(history, reader, position);
+      }
+      for (int count = 0; position < endPosition && count < MAX_BLOCKS_PER_CALL; count++) {
+        position = reader.readEntryPrefix(position, ByteBuffer.allocate(1));
+        addEntry(history, reader, position);
+      }
+      if (storedPosition < history.trimPosition()) {
+        writeFile();
+      }
+    } catch (IOException e) {
+      LOGGER.warn("skipping the fingerprints before position {}: {}", endPosition, e.getMessage());
+      skipTo(endPosition);
+    }
+    if (storedPosition < history.trimPosition()) {
+      skipTo(history.trimPosition());
+    }
+  }
+
+  /** Returns the stored fingerprints around {@code position}, if there are any. */
+  Optional<CommitIndex> findIndex(long position) throws IOException {
+    Long firstPosition = listFirstPositions().floor(position);
+    try {
+      return firstPosition == null
+          ? Optional.empty()
+          : AtomicFiles.readValue(disk, getPath(firstPosition), FORMAT, CommitIndex.class)
+              .filter(index -> index.covers(position));
+    } catch (CorruptDataException _) {
+      return Optional.empty();
+    }
+  }
+
+  private void addEntry(LogHistory history, LogReader reader, long position) throws IOException {
+    if (entryCount == positions.length) {
+      writeFile();
+      positions[0] = positions[BLOCKS_PER_FILE];
+      fingerprints[0] = fingerprints[BLOCKS_PER_FILE];
+      entryCount = 1;
+    }
+    positions[entryCount] = position;
+    fingerprints[entryCount++] =
+        history.computeMarkerFingerprint(position, reader.readFingerprint(position));
+  }
+
+  private void writeFile() throws IOException {
+    disk.createDirectories(directory);
+    AtomicFiles.writeValue(
+        disk,
+        getPath(positions[0]),
+        FORMAT,
+        new CommitIndex(
+            Arrays.copyOf(positions, entryCount), Arrays.copyOf(fingerprints, entryCount)));
+    storedPosition = positions[entryCount - 1];
+    NavigableSet<Long> firstPositions = listFirstPositions();
+    while (firstPositions.size() > MAX_FILE_COUNT) {
+      disk.delete(getPath(firstPositions.removeFirst()));
+    }
+  }
+
+  private void skipTo(long position) {
+    entryCount = 0;
+    storedPosition = position;
+  }
+
+  private NavigableSet<Long> listFirstPositions() throws IOException {
+    NavigableSet<Long> firstPositions = new TreeSet<>();
+    for (String name : disk.exists(directory) ? disk.listNames(directory) : List.<String>of()) {
+      if (name.length() <= 18 && name.chars().allMatch(Character::isDigit)) {
+        firstPositions.add(Long.parseLong(name));
+      }
+    }
+    return firstPositions;
+  }
+
+  private Path getPath(long firstPosition) {
+    return directory.resolve(Long.toString(firstPosition));
+  }
+}
