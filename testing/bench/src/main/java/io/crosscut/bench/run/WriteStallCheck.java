@@ -1,6 +1,7 @@
 package io.crosscut.bench.run;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.bench.workload.check.Interval;
 import io.crosscut.bench.workload.history.History;
@@ -23,6 +24,9 @@ final class WriteStallCheck {
   static final long MAX_WAIT_WHEN_SATURATED_MS = 250;
 
   private static final int MIN_WRITE_COUNT = 10;
+
+  /** How long an unanswered write extends a fault. A killed client's writes are never answered. */
+  private static final long MAX_RESTART_NANOS = SECONDS.toNanos(10);
 
   /** The check was performed if {@code comparedWriteCount} is above 0. */
   record Result(long stalledWriteCount, long comparedWriteCount) {}
@@ -118,18 +122,28 @@ final class WriteStallCheck {
   /**
    * A restarted service needs time to start, so its fault lasts until it has answered its backlog.
    */
-  private static Interval extendToRecovery(History history, Interval fault) {
+  static Interval extendToRecovery(History history, Interval fault) {
+    if (fault.toNanos() == Long.MAX_VALUE) {
+      return fault;
+    }
     return new Interval(
         fault.fromNanos(),
         IntStream.range(0, history.getWriteCount())
             .parallel()
             .filter(write -> fault.contains(history.getIssuedNanos(write)))
-            .mapToLong(history::getAcknowledgedNanos)
+            .mapToLong(
+                write ->
+                    history.isAcknowledged(write)
+                        ? history.getAcknowledgedNanos(write)
+                        : fault.toNanos() + MAX_RESTART_NANOS)
             .reduce(fault.toNanos(), Math::max));
   }
 
+  /**
+   * Returns the last match, so that a long outage does not take the writes of a later, short one.
+   */
   private static int findInterval(List<Interval> intervals, long nanos) {
-    for (int index = 0; index < intervals.size(); index++) {
+    for (int index = intervals.size() - 1; index >= 0; index--) {
       if (intervals.get(index).contains(nanos)) {
         return index;
       }

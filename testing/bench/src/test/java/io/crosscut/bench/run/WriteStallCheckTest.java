@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.bench.ScheduleClock;
 import io.crosscut.bench.run.WriteStallCheck.Result;
+import io.crosscut.bench.workload.Operation;
 import io.crosscut.bench.workload.check.Interval;
 import io.crosscut.bench.workload.history.History;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class WriteStallCheckTest {
   private final History history = new History(1);
   private final ScheduleClock clock = new ScheduleClock(System.nanoTime());
+  private final List<Interval> outages = new ArrayList<>(List.of(createInterval(4, 5)));
   private boolean isSaturated;
 
   @Test
@@ -83,6 +86,27 @@ class WriteStallCheckTest {
         .isEqualTo(new Result(0, 100));
   }
 
+  @Test
+  void writeThatIsNeverAnsweredDoesNotEndTheComparison() {
+    history.addStep(
+        history.addLabel(new History.StepLabel("killed", Operation.DB_PUT)),
+        1,
+        clock.toNanos(-9.5),
+        new long[0]);
+    assertThat(
+            checkLatencies(
+                issuedMs -> isInOutage(issuedMs) ? 7 : 1, List.of(createInterval(-10, -9))))
+        .isEqualTo(new Result(100, 100));
+  }
+
+  @Test
+  void earlierPermanentOutageDoesNotHideAShortOne() {
+    outages.addFirst(new Interval(clock.toNanos(2), Long.MAX_VALUE));
+    assertThat(
+            checkLatencies(issuedMs -> isInOutage(issuedMs) ? 7 : 1, List.of()).stalledWriteCount())
+        .isEqualTo(100);
+  }
+
   private static boolean isInOutage(long timeMs) {
     return timeMs >= 4000 && timeMs < 5000;
   }
@@ -107,10 +131,6 @@ class WriteStallCheckTest {
           clock.toNanos((issuedMs + latencyMsByIssueTime.applyAsLong(issuedMs)) / 1e3));
     }
     return WriteStallCheck.checkWrites(
-        history,
-        createInterval(0, 10),
-        List.of(createInterval(4, 5)),
-        _ -> isSaturated,
-        sourceFaults);
+        history, createInterval(0, 10), outages, _ -> isSaturated, sourceFaults);
   }
 }
