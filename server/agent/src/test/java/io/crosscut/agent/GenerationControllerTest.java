@@ -10,7 +10,7 @@ import io.crosscut.agent.GenerationState.OpeningSnapshot;
 import io.crosscut.agent.GenerationState.Preparing;
 import io.crosscut.agent.GenerationState.Refused;
 import io.crosscut.connector.source.Marker;
-import io.crosscut.connector.source.Source.MarkerProgress;
+import io.crosscut.connector.source.MarkerProgressStore.MarkerProgress;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
