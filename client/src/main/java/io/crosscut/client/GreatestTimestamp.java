@@ -7,9 +7,9 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * The maximum of the timestamps of replies and of imported tokens. Only a service can tell that an
- * import is forged, so imports are kept apart until a reply passes them. Removing a forged one then
- * leaves the maximum of the others. Thread-safe.
+ * The maximum of the timestamps of replies and of imported tokens. Only a service can detect that
+ * an import is forged, so imports are kept apart until a reply passes them. Removing a forged one
+ * then leaves the maximum of the others. Thread-safe.
  */
 final class GreatestTimestamp {
   /** Beyond this the least import is dropped, which matters only if all others are forged. */

@@ -38,7 +38,7 @@ public final class StandinException extends RuntimeException {
 
     /**
      * Returns whether a server sends this code only after it has searched the session's results.
-     * Any other refusal says nothing about an earlier attempt of the same write.
+     * Any other refusal does not exclude that an earlier attempt of the same write was applied.
      */
     boolean coversEarlierAttempts() {
       return this == CONFLICT || this == OVERLOADED || this == UPLOAD_LOST || this == SEALED;

@@ -275,7 +275,7 @@ final class CutRulesTest {
   }
 
   @Test
-  void serviceThatIsKilledAtAnyStepOfRestartHoldsNoMarker() throws IOException {
+  void serviceThatIsKilledAtAnyStepOfRestartBlocksNoMarker() throws IOException {
     for (int firstCount = 0; firstCount < MAX_RECOVERY_ACCESS_COUNT; firstCount++) {
       for (int secondCount = 0; secondCount < MAX_RECOVERY_ACCESS_COUNT; secondCount++) {
         runUntilKilled(firstCount, this::startService);

@@ -291,11 +291,11 @@ final class SendWindow {
             || reorderingNanos > timeoutNanos
             || isStalled(pending, link, timeoutNanos);
     boolean nodeFailed = ReplicaGroup.isUnresponsive(link) || forwardingStalled;
-    boolean overtaken = reorderingNanos > REORDERING_MARGIN_NANOS && hasBetterRoute;
+    boolean reordered = reorderingNanos > REORDERING_MARGIN_NANOS && hasBetterRoute;
     if (timedOut) {
       requeueFrame(pending);
     } else if (!progress.hasLongBacklog
-        && (nodeFailed ? budgetBytes > 0 : overtaken && budgetBytes > RESERVED_BUDGET_BYTES)) {
+        && (nodeFailed ? budgetBytes > 0 : reordered && budgetBytes > RESERVED_BUDGET_BYTES)) {
       budgetBytes -= pending.frame.payload().length;
       requeueFrame(pending);
     }

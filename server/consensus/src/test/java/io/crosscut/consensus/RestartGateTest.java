@@ -41,7 +41,7 @@ class RestartGateTest {
   }
 
   @Test
-  void highWaterMarkExposesAnOldDiskAfterThePeerRestarts() {
+  void highWaterMarkDetectsAnOldDiskAfterThePeerRestarts() {
     commitWithoutLaggingFollower(List.of(leader));
     simulation.getHost(leader).losePower();
     simulation.getHost(follower).rollBackDisk(oldDisk);
@@ -49,7 +49,7 @@ class RestartGateTest {
     assertWaitsForLeader();
   }
 
-  /** The lagging follower never saw the lost writes, so only the damage can expose them. */
+  /** The lagging follower never saw the lost writes, so only the damage can reveal their loss. */
   @Test
   void memberWithAFlippedBitInItsLogWaitsForBothPeers() throws IOException {
     SimulatedDisk disk = simulation.getHost(follower).getDisk();
@@ -180,7 +180,7 @@ class RestartGateTest {
 
   /** Both histories continue from the same disks, so they reuse terms and indexes. */
   @Test
-  void checksumExposesDifferentCommandsAtTheSameLogPositions() {
+  void checksumDetectsDifferentCommandsAtTheSameLogPositions() {
     group.conflictsAllowed = true;
     NAMES.forEach(name -> simulation.getHost(name).losePower());
     Map<String, SimulatedDisk.Snapshot> commonDisks = takeSnapshots();
@@ -223,7 +223,7 @@ class RestartGateTest {
   private void commitWithoutLaggingFollower(List<String> unreachableFromLaggingFollower) {
     network.partition(List.of(laggingFollower), unreachableFromLaggingFollower);
     simulation.runFor(Duration.ofSeconds(3));
-    // Discards the messages that the partition holds.
+    // Discards the messages that the partition has delayed.
     network.resetConnections(List.of(laggingFollower), unreachableFromLaggingFollower);
     assertThat(group.getCommittedCount())
         .isGreaterThan(group.getNode(laggingFollower).commandCount + 100);

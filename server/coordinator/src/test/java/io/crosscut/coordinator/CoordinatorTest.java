@@ -40,7 +40,7 @@ class CoordinatorTest {
   }
 
   @Test
-  void provesStandbyClocksToWithinOneTripAcrossRebootsAndSilence() {
+  void provesStandbyClocksToWithinOneTripAcrossRebootsAndOutages() {
     cluster.runUntilEpochsOpen(50);
     simulation.getHost("standby-0").losePower();
     cluster.startStoppedNodes();
@@ -141,7 +141,7 @@ class CoordinatorTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void agentsExposeARollbackThatNoCoordinatorCanDetect(boolean recordsInFlight) {
+  void agentsDetectARollbackThatNoCoordinatorCanDetect(boolean recordsInFlight) {
     String leader = cluster.runUntilConverged();
     String follower = CoordinatorCluster.listPeers(leader).get(0);
     String laggingFollower = CoordinatorCluster.listPeers(leader).get(1);

@@ -55,7 +55,7 @@ class ReplacementTest {
   }
 
   @Test
-  void standbyHearsOnlyTheConfiguredInstanceOfItsPeer() {
+  void standbyAcceptsOnlyTheConfiguredInstanceOfItsPeer() {
     ClusterConfig config = cluster.config;
     StandbyConfig peer = config.getStandby("standby-1");
     Map<String, CoordinatorReport> received = cluster.standbys.get(peer.name()).reports;

@@ -29,7 +29,7 @@ class StatusTextTest {
   }
 
   @Test
-  void namesTheSilentSourceFirstAmongSeventyThatBlock() throws IOException {
+  void namesTheUnreachableSourceFirstAmongSeventyThatBlock() throws IOException {
     List<SourceStatus> sources = new ArrayList<>();
     List<BlockingStream> blockingStreams = new ArrayList<>();
     for (int index = 0; index < 70; index++) {

@@ -139,7 +139,7 @@ class SimulationTest {
   }
 
   @Test
-  void killClosesConnectionsButPowerLossIsSilentUntilReboot() {
+  void killClosesConnectionsButPowerLossSendsNothingUntilReboot() {
     Fixture killed = new Fixture(1);
     killed.server.kill();
     killed.simulation.runFor(SECOND);

@@ -71,7 +71,7 @@ class BenchTest {
     assertThat(report.at("/offered_per_s/objects").asDouble()).isBetween(29.0, 31.0);
     assertThat(report.path("faults")).hasSize(11);
     assertThat(report.at("/faults/2/max_loss_window_ms").asDouble())
-        .as("a paused host holds the cut: %s", report.path("faults"))
+        .as("a paused host blocks the cut: %s", report.path("faults"))
         .isGreaterThan(1800);
     assertThat(report.at("/faults/2/requirements").findValuesAsString("name"))
         .containsExactly("streams_named_s", "other_hosts_lag_s", "recovery_after_return_s");
@@ -130,7 +130,7 @@ class BenchTest {
     JsonNode faults = report.path("faults");
     assertThat(faults).hasSize(8);
     assertThat(faults.at("/2/max_loss_window_ms").asDouble())
-        .as("a host that is cut off holds the cut")
+        .as("a host that is cut off blocks the cut")
         .isGreaterThan(2000);
     assertThat(faults.at("/3/max_loss_window_ms").asDouble())
         .as("600 ms each way")

@@ -114,7 +114,7 @@ class RestoreTest {
   }
 
   @Test
-  void timeSelectsTheNewestCutThatIsCertainToHoldNoLaterWrite(@TempDir Path outputDirectory)
+  void timeSelectsTheNewestCutThatIsCertainToContainNoLaterWrite(@TempDir Path outputDirectory)
       throws Exception {
     long epoch =
         runRestore(outputDirectory, "--time", restoreTime).parseJson().path("epoch").asLong();

@@ -68,7 +68,9 @@ class ResumeTest {
     }
   }
 
-  /** Starts a follower, writes data, and returns when the follower holds that data durably. */
+  /**
+   * Starts a follower, writes data, and returns when the follower has durably applied that data.
+   */
   private CrosscutProcess followRound(LocalCluster cluster, int round) throws Exception {
     CrosscutProcess follower = startCommand(cluster, "follow", "warm", "--interval=1ms");
     try (StandinClient client =

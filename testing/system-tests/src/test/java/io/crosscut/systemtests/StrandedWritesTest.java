@@ -295,7 +295,7 @@ class StrandedWritesTest {
   }
 
   @Test
-  void unsavedMarkerOnAStandbyExposesARollbackAlsoInAMergedListing() throws Exception {
+  void unsavedMarkerOnAStandbyDetectsARollbackAlsoInAMergedListing() throws Exception {
     client.getDatabase().put(0, "saved", new byte[1]).join();
     placeMarkers();
     byte[] oldLog = Files.readAllBytes(getFirstSegment());

@@ -129,7 +129,7 @@ class StatusBuilderTest {
   }
 
   @Test
-  void namesOnlyTheStreamsOfTheSilentSource() {
+  void namesOnlyTheStreamsOfTheUnreachableSource() {
     addReports(2, report -> report.databaseAgent = null);
     ClusterStatus status = buildStatus();
     assertThat(status.state()).isEqualTo(State.STALE);
@@ -169,7 +169,7 @@ class StatusBuilderTest {
   }
 
   @Test
-  void everySourceLagsWhenThePrimaryRegionIsSilent() {
+  void everySourceLagsWhenThePrimaryRegionIsUnreachable() {
     addReports(
         2,
         report -> {

@@ -147,7 +147,7 @@ public final class Trimmer {
   private boolean tryRetainFrom(long position, long backlogLimitBytes, String consequence)
       throws IOException {
     long listedBytes = countBytesAfter(position);
-    // Dropping less than a segment would cost a reseeding and free next to nothing.
+    // Dropping less than a segment would cost a reseeding and free little space.
     long limitBytes = log.getSegmentBytes();
     if (listedBytes > limitBytes) {
       limitBytes =

@@ -114,7 +114,8 @@ public final class CommitThread implements Closeable {
   }
 
   /**
-   * While commits follow each other, this thread reads the sockets, so no request wakes another.
+   * While commits follow each other, this thread reads the sockets, so a request needs no thread
+   * wake-up.
    */
   private void receiveWrites() throws IOException {
     loop.pollChannels();

@@ -28,7 +28,7 @@ final class StoreKeys {
   static final byte OBSOLETE_BYTES = 5;
   static final byte SESSION_GENERATION = 6;
 
-  /** How far a restore has written this store. */
+  /** The progress of the restore that writes this store. */
   static final byte RESTORE_PROGRESS = 100;
 
   private StoreKeys() {}

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Hands out free loopback ports for nodes that will bind them later.
+ * Allocates free loopback ports for nodes that will bind them later.
  *
  * <p>The ports lie below the kernel's ephemeral range, so no outgoing connection takes one. They
  * come in blocks, and this object listens on the first port of each of its blocks until it is

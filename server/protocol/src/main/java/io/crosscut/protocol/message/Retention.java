@@ -59,7 +59,10 @@ public record Retention(
     return OLDEST_FIRST.compare(this, other) > 0;
   }
 
-  /** Returns the epochs at which a standby needs a base: the floor, and the kept cuts below it. */
+  /**
+   * Returns the epochs at which a standby needs a base: the floor, and the restorable cuts below
+   * it.
+   */
   public NavigableSet<Long> listBaseEpochs() {
     NavigableSet<Long> epochs = new TreeSet<>(heldEpochs);
     epochs.addAll(leasedEpochs);
@@ -69,10 +72,10 @@ public record Retention(
 
   /** Returns those of {@code savedEpochs} that have not expired. */
   public IntervalSet selectRestorable(IntervalSet savedEpochs) {
-    IntervalSet kept = IntervalSet.ofRange(floorEpoch, savedEpochs.getLast());
+    IntervalSet restorable = IntervalSet.ofRange(floorEpoch, savedEpochs.getLast());
     for (long epoch : listBaseEpochs()) {
-      kept = kept.add(epoch);
+      restorable = restorable.add(epoch);
     }
-    return kept.intersect(savedEpochs);
+    return restorable.intersect(savedEpochs);
   }
 }

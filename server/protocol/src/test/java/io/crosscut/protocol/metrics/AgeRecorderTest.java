@@ -28,7 +28,7 @@ class AgeRecorderTest {
   }
 
   @Test
-  void replacesTheWholeHistoryAfterALongSilence() {
+  void replacesTheWholeHistoryAfterALongOutage() {
     recorder.setOrigin(toNanos(0), OptionalLong.of(toNanos(0)));
 
     long[] agesMs = recorder.getHistory(toNanos(10_000_500), Integer.MAX_VALUE).peakAgesMs();

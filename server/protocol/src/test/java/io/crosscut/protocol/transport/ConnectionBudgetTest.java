@@ -9,7 +9,7 @@ class ConnectionBudgetTest {
   private final ConnectionBudget<String> budget = new ConnectionBudget<>(new Address("host", 1), 4);
 
   @Test
-  void silentConnectionsReplaceOnlyEachOther() {
+  void idleConnectionsReplaceOnlyEachOther() {
     budget.addConnection("peer");
     budget.markIdentified("peer");
     budget.addConnection("handshake");

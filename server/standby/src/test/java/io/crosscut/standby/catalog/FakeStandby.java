@@ -33,7 +33,8 @@ final class FakeStandby implements CatalogHost {
   }
 
   /**
-   * Saves the cuts that this node and {@code peer} hold, and adopts the peer's fence and watermark.
+   * Saves the cuts that this node and {@code peer} store, and adopts the peer's fence and
+   * watermark.
    */
   void acceptPeerState(FakeStandby peer, IntervalSet gaps) {
     mergeWatermark(

@@ -106,7 +106,7 @@ class PromotionTest {
   }
 
   @Test
-  void promotionWaitsUntilTwoNodesHoldTheFinalCut() {
+  void promotionWaitsUntilTwoNodesStoreTheFinalCut() {
     startCatalog(1);
     catalog.standbys.get(NAMES.get(0)).process.kill();
     simulation.runFor(ofSeconds(3));

@@ -43,7 +43,7 @@ class FrameStoreTest {
   @TempDir Path directory;
 
   @Test
-  void holdsEpochOnlyWithEveryFrameOfEveryEarlierDelta() throws IOException {
+  void storesEpochOnlyWithEveryFrameOfEveryEarlierDelta() throws IOException {
     List<Frame> frames = new ArrayList<>(createDelta(1, 5, List.of(BLOB)));
     frames.addAll(createDelta(2, 5, List.of()));
     for (int missingIndex = 0; missingIndex < 5; missingIndex++) {
@@ -67,7 +67,7 @@ class FrameStoreTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void doesNotHoldDeltaOfAnotherHistory(boolean reversed) throws IOException {
+  void doesNotStoreDeltaOfAnotherHistory(boolean reversed) throws IOException {
     FrameStore store = openStore("a");
     DeltaManifest foreign =
         new DeltaManifest(

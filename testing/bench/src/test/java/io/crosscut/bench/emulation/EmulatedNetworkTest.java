@@ -74,7 +74,7 @@ class EmulatedNetworkTest {
   }
 
   @Test
-  void oneWayPartitionHoldsMessagesAndTheCloseUntilItEnds() throws Exception {
+  void oneWayPartitionDelaysMessagesAndTheCloseUntilItEnds() throws Exception {
     table.addEffects(OUTGOING_PARTITION);
     client.sendPing(1);
     client.sendPing(2);
@@ -90,7 +90,7 @@ class EmulatedNetworkTest {
   }
 
   @Test
-  void partitionOfTheServerHoldsItsMessagesAndFailsNewConnections() throws Exception {
+  void partitionOfTheServerDelaysItsMessagesAndFailsNewConnections() throws Exception {
     List<HostEffect> partition = List.of(new HostEffect.Partition("server", List.of("client")));
     table.addEffects(partition);
     server.sendPing(1);

@@ -20,7 +20,7 @@ final class CutSelector {
   private final List<Long> restoredEpochs = new ArrayList<>();
   private long newestEpoch;
 
-  /** Draws only cuts that {@code listing} retains. The verdict judges what the listing omits. */
+  /** Draws only cuts that {@code listing} retains. The verdict checks what the listing omits. */
   CutSelector(List<Event> events, CutListing listing) {
     this.listing = listing;
     List<Long> phaseEpochs = new ArrayList<>();

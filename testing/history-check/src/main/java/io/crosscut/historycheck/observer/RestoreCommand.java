@@ -27,7 +27,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
-/** Restores and dumps sampled cuts. It only records; the verdict judges. */
+/** Restores and dumps sampled cuts. It only records them, and the verdict checks them. */
 @Command(
     name = "restore",
     description =

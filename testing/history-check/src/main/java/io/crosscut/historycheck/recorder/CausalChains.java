@@ -39,7 +39,7 @@ final class CausalChains {
     this.runId = runId;
     topic = directory.getTopics().iterator().next();
     int totalCount = directory.getTopicStreams(topic).size();
-    // An odd stride reaches several servers whether they hold ranges or alternate partitions.
+    // An odd stride reaches several servers whether they host ranges or alternate partitions.
     int stride = (totalCount / MAX_PARTITION_COUNT) | 1;
     partitions =
         IntStream.range(0, MAX_PARTITION_COUNT)

@@ -115,7 +115,7 @@ final class AnnouncementCheck {
   }
 
   /**
-   * Held cuts precede the oldest cut. {@link Check#CUT_VANISHED} judges the epochs between them.
+   * Held cuts precede the oldest cut. {@link Check#CUT_VANISHED} checks the epochs between them.
    */
   private static void checkSequence(CutListing listing, Findings findings) {
     for (int index = 1; index < listing.epochs().size(); index++) {

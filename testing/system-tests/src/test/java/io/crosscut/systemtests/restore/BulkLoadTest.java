@@ -42,7 +42,7 @@ class BulkLoadTest {
   @TempDir Path directory;
 
   @Test
-  void tableFilesHoldTheSameStateAsMemtables() throws IOException {
+  void tableFilesContainTheSameStateAsMemtables() throws IOException {
     backup.recordsPerFrame = 100;
     List<RestorePlan> plans = Stream.generate(() -> addRandomDelta(3000)).limit(4).toList();
     List<ByteBuffer> expectedState = restoreCuts("memtables", false, plans.subList(3, 4));

@@ -76,7 +76,7 @@ final class ClockPauseScenarioTest extends Scenario {
 
   /** The readers reconnect after the coordinators, which then contradict all three clocks. */
   @Test
-  void coordinatorsExposeASuspensionOfAllStandbys() {
+  void coordinatorsDetectASuspensionOfAllStandbys() {
     stopCuts();
     simulation.getNetwork().partition(STANDBYS, SimulatedSystem.READERS);
     suspendHosts(STANDBYS);

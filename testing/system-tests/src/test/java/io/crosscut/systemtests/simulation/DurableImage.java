@@ -95,7 +95,7 @@ final class DurableImage implements LogImage.Listener {
   }
 
   /**
-   * Returns the held cuts that the node knows as saved, and of which it repairs no delta. Frames
+   * Returns the stored cuts that the node knows as saved, and of which it repairs no delta. Frames
    * and the watermark can arrive before their topology.
    */
   IntervalSet findRepairedCuts() {
@@ -117,7 +117,7 @@ final class DurableImage implements LogImage.Listener {
 
   /**
    * Reads and verifies what was synced since the last call. Returns the cuts that are no longer
-   * held only because the node has deleted a damaged frame.
+   * stored only because the node has deleted a damaged frame.
    */
   IntervalSet scanDisk() throws IOException {
     if (scannedSyncCount == disk.getSyncCount()) {

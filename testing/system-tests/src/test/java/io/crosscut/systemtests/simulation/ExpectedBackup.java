@@ -24,7 +24,7 @@ import java.util.Set;
 
 /** Collects what the standbys' disks show, and verifies it against the sources' histories. */
 final class ExpectedBackup {
-  /** The cuts for which one group must hold one generation. */
+  /** The cuts for which one group must store one generation. */
   record Share(SequenceId sequence, IntervalSet epochs) {}
 
   private record SourceId(int timeline, String name) {}

@@ -87,11 +87,11 @@ final class GroupImage {
       onTwoDisks = onTwoDisks.unite(onOneDisk.intersect(held));
       onOneDisk = onOneDisk.unite(held);
     }
-    IntervalSet endangered = restorable.subtract(onTwoDisks);
+    IntervalSet atRisk = restorable.subtract(onTwoDisks);
     requireTrue(
-        endangered.isEmpty(),
+        atRisk.isEmpty(),
         "P1: cuts %s count as saved, but are not durable on two disks: %s, %s",
-        endangered,
+        atRisk,
         replicas,
         expected.getRetention());
   }

@@ -22,8 +22,7 @@ final class LifeCycleScenarioTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void resumesAfterOtherSourcesRanAheadForLongerThanTheDiskHolds(boolean losesDisk)
-      throws IOException {
+  void resumesAfterOtherSourcesRanAheadBeyondTheDiskLimit(boolean losesDisk) throws IOException {
     startSystem(1);
     ExpectedSource source = system.getPrimary().sources.getFirst();
     if (losesDisk) {
@@ -179,7 +178,7 @@ final class LifeCycleScenarioTest extends Scenario {
   }
 
   @Test
-  void exposesAStandbyDiskFromBeforeAPromotion() {
+  void detectsAStandbyDiskFromBeforeAPromotion() {
     startSystem(60);
     SimulatedNode victim = system.getNode("standby-1");
     SimulatedDisk.Snapshot oldDisk = victim.host.getDisk().takeSnapshot();

@@ -49,7 +49,8 @@ final class MemorySnapshot {
   }
 
   /**
-   * Returns whether the snapshot lacks the marker of cut {@code epoch}, which exposes a rollback.
+   * Returns whether the snapshot lacks the marker of cut {@code epoch}, so that a rollback to it is
+   * detected.
    */
   boolean precedesCut(long epoch) {
     return epoch > Math.max(journaledEpoch + 1, values.get(ControlBlock.Field.OPEN_EPOCH));

@@ -49,7 +49,7 @@ final class OldSourceDiskScenarioTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void coordinatorsExposeADiskThatHasEveryShippedMarker(boolean restartsWitnesses)
+  void coordinatorsDetectADiskThatHasEveryShippedMarker(boolean restartsWitnesses)
       throws IOException {
     startSystem(1);
     simulation.getNetwork().partition(region.hosts, SimulatedClusters.STANDBYS);
@@ -94,7 +94,7 @@ final class OldSourceDiskScenarioTest extends Scenario {
 
   /** Every delta has expired, and each standby has been rebuilt from its peers' bases. */
   @Test
-  void basesExposeAnOldDisk() throws IOException {
+  void basesDetectAnOldDisk() throws IOException {
     startSystem(
         new SystemParameters(
             100,

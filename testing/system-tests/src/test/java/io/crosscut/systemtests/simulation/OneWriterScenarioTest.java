@@ -94,7 +94,7 @@ final class OneWriterScenarioTest extends Scenario {
     assertThat(image.isRefused()).isTrue();
   }
 
-  /** Only the coordinators hear the source, and only the image reaches the standbys. */
+  /** The source reaches only the coordinators, and only the image reaches the standbys. */
   @Test
   void imageDoesNotReplaceASourceThatIsCutOffFromTheStandbys() {
     SourceCopy image = bootOlderImage();
@@ -248,7 +248,7 @@ final class OneWriterScenarioTest extends Scenario {
     assertThat(second.isRefused()).isTrue();
   }
 
-  /** The writer hears no standby during the seal request, so only the second agent seals. */
+  /** The writer reaches no standby during the seal request, so only the second agent seals. */
   @Test
   void writerRemovesTheSealOfASecondAgent() {
     simulation.runFor(FAULT_DURATION);
@@ -303,7 +303,7 @@ final class OneWriterScenarioTest extends Scenario {
 
   /** No marker is placed after the copy, so only the log's tail differs. */
   @Test
-  void standbysExposeARollbackWhileTwoCoordinatorsAreDown() throws IOException {
+  void standbysDetectARollbackWhileTwoCoordinatorsAreDown() throws IOException {
     region.coordinatorHosts.subList(0, 2).forEach(name -> simulation.getHost(name).losePower());
     simulation.runFor(Duration.ofSeconds(1));
     SimulatedDisk.Snapshot oldDisk = copyDisk(source);

@@ -6,7 +6,7 @@ import io.crosscut.simulation.SimulatedDisk;
 
 /**
  * Runs one {@link SourceCopy} at a time. The checker makes no allowance for it, so a copy is
- * stopped before it may rightly replace a source that no witness has heard for the grace period.
+ * stopped before it may rightly replace a source that has reached no witness for the grace period.
  */
 final class SourceCopyFaults {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
@@ -79,7 +79,7 @@ final class SourceCopyFaults {
     final long earlierReportCount;
     boolean ended;
 
-    /** A witness has heard the source's own agent since then, or the copy is younger. */
+    /** The source's own agent has reached a witness since then, or the copy is younger. */
     long reachableSinceNanos = system.simulation.getNowNanos();
 
     long probeStartNanos = reachableSinceNanos;

@@ -71,7 +71,7 @@ final class ScratchSpace implements Closeable {
     return cluster;
   }
 
-  /** Throws if the drill was aborted, which says nothing about the backup. */
+  /** Throws if the drill was aborted, which is no failure of the backup. */
   synchronized void requireNotAborted() throws InterruptedIOException {
     if (abortCause != null) {
       throw new InterruptedIOException("the drill was aborted, because " + abortCause);
