@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.platform.Disk;
 import io.crosscut.standin.log.LogHistory;
 import io.crosscut.standinclient.DatabaseClient;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +41,33 @@ final class DamagedMetadataTest {
     }
   }
 
+  /** The server has an agent that does not run, and its host has rebooted. */
+  @ParameterizedTest
+  @ValueSource(strings = {"admission", "history", "admission history"})
+  void logServesAndProvesItsMarkersAfterTheDeletionOfFiles(String fileNames) throws Exception {
+    SimulatedStandin standin = new SimulatedStandin(1);
+    standin.source.admitStreams(2, 1);
+    standin.source.confirmHistory();
+    standin.log.serveStreams(2, true);
+    standin.writeAndTrim(3);
+    Marker marker = standin.placeMarker();
+    int streamCount = standin.log.getServedStreamCount();
+    deleteFiles(standin, fileNames);
+
+    standin.rebootHost();
+
+    assertThat(standin.log.getServedStreamCount()).isPositive().isEqualTo(streamCount);
+    standin.source.verifyMarker(marker);
+  }
+
+  private static void deleteFiles(SimulatedStandin standin, String fileNames) throws IOException {
+    Disk disk = standin.host.getDisk().openDirectly();
+    for (String fileName : fileNames.split(" ", -1)) {
+      disk.delete(standin.directory.resolve(fileName));
+    }
+    disk.syncDirectory(standin.directory);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lostHistoryProvesNoMarkerAndNoCompleteLog(boolean isDeleted) throws Exception {
@@ -51,6 +80,7 @@ final class DamagedMetadataTest {
       cluster.stopServer(NAME);
       Path file = cluster.getDirectory(NAME).resolve("history");
       Files.write(file, new byte[0]);
+      Files.deleteIfExists(file.resolveSibling("history.copy"));
       if (isDeleted) {
         Files.delete(file);
       }

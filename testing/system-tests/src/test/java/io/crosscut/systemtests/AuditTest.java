@@ -319,7 +319,11 @@ class AuditTest {
             listFailedChecks(
                 TIMEOUT,
                 _ -> {},
-                copy -> Files.delete(copy.resolve(getSourceName("queue")).resolve("identity"))))
+                copy -> {
+                  for (String name : List.of("identity", "identity.copy")) {
+                    Files.deleteIfExists(copy.resolve(getSourceName("queue")).resolve(name));
+                  }
+                }))
         .containsExactly("services");
   }
 

@@ -8,6 +8,7 @@ import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.platform.storage.LogReader;
+import io.crosscut.platform.storage.MirroredFile;
 import io.crosscut.platform.storage.RecordLog;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
@@ -88,7 +89,7 @@ public final class CommitLog implements Closeable {
     dataDirectory = standin.dataDirectory();
     segmentBytes =
         Math.clamp(standin.getBacklogLimitBytes() / MIN_SEGMENTS_PER_BACKLOG, 1, MAX_SEGMENT_BYTES);
-    admission = Admission.read(disk, dataDirectory);
+    admission = Admission.recover(disk, dataDirectory);
     lastTimestamp = checkpoint.timestamp();
     log =
         recoverLog(
@@ -120,9 +121,9 @@ public final class CommitLog implements Closeable {
    */
   public static void adoptRestoredDirectory(Disk disk, Path dataDirectory, int streamCount)
       throws IOException {
-    if (!LogHistory.exists(disk, dataDirectory)) {
+    if (!LogHistory.getFile(disk, dataDirectory).exists()) {
       new Admission(streamCount, 0).write(disk, dataDirectory);
-      LogHistory.RESTORED.write(disk, dataDirectory);
+      LogHistory.getFile(disk, dataDirectory).writeValue(LogHistory.RESTORED);
     }
   }
 
@@ -301,8 +302,9 @@ public final class CommitLog implements Closeable {
 
   /**
    * Durably starts to serve the first {@code streamCount} streams; with {@code hasAgent}, only
-   * those of them that the agent has admitted (rule 1). A directory that has served none may be the
-   * replacement of a lost disk, so it also waits for the agent's confirmation (rule 19).
+   * those of them that the agent has admitted (rule 1). A directory that has served none, and has
+   * no record, may be the replacement of a lost disk, so it also waits for the agent's confirmation
+   * (rule 19).
    */
   public void serveStreams(int streamCount, boolean hasAgent) throws IOException {
     long servedCount =
@@ -310,7 +312,10 @@ public final class CommitLog implements Closeable {
     // The agent installs the key before it admits a stream.
     epochKeys.persistKey();
     boolean mayHaveLostData =
-        hasAgent && admission.streamCount() == 0 && !HistoryConfirmation.isConfirmed(control);
+        hasAgent
+            && admission.streamCount() == 0
+            && published.position() == 0
+            && !HistoryConfirmation.isConfirmed(control);
     if (servedCount > admission.streamCount() && !mayHaveLostData) {
       Admission extended = new Admission((int) servedCount, control.load(Field.OPEN_EPOCH));
       extended.write(disk, dataDirectory);
@@ -344,7 +349,7 @@ public final class CommitLog implements Closeable {
     if (position > history.trimPosition()) {
       LogHistory trimmed = new LogHistory(history.runs(), position);
       archive.storeFingerprints(trimmed, published.position());
-      trimmed.write(disk, dataDirectory);
+      LogHistory.getFile(disk, dataDirectory).writeOriginal(trimmed);
       control.store(Field.TRIM_POSITION, position);
       history = trimmed;
     }
@@ -362,13 +367,19 @@ public final class CommitLog implements Closeable {
    */
   private LogHistory recoverHistory(Checkpoint checkpoint) throws IOException {
     Optional<LogHistory> stored = LogHistory.readIfIntact(disk, dataDirectory);
-    if (stored.isPresent()
-        || (log.getEndPosition() == 0 && !LogHistory.exists(disk, dataDirectory))) {
-      return stored.orElse(LogHistory.EMPTY);
+    MirroredFile<LogHistory> file = LogHistory.getFile(disk, dataDirectory);
+    if (stored.isPresent()) {
+      // The log is never trimmed past checkpoint, which therefore bounds a lost trim position.
+      return file.isOriginalIntact()
+          ? stored.get()
+          : new LogHistory(stored.get().runs(), checkpoint.position());
+    }
+    if (log.getEndPosition() == 0 && !file.exists()) {
+      return LogHistory.EMPTY;
     }
     LOGGER.error(
-        "the file 'history' in {} is damaged or absent, so the backup cannot verify the log; {}"
-            + " serves, and its backup resumes after 'crosscut reseed'",
+        "'history' and its copy in {} are damaged or absent, so the backup cannot verify the log;"
+            + " {} serves, and its backup resumes after 'crosscut reseed'",
         dataDirectory,
         name);
     return new LogHistory(
@@ -422,7 +433,7 @@ public final class CommitLog implements Closeable {
     }
     control.store(Field.STARTING_RUN_ID, runId);
     LogHistory extended = history.addRun(new LogHistory.Run(log.getEndPosition(), runId));
-    extended.write(disk, dataDirectory);
+    LogHistory.getFile(disk, dataDirectory).writeValue(extended);
     history = extended;
     if (!continuesBlock) {
       // An agent with another block stores its epoch and then reads the history. So either it

@@ -2,8 +2,8 @@ package io.crosscut.standin.log;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
-import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
+import io.crosscut.platform.storage.MirroredFile;
 import io.crosscut.standin.log.ControlBlock.Field;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,7 +34,7 @@ public record LogHistory(List<Run> runs, long trimPosition) {
   static final long RUN_ID_MASK = -1L << Integer.SIZE;
 
   public static Optional<LogHistory> read(Disk disk, Path dataDirectory) throws IOException {
-    return AtomicFiles.readValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, LogHistory.class);
+    return getFile(disk, dataDirectory).readValue();
   }
 
   /** Acts like {@link #read}, but is also empty if the file is damaged. */
@@ -46,12 +46,9 @@ public record LogHistory(List<Run> runs, long trimPosition) {
     }
   }
 
-  static boolean exists(Disk disk, Path dataDirectory) throws IOException {
-    return disk.exists(dataDirectory.resolve(FILE_NAME));
-  }
-
-  void write(Disk disk, Path dataDirectory) throws IOException {
-    AtomicFiles.writeValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, this);
+  /** The copy has every run, but only the trim position of the last start. */
+  static MirroredFile<LogHistory> getFile(Disk disk, Path dataDirectory) {
+    return new MirroredFile<>(disk, dataDirectory.resolve(FILE_NAME), FORMAT, LogHistory.class);
   }
 
   /** Returns this history with {@code run} in place of the runs that have left no block. */

@@ -26,13 +26,17 @@ public final class DataDirectory {
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
   private static final Set<String> NAMES_IN_UNUSED_DIRECTORY =
-      Set.of(LOCK_FILE, IDENTITY_FILE + AtomicFiles.TEMPORARY_SUFFIX, "lost+found");
+      Set.of(
+          LOCK_FILE,
+          IDENTITY_FILE + AtomicFiles.TEMPORARY_SUFFIX,
+          IDENTITY_FILE + MirroredFile.COPY_SUFFIX + AtomicFiles.TEMPORARY_SUFFIX,
+          "lost+found");
 
   private DataDirectory() {}
 
   /**
    * Locks {@code directory} until the result is closed, and claims it if it is absent or empty, or
-   * if its identity file is damaged beyond correction.
+   * if its identity is damaged beyond correction and has no intact copy.
    *
    * @throws UsageException if another process, another node or unrelated files occupy it
    */
@@ -78,14 +82,14 @@ public final class DataDirectory {
     }
     disk.createDirectories(directory);
     Optional<Closeable> lock = tryLock(disk, directory);
-    if (lock.isPresent() && owner.isEmpty()) {
+    if (lock.isPresent()) {
       if (isDamaged) {
         LOGGER.error(
             "{} is damaged; writing it again for '{}' from the configuration",
             directory.resolve(IDENTITY_FILE),
             identity.name());
       }
-      writeIdentity(disk, directory, identity);
+      getIdentityFile(disk, directory).repairFiles(identity);
     }
     return lock;
   }
@@ -105,7 +109,7 @@ public final class DataDirectory {
   }
 
   public static Optional<Identity> readIdentity(Disk disk, Path directory) throws IOException {
-    return AtomicFiles.readValue(disk, directory.resolve(IDENTITY_FILE), FORMAT, Identity.class);
+    return getIdentityFile(disk, directory).readValue();
   }
 
   /**
@@ -113,6 +117,10 @@ public final class DataDirectory {
    */
   public static void writeIdentity(Disk disk, Path directory, Identity identity)
       throws IOException {
-    AtomicFiles.writeValue(disk, directory.resolve(IDENTITY_FILE), FORMAT, identity);
+    getIdentityFile(disk, directory).writeValue(identity);
+  }
+
+  private static MirroredFile<Identity> getIdentityFile(Disk disk, Path directory) {
+    return new MirroredFile<>(disk, directory.resolve(IDENTITY_FILE), FORMAT, Identity.class);
   }
 }

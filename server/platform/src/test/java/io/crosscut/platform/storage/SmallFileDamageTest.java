@@ -13,10 +13,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SmallFileDamageTest {
   private static final Identity OWNER = new Identity(new UUID(1, 2), Role.STANDBY, "standby-0");
@@ -50,11 +53,30 @@ class SmallFileDamageTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoresALostIdentityFromItsCopyAndStillRefusesAnotherNode(boolean isDeleted)
+      throws IOException {
+    for (Path lostFile : List.of(file, directory.resolve("identity.copy"), file)) {
+      Files.write(lostFile, new byte[content.length]);
+      if (isDeleted) {
+        Files.delete(lostFile);
+      }
+
+      assertThatThrownBy(() -> DataDirectory.lock(disk, directory, OTHER))
+          .hasMessageContaining("belongs to");
+      DataDirectory.lock(disk, directory, OWNER).close();
+
+      assertThat(lostFile).hasBinaryContent(content);
+    }
+  }
+
   @Test
   void rebuildsAnUnreadableIdentityFromTheConfiguration() throws IOException {
     for (byte[] damaged :
         new byte[][] {new byte[0], new byte[content.length], Arrays.copyOf(content, 20)}) {
       Files.write(file, damaged);
+      Files.delete(directory.resolve("identity.copy"));
       assertThatThrownBy(() -> DataDirectory.readIdentity(disk, directory))
           .isInstanceOf(CorruptDataException.class);
 

@@ -44,6 +44,7 @@ class FileFuzzTest {
           DataDirectory.Identity identity =
               new RecordGenerator(random).createValue(DataDirectory.Identity.class);
           DataDirectory.writeIdentity(disk, directory, identity);
+          disk.delete(directory.resolve("identity.copy"));
           return createSample(
               directory.resolve("identity"),
               () -> assertThat(DataDirectory.readIdentity(disk, directory)).contains(identity));

@@ -99,6 +99,10 @@ final class FileDamageFaults {
       return new Damage(host, "no file");
     }
     Path file = files.get(random.nextInt(files.size()));
+    if (file.endsWith("identity") && random.nextBoolean()) {
+      deleteFile(host.getDisk().openDirectly(), file);
+      return new Damage(host, "deletion of " + file);
+    }
     byte[] content = readContent(disk, file);
     int offset = selectOffset(file, content);
     // Two bytes exceed what a small file's checksum corrects.
@@ -146,6 +150,14 @@ final class FileDamageFaults {
       size--;
     }
     return size - 1 - random.nextInt(Math.min(size, 2 << random.nextInt(MAX_TAIL_BYTES_EXPONENT)));
+  }
+
+  private static void deleteFile(Disk disk, Path file) {
+    try {
+      disk.delete(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static List<Path> listFiles(Disk disk, Path directory) {
