@@ -273,7 +273,9 @@ public final class StandinSource
     }
     long position = PublishedLog.getPosition(marker);
     getLog().checkRetained(position);
-    neededPosition = Math.min(neededPosition, position);
+    // A cursor before the trim position has failed, and so no longer explains a missing blob.
+    neededPosition =
+        getLog().isTrimmed(neededPosition) ? position : Math.min(neededPosition, position);
     return new Cursor(position, historyVersion);
   }
 

@@ -258,6 +258,18 @@ final class TrimmerTest {
         .isFalse();
   }
 
+  /** The standbys have repaired each other beyond the dropped backlog, so no reseed is needed. */
+  @Test
+  void missingBlobIsNotTrimmingForACursorThatIsOpenedAfterTheTrim() throws IOException {
+    var _ = standin.source.openCursor(standin.retainedMarker);
+    standin.writeAndTrim(26);
+    assertTrimmed(() -> standin.source.openCursor(standin.retainedMarker));
+
+    var _ = standin.source.openCursor(standin.placeMarker());
+
+    assertThat(standin.source.readBlob(new UUID(1, 1), 0, ByteBuffer.allocate(1))).isFalse();
+  }
+
   @Test
   void snapshotPinsOnlyItsOwnBlobsUntilItsAgentEnds() throws IOException {
     List<UUID> expectedBlobIds = new ArrayList<>(standin.listLiveBlobIds());

@@ -359,7 +359,7 @@ public final class PublishedLog implements Closeable {
     }
   }
 
-  private boolean isTrimmed(long position) {
+  public boolean isTrimmed(long position) {
     return position < control.load(Field.TRIM_POSITION);
   }
 
