@@ -231,6 +231,10 @@ class RestoreTest {
 
       assertThat(result.path("digest").asString()).isEqualTo(finalDigest);
       assertThat(result.path("newer_cuts_may_exist").asBoolean()).isTrue();
+      assertThat(
+              runRestore(outputDirectory.resolve("unused"), "--cut", "latest", "--dry-run")
+                  .errorOutput())
+          .containsOnlyOnce("may exist");
       assertThat(runCommand("status", "--max-age", "1h").exitCode()).isNotZero();
       assertThat(runCommand("status").errorOutput()).contains("'crosscut restore'");
       assertThat(

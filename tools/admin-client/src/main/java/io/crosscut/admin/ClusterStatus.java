@@ -165,7 +165,7 @@ public record ClusterStatus(
    * The cuts within retention, from {@code firstEpoch} to {@code lastEpoch}; both 0 if there is
    * none.
    *
-   * @param spanMs the duration of the range, estimated from the epoch interval
+   * @param spanMs the duration of the range without its gaps, estimated from the epoch interval
    * @param heldEpochs these are restorable even before {@code firstEpoch}
    * @param firstFlaggedEpoch cuts from here on may not be causally closed, because a source lost
    *     data; null once every break is acknowledged

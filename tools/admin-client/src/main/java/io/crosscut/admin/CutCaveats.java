@@ -12,6 +12,9 @@ import java.util.stream.Stream;
  * @param newerCutsMayExist true unless two standbys answered
  */
 public record CutCaveats(boolean flagged, List<HistoryBreak> breaks, boolean newerCutsMayExist) {
+  public static final String NEWER_CUTS_WARNING =
+      "only one standby answered, so newer cuts may exist";
+
   public static CutCaveats create(List<HistoryBreak> breaks, boolean newerCutsMayExist) {
     return new CutCaveats(!breaks.isEmpty(), breaks, newerCutsMayExist);
   }
@@ -31,8 +34,7 @@ public record CutCaveats(boolean flagged, List<HistoryBreak> breaks, boolean new
                             + epoch
                             + " is flagged and may not be causally closed: "
                             + describeBreak(historyBreak)),
-            Stream.of("only one standby answered, so newer cuts may exist")
-                .filter(_ -> newerCutsMayExist))
+            Stream.of(NEWER_CUTS_WARNING).filter(_ -> newerCutsMayExist))
         .toList();
   }
 

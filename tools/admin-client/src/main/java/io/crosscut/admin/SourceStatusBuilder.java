@@ -147,8 +147,9 @@ final class SourceStatusBuilder {
       case SOURCE_NOT_READY ->
           "the service "
               + source
-              + " has not published its log where its agent reads it; start or restart it with the"
-              + " agent's control_directory and data_directory";
+              + " has not published its log where its agent reads it: it has not started, or its"
+              + " configuration file and the agent's differ in control_directory or data_directory;"
+              + " make them equal, then restart the service";
       case SOURCE_DAMAGED -> "source " + source + ": " + agent.detail();
       case DISK_STALLED -> "the disk of " + source + " is slow or stalled";
       case EPOCH_NOT_ANNOUNCED ->

@@ -249,10 +249,16 @@ final class StatusBuilder {
                     .listRanges()
                     .forEach(
                         range -> lost.add(new LostRange(source, range.first(), range.last()))));
+    // The epochs of a gap need not have taken time, because the coordinators can skip epochs.
+    long gapEpochCount =
+        cuts.listGaps().stream()
+            .filter(gap -> gap.first() > firstEpoch && gap.last() < epochs.getLast())
+            .mapToLong(gap -> gap.last() - gap.first() + 1)
+            .sum();
     return new RestorableRange(
         firstEpoch,
         epochs.getLast(),
-        (epochs.getLast() - firstEpoch) * epochIntervalMs,
+        (epochs.getLast() - firstEpoch - gapEpochCount) * epochIntervalMs,
         cuts.listGaps(),
         lost,
         retention.heldEpochs().stream()

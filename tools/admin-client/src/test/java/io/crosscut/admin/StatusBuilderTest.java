@@ -250,7 +250,7 @@ class StatusBuilderTest {
     assertThat(status.restorable())
         .isEqualTo(
             new RestorableRange(
-                4, 10, 600, List.of(new IntervalSet.Range(6, 7)), List.of(), List.of(2L), null));
+                4, 10, 400, List.of(new IntervalSet.Range(6, 7)), List.of(), List.of(2L), null));
   }
 
   @Test

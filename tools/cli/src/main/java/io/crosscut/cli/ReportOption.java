@@ -4,7 +4,9 @@ import io.crosscut.platform.codec.Json;
 import io.crosscut.restore.Restorer;
 import io.crosscut.restore.directory.RecoveryListener;
 import java.io.Console;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -17,6 +19,8 @@ public final class ReportOption implements RecoveryListener {
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;
+
+  private final Set<String> printedWarnings = new HashSet<>();
 
   /** Prints {@code report} as JSON, or as the text that {@code formatter} makes of it. */
   public <T> void printReport(T report, Function<T, String> formatter) {
@@ -45,6 +49,13 @@ public final class ReportOption implements RecoveryListener {
   @Override
   public void printWarning(String message) {
     printProgress("crosscut: " + message);
+  }
+
+  @Override
+  public void printWarningOnce(String message) {
+    if (printedWarnings.add(message)) {
+      printWarning(message);
+    }
   }
 
   @Override

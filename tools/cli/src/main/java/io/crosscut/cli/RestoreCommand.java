@@ -173,7 +173,7 @@ final class RestoreCommand implements Callable<Integer> {
 
   private void printPlan(CatalogClient catalog, long epoch) throws IOException {
     CutCaveats caveats = catalog.readCaveats(epoch, catalog.planRestore(epoch).breaks());
-    caveats.listWarnings(epoch).forEach(reportOption::printWarning);
+    caveats.listWarnings(epoch).forEach(reportOption::printWarningOnce);
     reportOption.printReport(
         new Plan(epoch, catalog.readCut(epoch).endedAt(), caveats, true),
         plan ->
@@ -192,7 +192,7 @@ final class RestoreCommand implements Callable<Integer> {
       CutCaveats caveats,
       long durationNanos,
       boolean isResumed) {
-    caveats.listWarnings(cut.epoch()).forEach(reportOption::printWarning);
+    caveats.listWarnings(cut.epoch()).forEach(reportOption::printWarningOnce);
     reportOption.printReport(
         new Result(
             cut.epoch(),

@@ -109,7 +109,31 @@ final class TopologyCommand {
       footerHeading = "%nExample:%n",
       footer = "  crosscut topology apply --config crosscut.toml")
   static final class Apply implements Callable<Integer> {
-    record Summary(long topologyEpoch, List<String> addedStreams, List<String> movingSources) {}
+    record Summary(
+        long topologyEpoch,
+        List<String> addedStreams,
+        List<String> movingSources,
+        Map<String, String> reassignedSources) {
+      static Summary compareTopologies(Topology before, Topology after) {
+        Set<String> addedStreams = listStreams(after);
+        addedStreams.removeAll(listStreams(before));
+        Map<String, String> agentsBySource = new TreeMap<>();
+        for (SourceHistory source : after.listCurrentSources()) {
+          before
+              .findSource(source.timeline(), source.getName())
+              .filter(previous -> !previous.agent().equals(source.agent()))
+              .ifPresent(_ -> agentsBySource.put(source.getName(), source.agent()));
+        }
+        return new Summary(
+            after.epoch(),
+            List.copyOf(addedStreams),
+            after.listCurrentSources().stream()
+                .filter(source -> source.placement().isMoving())
+                .map(SourceHistory::getName)
+                .toList(),
+            agentsBySource);
+      }
+    }
 
     @Mixin ConfigOption configOption;
     @Mixin CoordinatorOptions coordinatorOptions;
@@ -127,35 +151,28 @@ final class TopologyCommand {
                     topology.listCurrentSources().stream().map(SourceHistory::definition).toList());
                 return Optional.of(DefineSources.fromConfig(config));
               });
-      Set<String> addedStreams = listStreams(result.after());
-      addedStreams.removeAll(listStreams(result.before()));
       reportOption.printReport(
-          new Summary(
-              result.after().epoch(),
-              List.copyOf(addedStreams),
-              result.after().listCurrentSources().stream()
-                  .filter(source -> source.placement().isMoving())
-                  .map(SourceHistory::getName)
-                  .toList()),
-          Apply::formatSummary);
+          Summary.compareTopologies(result.before(), result.after()), Apply::formatSummary);
       return Main.EXIT_SUCCESS;
     }
 
-    private static String formatSummary(Summary summary) {
-      String streams =
-          summary.addedStreams.isEmpty()
-              ? "The topology already has every stream of the configuration."
-              : "Cuts from epoch "
-                  + summary.topologyEpoch
-                  + " also cover "
-                  + String.join(", ", summary.addedStreams)
-                  + ".";
-      return summary.movingSources.isEmpty()
-          ? streams
-          : streams
-              + "\nMoving "
-              + String.join(", ", summary.movingSources)
-              + " in the background; 'crosscut topology show' tells when that is done.";
+    static String formatSummary(Summary summary) {
+      List<String> lines = new ArrayList<>();
+      if (!summary.addedStreams.isEmpty()) {
+        lines.add(
+            "Cuts from epoch %s also cover %s."
+                .formatted(summary.topologyEpoch, String.join(", ", summary.addedStreams)));
+      }
+      summary.reassignedSources.forEach(
+          (source, agent) -> lines.add("Source " + source + " now has the agent " + agent + "."));
+      if (!summary.movingSources.isEmpty()) {
+        lines.add(
+            "Moving %s in the background; 'crosscut topology show' tells when that is done."
+                .formatted(String.join(", ", summary.movingSources)));
+      }
+      return lines.isEmpty()
+          ? "The topology already has every stream of the configuration."
+          : String.join("\n", lines);
     }
 
     private static Set<String> listStreams(Topology topology) {

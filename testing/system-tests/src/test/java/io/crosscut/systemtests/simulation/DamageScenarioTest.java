@@ -3,15 +3,20 @@ package io.crosscut.systemtests.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.admin.ClusterStatus.NodeStatus;
+import io.crosscut.admin.WatermarkReader;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
+import io.crosscut.platform.Platform;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.platform.storage.FileFormat;
+import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.standin.StandinConfig;
@@ -23,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -111,6 +117,7 @@ final class DamageScenarioTest extends Scenario {
         .isEqualTo(IntervalSet.ofRange(epoch, system.checker.getSavedEpoch()));
     assertThat(system.getLatestReading().provenAgesNanos()).isEmpty();
     assertThat(system.checker.expected.getRetention().floorEpoch()).isEqualTo(epoch - 1);
+    assertThat(readOwnStates(group)).containsOnly(NodeStatus.UP);
     system.getNode("agent-0").startIfStopped();
     awaitIntactBackup();
   }
@@ -310,6 +317,23 @@ final class DamageScenarioTest extends Scenario {
                 filter.and(frame -> frame.sequence().source().equals("source-0"))))
         .isTrue();
     operator.getOperator().verifyStandbys();
+  }
+
+  /** Returns the states that the health endpoints of two nodes of {@code group} would show. */
+  private List<String> readOwnStates(int group) {
+    ClusterConfig config = system.getPrimary().config;
+    Platform platform =
+        simulation.getHost("reader-0").startProcess("health", _ -> {}).getPlatform();
+    CompletableFuture<WatermarkReader.Reading> reading =
+        new WatermarkReader(platform, Hello.createOperator(config), config.listStandbys(group))
+            .readWatermark(0, Duration.ZERO);
+    system.runUntil("the group has answered", reading::isDone, TIMEOUT);
+    return reading.join().reports().stream()
+        .map(
+            report ->
+                NodeStatus.formatState(
+                    report, report.storage().lostCuts(), config.getEpochInterval()))
+        .toList();
   }
 
   /** A restart writes a checkpoint. */

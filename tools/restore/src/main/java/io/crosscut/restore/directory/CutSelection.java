@@ -3,6 +3,7 @@ package io.crosscut.restore.directory;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.CutCaveats;
 import io.crosscut.admin.RestorableCuts;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
@@ -30,8 +31,7 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
             epoch, (time == null ? cuts.savedEpochs() : cuts.getRestorableEpochs()).getLast());
     cuts.requireRestorable(resolvedEpoch);
     if (epoch == null && !cuts.confirmed()) {
-      listener.printWarning(
-          "only one standby answered, so cuts newer than " + resolvedEpoch + " may exist");
+      listener.printWarningOnce(CutCaveats.NEWER_CUTS_WARNING);
     }
     return time == null ? resolvedEpoch : selectEpochAt(time, config, catalog, listener);
   }

@@ -9,6 +9,11 @@ public interface RecoveryListener {
 
   void printWarning(String message);
 
+  /** Acts like {@link #printWarning}, but may omit a {@code message} that it has printed before. */
+  default void printWarningOnce(String message) {
+    printWarning(message);
+  }
+
   /** Shows the progress of {@code restorer} until the result is closed. */
   Closeable showProgress(String title, Restorer restorer);
 }
