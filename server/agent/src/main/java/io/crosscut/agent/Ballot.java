@@ -1,5 +1,6 @@
 package io.crosscut.agent;
 
+import io.crosscut.protocol.message.WriterProtocol.ComparedTail;
 import io.crosscut.platform.Message;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
@@ -57,14 +58,27 @@ final class Ballot implements Dialer.Listener {
         : vote.rivals().stream().filter(CompetingClaim::running).toList();
   }
 
-  WriterClaim createClaim(Candidate candidate, boolean hasBeenWriter) {
+  WriterClaim createClaim(Candidate candidate, boolean hasBeenWriter, long topologyEpoch) {
     return new WriterClaim(
         candidate,
         round,
         hasBeenWriter && candidate.tail() != null && isGranted(),
         candidate.priority() == Priority.WRITER
-            ? listRunningCompetitors().stream().map(CompetingClaim::id).toList()
-            : List.of());
+            ? listRunningCompetitors().stream().map(CompetingClaim::id).toList() : List.of(),
+        listComparedTails(candidate),
+        topologyEpoch);
+  }
+
+  private List<ComparedTail> listComparedTails(Candidate candidate) {
+    return checkedVote == null
+            || candidate.priority() != Priority.WRITER
+            || candidate.tail() == null
+            || candidate.unreportedBreak() != null
+        ? List.of()
+        : checkedVote.rivals().stream()
+            .filter(rival -> rival.candidate().unreportedBreak() != null)
+            .map(rival -> new ComparedTail(rival.id(), rival.candidate().listTailPositions()))
+            .toList();
   }
 
   @Override

@@ -103,8 +103,12 @@ final class CopyTracker {
         .removeIf(copy -> !copy.getValue().needsReport && !ids.contains(copy.getKey()));
   }
 
-  /** Returns the changes that {@code history} does not show yet. */
-  List<ReportCopy> listReports(SourceHistory history) {
+  /**
+   * Returns the changes that {@code history} does not show yet.
+   *
+   * @param includesDeferred whether to include the renewals that are not yet due
+   */
+  List<ReportCopy> listReports(SourceHistory history, boolean includesDeferred) {
     long nowNanos = clock.getMonotonicNanos();
     List<ReportCopy> reports = new ArrayList<>();
     copies.forEach(
@@ -114,7 +118,7 @@ final class CopyTracker {
             nextRepetitionAtNanos = nowNanos + MIN_REPORT_INTERVAL_NANOS;
           }
           if (copy.needsReport
-              && (copy.replacedEpoch == 0 || nowNanos - nextRepetitionAtNanos >= 0)) {
+              && (includesDeferred || copy.replacedEpoch == 0 || nowNanos - nextRepetitionAtNanos >= 0)) {
             reports.add(
                 new ReportCopy(
                     history.getName(),

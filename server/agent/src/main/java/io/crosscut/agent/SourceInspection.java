@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tail null if the source cannot be read
  * @param trimmedEpoch see {@link Candidate#trimmedEpoch}
+ * @param isEmptyDisk the source has neither existing data nor a trace of any marker
  * @param isMarkerMissing the journal lacks a marker that a standby has
  * @param lostPredecessors the earlier writers of this generation whose tails the log lacks
  * @param lostWrites see {@link io.crosscut.connector.source.LossEvidence#listLostWrites}
  */
 record SourceInspection(
     @Nullable Marker tail,
-    long trimmedEpoch,
-    boolean isMarkerMissing,
+    long trimmedEpoch, boolean isEmptyDisk, boolean isMarkerMissing,
     List<LastWriter> lostPredecessors,
     List<ComparedClaim> rivals,
     List<LostWrites> lostWrites) {
@@ -87,7 +87,7 @@ record SourceInspection(
     try {
       return new SourceInspection(
           source.readTail(),
-          trimmedEpoch,
+          trimmedEpoch, context.journal().getLastEntry() == null && source.readMarkerProgress().placedEpoch() == 0 && !source.needsSnapshot(),
           isMarkerMissing,
           lostPredecessors,
           rivals,
@@ -95,7 +95,7 @@ record SourceInspection(
     } catch (SourceDivergedException | SourceTrimmedException unreadable) {
       // The source has lost records, so its comparison with the competitors' tails is void.
       return new SourceInspection(
-          null, trimmedEpoch, isMarkerMissing, lostPredecessors, List.of(), List.of());
+          null, trimmedEpoch, false, isMarkerMissing, lostPredecessors, List.of(), List.of());
     }
   }
 

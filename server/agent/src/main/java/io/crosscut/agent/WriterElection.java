@@ -1,5 +1,6 @@
 package io.crosscut.agent;
 
+import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
 import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -67,7 +68,8 @@ final class WriterElection {
   private @Nullable SourceHistory history;
   private @Nullable SourceInspection inspection;
   private Priority priority = Priority.CURRENT;
-  private long savedEpoch;
+  private @Nullable UnreportedBreak unreportedBreak;
+private long savedEpoch;
   private boolean ranConcurrentlyWithWriter;
 
   /** The end of the log when it was found to lack a writer's tail. */
@@ -81,7 +83,7 @@ final class WriterElection {
   private boolean claimsDue;
 
   /**
-   * Calls {@code listener} when this process is elected or refused. The source thread must not use
+   * Calls {@code listener} when this process is elected or refused, or has a break to report. The source thread must not use
    * the journal yet.
    */
   WriterElection(SourceContext context, ReplicaGroups groups, Runnable listener) {
@@ -178,20 +180,48 @@ final class WriterElection {
     if (history == null) {
       return List.of();
     }
-    List<ReportCopy> reports = new ArrayList<>(copies.listReports(history));
-    // The clients of the writer also present their proofs to an old image, which lacks them.
-    if (inspection != null
-        && (priority == Priority.WRITER || history.isCurrentGenerationBroken())) {
-      List<LostWrites> losses = inspection.lostWrites();
-      LostWritesReports.findReport(
-              losses, earlierLosses.detectEarlierLosses(losses, history), history)
-          .ifPresent(reports::add);
-    }
+    List<ReportCopy> reports = listReports(history, false);
     // The reports come first, so that the cuts that depend on a copy's writes are flagged
     // throughout.
     return reports.isEmpty() && priority == Priority.WRITER
         ? copies.findWithdrawal(history, process.location).stream().toList()
         : reports;
+  }
+
+  private List<ReportCopy> listReports(SourceHistory source, boolean includesDeferred) {
+    List<ReportCopy> reports = new ArrayList<>(copies.listReports(source, includesDeferred));
+    // The clients of the writer also present their proofs to an old image, which lacks them.
+    if (inspection != null
+        && (priority == Priority.WRITER || source.isCurrentGenerationBroken())) {
+      List<LostWrites> losses = inspection.lostWrites();
+      LostWritesReports.findReport(
+              losses, earlierLosses.detectEarlierLosses(losses, source), source).ifPresent(reports::add); }
+    return reports;
+  }
+
+    /**
+   * A process that lacks records may be an image that has taken writes since any of its markers. No
+   * cut depends on an empty disk, which serves nothing.
+   */
+  private @Nullable UnreportedBreak findUnreportedBreak(
+      SourceHistory source, SourceInspection result) {
+    if (priority != Priority.WRITER && hasBeenWriter) {
+      // A writer that has lost its votes keeps its finding.
+      return unreportedBreak;
+    }
+    if (priority != Priority.WRITER) {
+      return context.access().getDivergence().isEmpty()
+              || source.isCurrentGenerationBroken()
+              || result.isEmptyDisk()
+          ? null
+          : new UnreportedBreak(Math.max(result.trimmedEpoch(), source.getFirstEpoch() - 1), false);
+    }
+    List<ReportCopy> reports = listReports(source, true);
+    return reports.isEmpty()
+        ? null
+        : new UnreportedBreak(
+            reports.stream().mapToLong(ReportCopy::lastClosedEpoch).min().orElseThrow(),
+            reports.stream().allMatch(report -> report.replacedEpoch() != 0));
   }
 
   private void renewClaims() {
@@ -283,14 +313,17 @@ final class WriterElection {
       }
     }
     process.elected &= countVotes() >= QUORUM;
-    if (claimsDue || priority != previousPriority) {
+    UnreportedBreak previousBreak = unreportedBreak;
+    unreportedBreak = findUnreportedBreak(source, result);
+    boolean hasNewBreak = previousBreak == null && unreportedBreak != null;
+    if (claimsDue || hasNewBreak || priority != previousPriority) {
       claimsDue = false;
       sendClaims();
     }
     if (isRefused() && previousPriority != Priority.REFUSED) {
       LOGGER.error("{}", findRefusal().orElseThrow());
       listener.run();
-    } else if (process.elected && !wasElected) {
+    } else if (process.elected && (!wasElected || hasNewBreak)) {
       listener.run();
     }
     if (!inspecting && !listWitnesses().keySet().stream().allMatch(Ballot::isChecked)) {
@@ -373,7 +406,7 @@ final class WriterElection {
                 listWitnesses()
                     .forEach(
                         (ballot, sender) ->
-                            sender.accept(ballot.createClaim(candidate, hasBeenWriter))));
+                            sender.accept(ballot.createClaim(candidate, hasBeenWriter, context.progress().topologyEpoch))));
   }
 
   private Optional<Candidate> createCandidate() {
@@ -390,8 +423,7 @@ final class WriterElection {
                 savedEpoch,
                 priority == Priority.WRITER ? null : startMarker,
                 inspection.trimmedEpoch(),
-                inspection.isPast(context.source(), forkTail),
-                ranConcurrentlyWithWriter));
+                inspection.isPast(context.source(), forkTail), ranConcurrentlyWithWriter, unreportedBreak));
   }
 
   private long countVotes() {

@@ -54,7 +54,7 @@ public final class Coordinator implements Closeable {
     directoryLock =
         DataDirectory.lock(platform.disk(), node.dataDirectory(), config.getIdentity(node));
     agents = new AgentSubscriptions(platform.loop(), config.getTimeline(), new AgentListener());
-    writers = new WriterRegistry(platform, node.dataDirectory(), _ -> NewestMarker.NONE);
+    writers = new WriterRegistry(platform, node.dataDirectory(), new WriterRegistry.Witness() {});
     operators = new OperatorSessions(this::submitChange);
     standbys = new StandbyLinks(platform, config, self);
     Map<String, Address> peers =

@@ -1,5 +1,13 @@
 package io.crosscut.standby;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
+import io.crosscut.protocol.message.WriterProtocol.Priority;
+import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.topology.TopologyVersion;
+import io.crosscut.protocol.topology.HistoryBreak;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -49,6 +57,8 @@ final class AgentService {
   private static final int ROUNDS_PER_SPARE_ACKNOWLEDGEMENT = 20;
 
   private static final long MAX_QUEUED_BYTES = 64 << 10;
+  private static final String UNREPORTED_BREAK_DETAIL =
+      "the standbys had heard of an old disk or a copy of it when the promotion preceded the report";
 
   private final RandomGenerator random;
   private final StoreWriter writer;
@@ -82,13 +92,7 @@ final class AgentService {
     this.scheduler = scheduler;
     this.losses = losses;
     writers =
-        new WriterRegistry(
-            platform,
-            dataDirectory,
-            agent ->
-                findSourceOf(agent)
-                    .map(writer.getDurableState()::getNewestMarker)
-                    .orElse(NewestMarker.NONE));
+        new WriterRegistry(platform, dataDirectory, new StandbyWitness());
     platform.loop().scheduleRepeatedly(ACKNOWLEDGEMENT_INTERVAL_NANOS, this::sendAcknowledgements);
   }
 
@@ -101,6 +105,44 @@ final class AgentService {
 
   private Optional<SourceHistory> findSourceOf(Hello agent) {
     return writer.getView().findSourceOfAgent(agent.timeline(), agent.name());
+  }
+
+  /** Returns the breaks that this node has heard of, and that its topology may lack. */
+  List<HistoryBreak> listUnreportedBreaks() {
+    List<HistoryBreak> breaks = new ArrayList<>();
+    for (SourceHistory source : writer.getView().listAssignedSources()) {
+      streamReporters(source)
+          .map(reporter -> requireNonNull(reporter.unreportedBreak()).lastClosedEpoch())
+          .min(Long::compare)
+          .ifPresent(
+              lastClosedEpoch ->
+                  breaks.add(
+                      new HistoryBreak(
+                          source.getName(), -1, lastClosedEpoch, UNREPORTED_BREAK_DETAIL)));
+    }
+    return breaks;
+  }
+
+  /** Omits a process whose old disk a later process has reported. */
+  private Stream<Candidate> streamReporters(SourceHistory source) {
+    return writers.listReporters(source.timeline(), source.agent()).stream()
+        .filter(
+            reporter ->
+                reporter.priority() == Priority.WRITER
+                    || source.breaks().stream()
+                        .noneMatch(known -> known.generation() >= reporter.sequence().generation()));
+  }
+
+  /** Only a writer's finding pauses here, because a copy must not stop the backup (rule 18). */
+  private void updateConfirmingPause() {
+    writer.setConfirmingPaused(
+        sessions.stream().anyMatch(AgentSession::mayReportBreak)
+            || writer.getView().listAssignedSources().stream()
+                .flatMap(this::streamReporters)
+                .anyMatch(
+                    reporter ->
+                        reporter.priority() == Priority.WRITER
+                            && !requireNonNull(reporter.unreportedBreak()).isRenewal()));
   }
 
   /** Returns the recent reports, by agent name. */
@@ -130,7 +172,7 @@ final class AgentService {
    * No cut waits for an acknowledgement, so one for each interval suffices, not one for each fsync.
    */
   private void sendAcknowledgements() {
-    writer.setConfirmingPaused(sessions.stream().anyMatch(AgentSession::mayReportBreak));
+    updateConfirmingPause();
     boolean includeSpares = acknowledgementRound++ % ROUNDS_PER_SPARE_ACKNOWLEDGEMENT == 0;
     LinkScheduler.Schedule schedule =
         scheduler.updateSchedule(
@@ -145,6 +187,25 @@ final class AgentService {
         findSourceOf(session.agent)
             .ifPresent(source -> session.sendAcknowledgement(source, schedule));
       }
+    }
+  }
+
+  private final class StandbyWitness implements WriterRegistry.Witness {
+    @Override
+    public NewestMarker getNewestMarker(Hello agent) {
+      return findSourceOf(agent)
+          .map(writer.getDurableState()::getNewestMarker)
+          .orElse(NewestMarker.NONE);
+    }
+
+    @Override
+    public boolean hasTopology(TopologyVersion version) {
+      return !version.isNewerThan(writer.getDurableState().getTopology().getVersion());
+    }
+
+    @Override
+    public void onUnreportedBreak() {
+      updateConfirmingPause();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.crosscut.standby;
 
+import java.util.List;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
@@ -85,6 +87,11 @@ record StandbyCatalogHost(
   public void fenceTimeline(int timeline, Consumer<Watermark> callback) {
     writer.fenceTimeline(timeline);
     gate.runWhenOpen(() -> writer.runWhenDurable(() -> callback.accept(getWatermark())));
+  }
+
+  @Override
+  public List<HistoryBreak> listUnreportedBreaks() {
+    return agents.listUnreportedBreaks();
   }
 
   @Override

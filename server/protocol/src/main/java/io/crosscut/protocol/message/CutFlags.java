@@ -37,18 +37,23 @@ public record CutFlags(List<Flag> flags) {
     List<Flag> flags = new ArrayList<>();
     for (SourceHistory source : topology.sources()) {
       for (HistoryBreak historyBreak : source.breaks()) {
-        long lastBrokenEpoch = findLastBrokenEpoch(topology, source, historyBreak);
-        flags.add(
-            new Flag(
-                historyBreak,
-                lastBrokenEpoch,
-                retention.getPolicy().acknowledgedEpochs().stream()
-                    .filter(epoch -> epoch > lastBrokenEpoch)
-                    .findFirst()
-                    .orElse(null)));
+        flags.add(createFlag(historyBreak, findLastBrokenEpoch(topology, source, historyBreak), retention));
       }
     }
+    for (HistoryBreak historyBreak : retention.getPolicy().unreportedBreaks()) {
+      flags.add(createFlag(historyBreak, historyBreak.getReportEpoch(), retention));
+    }
     return new CutFlags(flags);
+  }
+
+  private static Flag createFlag(HistoryBreak historyBreak, long lastBrokenEpoch, Retention retention) {
+    return new Flag(
+        historyBreak,
+        lastBrokenEpoch,
+        retention.getPolicy().acknowledgedEpochs().stream()
+            .filter(epoch -> epoch > lastBrokenEpoch)
+            .findFirst()
+            .orElse(null));
   }
 
   /** Returns the breaks because of which cut {@code epoch} may not be closed. */

@@ -1,5 +1,6 @@
 package io.crosscut.protocol.message;
 
+import io.crosscut.protocol.topology.HistoryBreak;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.time.Duration;
 import java.util.List;
@@ -79,8 +80,12 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
   /** Removes a lease. */
   record ReleaseLease(long id) implements LogOperation {}
 
-  /** Has no effect if the timeline already has a promotion. */
-  record CommitPromotion(Promotion promotion) implements LogOperation {}
+  /**
+   * Has no effect if the timeline already has a promotion.
+   *
+   * @param unreportedBreaks see {@link Retention.Policy}; absent in the logs of version 1.0.0
+   */
+  record CommitPromotion(Promotion promotion, @Nullable List<HistoryBreak> unreportedBreaks) implements LogOperation {}
 
   /**
    * Makes one node refuse the timelines below {@code timeline}. Answered by {@link Fenced}.
@@ -136,8 +141,9 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
    * @param sealId the node's acknowledged seal request, if that is known to have lasted until the
    *     fence
    * @param verifiedSealIds the {@link Fence#sealIds} that the node has accepted
+   * @param unreportedBreaks at most one for each source of the node's group, without a report epoch
    */
-  record Fenced(Watermark watermark, @Nullable Long sealId, List<Long> verifiedSealIds)
+  record Fenced(Watermark watermark, @Nullable Long sealId, List<Long> verifiedSealIds, List<HistoryBreak> unreportedBreaks)
       implements Outcome {}
 
   /**

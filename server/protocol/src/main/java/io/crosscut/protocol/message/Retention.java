@@ -1,5 +1,6 @@
 package io.crosscut.protocol.message;
 
+import io.crosscut.protocol.topology.HistoryBreak;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -30,9 +31,10 @@ public record Retention(
    * @param provisionalEpoch the held cut that the catalog releases by itself once no unreported
    *     break can flag the cuts from the floor on; 0 if there is none
    * @param acknowledgedEpochs increasing; see {@link CutFlags}
+   * @param unreportedBreaks those that the standbys had heard of at a promotion, and no topology has
    */
-  public record Policy(long periodMs, long provisionalEpoch, List<Long> acknowledgedEpochs) {
-    public static final Policy NONE = new Policy(0, 0, List.of());
+  public record Policy(long periodMs, long provisionalEpoch, List<Long> acknowledgedEpochs, List<HistoryBreak> unreportedBreaks) {
+    public static final Policy NONE = new Policy(0, 0, List.of(), List.of());
   }
 
   public static final Retention NONE = new Retention(0, 0, List.of(), List.of());

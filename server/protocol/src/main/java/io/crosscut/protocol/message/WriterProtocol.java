@@ -1,5 +1,6 @@
 package io.crosscut.protocol.message;
 
+import io.crosscut.connector.source.Position;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.source.Marker;
@@ -49,6 +50,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param trimmedEpoch the epoch before the journal's first marker
    * @param hasOwnWrites its log has grown since it was found to lack a writer's tail
    * @param ranConcurrentlyWithWriter a writer has seen this process running
+   * @param unreportedBreak null unless the process has evidence of a break that its topology lacks
    */
   record Candidate(
       long processId,
@@ -61,13 +63,29 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       @Nullable Marker startMarker,
       long trimmedEpoch,
       boolean hasOwnWrites,
-      boolean ranConcurrentlyWithWriter) {
+      boolean ranConcurrentlyWithWriter,
+ @Nullable UnreportedBreak unreportedBreak) {
     /** The greatest candidate gets a free vote. */
     public static final Comparator<Candidate> ORDER =
         Comparator.comparing(Candidate::priority)
             .thenComparing(Candidate::elected)
             .thenComparingLong(Candidate::processId);
+
+    public List<Position> listTailPositions() {
+      return tail == null ? List.of() : tail.positions();
+    }
   }
+
+  /**
+   * From a writer, a report that the coordinators have not committed. From any other process, the
+   * finding that its log lacks acknowledged records, so that it is an old disk or a copy.
+   *
+   * @param isRenewal the topology has the break, but an operator may have acknowledged it
+   */
+  record UnreportedBreak(long lastClosedEpoch, boolean isRenewal) {}
+
+  /** The {@link Candidate#listTailPositions} of a competitor that the writer has compared with its log. */
+  record ComparedTail(long competitorId, List<Position> positions) {}
 
   /**
    * What a witness stores of a writer's last claim. {@link Candidate} describes the components.
@@ -117,7 +135,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param seenCompetitorIds from a writer, the ids of the running competitors that it has seen
    */
   record WriterClaim(
-      Candidate candidate, long round, boolean replacesPredecessor, List<Long> seenCompetitorIds)
+      Candidate candidate, long round, boolean replacesPredecessor, List<Long> seenCompetitorIds, List<ComparedTail> comparedTails, long topologyEpoch)
       implements WriterProtocol {}
 
   /** The last claim on another connection of the same agent. */

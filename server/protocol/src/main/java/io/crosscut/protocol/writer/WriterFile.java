@@ -1,5 +1,10 @@
 package io.crosscut.protocol.writer;
 
+import java.util.function.Predicate;
+import java.util.ArrayList;
+import java.util.List;
+import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.platform.Disk;
@@ -23,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 final class WriterFile {
   /** Each key is a timeline, a slash and the name of an agent. */
-  record Content(Map<String, LastWriter> writers) {}
+  record Content(Map<String, LastWriter> writers, Map<String, List<CompetingClaim>> reporters) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterFile.class);
   private static final FileFormat FORMAT = new FileFormat("XWRT", 1);
@@ -33,7 +38,8 @@ final class WriterFile {
   private final Path path;
   private final Worker worker;
   private final Map<String, LastWriter> writers = new TreeMap<>();
-  private boolean changed;
+  private final Map<String, List<CompetingClaim>> reporters = new TreeMap<>();
+private boolean changed;
   private boolean storing;
 
   WriterFile(Platform platform, Path dataDirectory) {
@@ -42,7 +48,7 @@ final class WriterFile {
     worker = platform.loop().createWorker("writers");
     try {
       AtomicFiles.readUndamagedValue(disk, path, FORMAT, Content.class)
-          .ifPresent(content -> writers.putAll(content.writers()));
+          .ifPresent(content -> { writers.putAll(content.writers()); reporters.putAll(content.reporters()); });
     } catch (IOException e) {
       LOGGER.warn("{}; the agents' next claims rebuild it", e.getMessage());
       changed = true;
@@ -59,11 +65,41 @@ final class WriterFile {
     changed |= previous == null || !previous.hasSameLog(writer);
   }
 
+  /** Returns the last claim of each connection whose {@link Candidate#unreportedBreak} is open. */
+  List<CompetingClaim> listReporters(int timeline, String agent) {
+    return reporters.getOrDefault(formatKey(timeline, agent), List.of());
+  }
+
+  /** Replaces the entry of {@code reporter.id()}, or else the oldest one beyond the limit. */
+  void putReporter(Hello agent, CompetingClaim reporter) {
+    List<CompetingClaim> previous = listReporters(agent.timeline(), agent.name());
+    List<CompetingClaim> updated = new ArrayList<>(previous);
+    updated.removeIf(other -> other.id() == reporter.id());
+    if (updated.size() == WriterRegistry.MAX_COMPETING_CLAIMS) {
+      updated.removeFirst();
+    }
+    updated.add(reporter);
+    reporters.put(formatKey(agent), List.copyOf(updated));
+    changed = true;
+  }
+
+  void removeReporters(Hello agent, Predicate<CompetingClaim> filter) {
+    List<CompetingClaim> previous = listReporters(agent.timeline(), agent.name());
+    if (previous.stream().anyMatch(filter)) {
+      reporters.put(formatKey(agent), previous.stream().filter(filter.negate()).toList());
+      changed = true;
+    }
+  }
+
+  long findGreatestReporterId() {
+    return reporters.values().stream().flatMap(List::stream).mapToLong(CompetingClaim::id).max().orElse(0);
+  }
+
   private void storeChanges() {
     if (changed && !storing) {
       changed = false;
       storing = true;
-      Content content = new Content(new TreeMap<>(writers));
+      Content content = new Content(new TreeMap<>(writers), new TreeMap<>(reporters));
       worker.submit(
           () -> tryWriteContent(content),
           written -> {
@@ -84,6 +120,10 @@ final class WriterFile {
   }
 
   private static String formatKey(Hello agent) {
-    return agent.timeline() + "/" + agent.name();
+    return formatKey(agent.timeline(), agent.name());
+  }
+
+  private static String formatKey(int timeline, String agent) {
+    return timeline + "/" + agent;
   }
 }

@@ -1,5 +1,8 @@
 package io.crosscut.protocol.writer;
 
+import java.util.LinkedHashMap;
+import io.crosscut.protocol.topology.TopologyVersion;
+import io.crosscut.protocol.message.WriterProtocol.ComparedTail;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -23,7 +26,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,24 +35,43 @@ import org.jspecify.annotations.Nullable;
  * connection returns it, closes or times out.
  */
 public final class WriterRegistry {
+  /** The node's stored state. The defaults are those of a coordinator. */
+  public interface Witness {
+    /** Returns what this node stores of the source of {@code agent}. */
+    default NewestMarker getNewestMarker(Hello agent) {
+      return NewestMarker.NONE;
+    }
+
+    default boolean hasTopology(TopologyVersion version) {
+      return true;
+    }
+
+    /** Follows each claim that has an open {@link Candidate#unreportedBreak}. */
+    default void onUnreportedBreak() {}
+  }
+
   /** Five claims, and less than the timeout after which a dialer replaces its connection. */
   private static final long READ_IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
-  private static final int MAX_COMPETING_CLAIMS = 8;
+  static final int MAX_COMPETING_CLAIMS = 8;
   private static final long MAX_QUEUED_BYTES = 64 << 10;
 
   private final Clock clock;
-  private final Function<Hello, NewestMarker> newestMarkers;
+  private final Witness witness;
   private final Map<Hello, Election> elections = new HashMap<>();
   private final WriterFile file;
   private long lastId;
 
-  /** {@code newestMarkers} returns what this witness stores of an agent's source. */
-  public WriterRegistry(
-      Platform platform, Path dataDirectory, Function<Hello, NewestMarker> newestMarkers) {
+  public WriterRegistry(Platform platform, Path dataDirectory, Witness witness) {
     clock = platform.clock();
     file = new WriterFile(platform, dataDirectory);
-    this.newestMarkers = newestMarkers;
+    this.witness = witness;
+    lastId = file.findGreatestReporterId();
+  }
+
+  /** Returns the processes of {@code agent} whose {@link Candidate#unreportedBreak} is open. */
+  public List<Candidate> listReporters(int timeline, String agent) {
+    return file.listReporters(timeline, agent).stream().map(CompetingClaim::candidate).toList();
   }
 
   /** Returns the registry's side of a new connection from {@code agent}. */
@@ -84,7 +106,7 @@ public final class WriterRegistry {
               .orElse(null);
       if (grantee != null) {
         grantedProcessId = grantee.getCandidate().processId();
-        grantee.grant = new Grant(++lastId, newestMarkers.apply(agent), file.findWriter(agent));
+        grantee.grant = new Grant(++lastId, witness.getNewestMarker(agent), file.findWriter(agent));
         grantee.sendVote();
       }
     }
@@ -112,7 +134,8 @@ public final class WriterRegistry {
     private long claimedAtNanos;
     private @Nullable Grant grant;
     private @Nullable WriterVote sentVote;
-    private boolean isPredecessor;
+    private @Nullable ComparedTail comparedTail;
+private boolean isPredecessor;
     private boolean closed;
 
     private Member(Election election, Connection connection) {
@@ -174,8 +197,52 @@ public final class WriterRegistry {
         file.putWriter(
             election.agent, LastWriter.fromCandidate(candidate, file.findWriter(election.agent)));
       }
+      updateReporters(received);
       election.grantFreeVote();
       sendVote();
+    }
+
+    private void updateReporters(WriterClaim received) {
+      Candidate candidate = received.candidate();
+      Hello agent = election.agent;
+      if (candidate.unreportedBreak() != null) {
+        if (candidate.priority() == Priority.WRITER
+            || !new ComparedTail(id, candidate.listTailPositions()).equals(comparedTail)) {
+          file.putReporter(agent, new CompetingClaim(id, candidate, false));
+          witness.onUnreportedBreak();
+        }
+      } else if (witness.hasTopology(
+          new TopologyVersion(agent.timeline(), received.topologyEpoch()))) {
+        for (ComparedTail compared : received.comparedTails()) {
+          election.claimants.stream()
+              .filter(member -> member.id == compared.competitorId())
+              .forEach(member -> member.comparedTail = compared);
+        }
+        file.removeReporters(
+            agent,
+            reporter ->
+                reporter.id() == id
+                    || received
+                        .comparedTails()
+                        .contains(
+                            new ComparedTail(reporter.id(), reporter.candidate().listTailPositions())));
+      }
+    }
+
+    /** Includes the reporters from before a restart of this node, so that a writer compares them. */
+    private List<CompetingClaim> listCompetitors() {
+      Map<Long, CompetingClaim> claimsById = new LinkedHashMap<>();
+      election.claimants.stream()
+          .filter(other -> other.isRunning() || !other.isPredecessor)
+          .forEach(
+              other ->
+                  claimsById.put(
+                      other.id, new CompetingClaim(other.id, other.getCandidate(), other.isRunning())));
+      for (CompetingClaim reporter : file.listReporters(election.agent.timeline(), election.agent.name())) {
+        claimsById.merge(reporter.id(), reporter, (last, stored) -> last.running() ? last : stored);
+      }
+      claimsById.remove(id);
+      return List.copyOf(claimsById.values());
     }
 
     private void closeMember() {
@@ -190,7 +257,7 @@ public final class WriterRegistry {
       Grant state =
           equals(election.grantee) && grant != null
               ? grant
-              : new Grant(0, newestMarkers.apply(election.agent), file.findWriter(election.agent));
+              : new Grant(0, witness.getNewestMarker(election.agent), file.findWriter(election.agent));
       Member grantee = election.grantee;
       WriterVote vote =
           new WriterVote(
@@ -198,13 +265,7 @@ public final class WriterRegistry {
               state.id(),
               state.newestMarker(),
               state.predecessor(),
-              election.claimants.stream()
-                  .filter(other -> !other.equals(this))
-                  .filter(other -> other.isRunning() || !other.isPredecessor)
-                  .map(
-                      other ->
-                          new CompetingClaim(other.id, other.getCandidate(), other.isRunning()))
-                  .toList(),
+              listCompetitors(),
               grantee != null && grantee.getClaim().seenCompetitorIds().contains(id));
       if (!vote.equals(sentVote) && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
         sentVote = vote;

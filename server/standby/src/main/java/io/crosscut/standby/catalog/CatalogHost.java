@@ -1,5 +1,7 @@
 package io.crosscut.standby.catalog;
 
+import java.util.List;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
@@ -46,6 +48,9 @@ public interface CatalogHost {
    * the watermark once that is durable and the node has compared its disk with its peers.
    */
   void fenceTimeline(int timeline, Consumer<Watermark> callback);
+
+  /** Returns the breaks that this node has heard of, and that its topology may lack. */
+  List<HistoryBreak> listUnreportedBreaks();
 
   /**
    * Persists a committed final cut, given by {@link Watermark#moveToTimeline}, and so also fences.

@@ -1,5 +1,8 @@
 package io.crosscut.standby.catalog;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import io.crosscut.protocol.topology.HistoryBreak;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.consensus.StateMachine;
@@ -59,7 +62,8 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
     long provisionalEpoch = retention.getPolicy().provisionalEpoch();
     NavigableSet<Long> acknowledgedEpochs =
         new TreeSet<>(retention.getPolicy().acknowledgedEpochs());
-    switch (command) {
+    Set<HistoryBreak> unreportedBreaks = new LinkedHashSet<>(retention.getPolicy().unreportedBreaks());
+switch (command) {
       case Tick tick -> {
         announcements =
             announcements.addSample(tick.timeMs(), tick.announcedEpoch(), tick.retentionMs());
@@ -94,6 +98,7 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
         periodMs = recovered.getPolicy().periodMs();
         provisionalEpoch = recovered.getPolicy().provisionalEpoch();
         acknowledgedEpochs.addAll(recovered.getPolicy().acknowledgedEpochs());
+unreportedBreaks.addAll(recovered.getPolicy().unreportedBreaks());
         // The recovered state may lack the holds that this log has placed.
         handledBreakEpochs.clear();
         holdVersions.clear();
@@ -144,9 +149,10 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
                       lease.purpose()),
                   timeMs));
       case Execute(_, ReleaseLease release) -> leasesById.remove(release.id());
-      case Execute(_, CommitPromotion(Promotion promotion)) -> {
+      case Execute(_, CommitPromotion(Promotion promotion, List<HistoryBreak> breaks)) -> {
         if (state.createView().findPromotion(promotion.timeline()).isEmpty()) {
           promotions.add(promotion);
+unreportedBreaks.addAll(requireNonNullElse(breaks, List.of()));
         }
       }
     }
@@ -156,7 +162,7 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
             .distinct()
             .sorted()
             .toList();
-    Policy policy = new Policy(periodMs, provisionalEpoch, List.copyOf(acknowledgedEpochs));
+    Policy policy = new Policy(periodMs, provisionalEpoch, List.copyOf(acknowledgedEpochs), List.copyOf(unreportedBreaks));
     if (floorEpoch != retention.floorEpoch()
         || !policy.equals(retention.getPolicy())
         || !holdVersions.equals(state.holdVersions())

@@ -1,5 +1,6 @@
 package io.crosscut.standby.catalog;
 
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.Confirmed;
@@ -150,9 +151,9 @@ final class FenceController {
   }
 
   private Fenced reportFence(int endedTimeline, Watermark watermark) {
-    return findIntactSeal(endedTimeline)
-        .map(intact -> new Fenced(watermark, intact.id, intact.verifiedIds))
-        .orElseGet(() -> new Fenced(watermark, null, List.of()));
+    List<HistoryBreak> breaks = host.listUnreportedBreaks();
+return findIntactSeal(endedTimeline).map(intact -> new Fenced(watermark, intact.id, intact.verifiedIds, breaks))
+        .orElseGet(() -> new Fenced(watermark, null, List.of(), breaks));
   }
 
   private Unavailable reportTimeline() {

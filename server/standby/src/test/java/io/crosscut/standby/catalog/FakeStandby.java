@@ -1,5 +1,7 @@
 package io.crosscut.standby.catalog;
 
+import java.util.List;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
@@ -120,6 +122,11 @@ final class FakeStandby implements CatalogHost {
             callback.accept(watermark);
           }
         });
+  }
+
+  @Override
+  public List<HistoryBreak> listUnreportedBreaks() {
+    return List.of();
   }
 
   @Override

@@ -125,7 +125,7 @@ public final class DecisionSession {
                 view.findPromotion(timeline).isPresent()
                     ? CompletableFuture.completedFuture(view)
                     : fenceQuorum(request)
-                        .thenCompose(watermark -> commitFinalCut(request, watermark)))
+                        .thenCompose(nodes -> commitFinalCut(request, nodes)))
         .thenCompose(
             view ->
                 callNodes(
@@ -141,7 +141,7 @@ public final class DecisionSession {
    * first, because their fence spreads to the other groups even if this process ends. Nothing is
    * fenced unless two nodes of every group can confirm the fence.
    */
-  private CompletableFuture<Watermark> fenceQuorum(PromotionRequest request) {
+  private CompletableFuture<FencedNodes> fenceQuorum(PromotionRequest request) {
     SealEvidence seal = request.seal();
     Fence fence = new Fence(request.timeline(), seal == null ? null : seal.sealIds());
     Set<Integer> otherGroups = standbysByGroup.tailMap(ClusterConfig.CATALOG_GROUP, false).keySet();
@@ -151,16 +151,12 @@ public final class DecisionSession {
             _ -> callGroups(seal == null ? Set.of() : otherGroups, checkSeal, request.timeout()))
         .thenCompose(_ -> callNodes(() -> fence, Fenced.class, QUORUM, request.timeout()))
         .thenCompose(
-            nodes -> callGroups(otherGroups, fence, request.timeout()).thenApply(_ -> nodes))
-        .thenApply(
-            nodes ->
-                nodes.stream()
-                    .map(Fenced::watermark)
-                    .reduce(Watermark.NONE, Watermark::getMaximum));
+            nodes -> callGroups(otherGroups, fence, request.timeout()).thenApply(others -> new FencedNodes(nodes, others)));
   }
 
   private CompletableFuture<CatalogView> commitFinalCut(
-      PromotionRequest request, Watermark watermark) {
+      PromotionRequest request, FencedNodes nodes) {
+Watermark watermark = nodes.getFinalWatermark();
     Promotion promotion =
         new Promotion(
             request.timeline(),
@@ -169,7 +165,7 @@ public final class DecisionSession {
             request.location(),
             request.seal() != null);
     return confirmInAllGroups(new CheckCut(watermark.epoch()), request.timeout())
-        .thenCompose(_ -> commitOperation(new CommitPromotion(promotion), request.timeout()));
+        .thenCompose(_ -> commitOperation(new CommitPromotion(promotion, nodes.listUnreportedBreaks()), request.timeout()));
   }
 
   private CompletableFuture<CatalogView> commitOperation(LogOperation operation) {
@@ -181,7 +177,7 @@ public final class DecisionSession {
   }
 
   CompletableFuture<Void> confirmInAllGroups(Operation operation, Duration timeout) {
-    return callGroups(listGroups(), operation, timeout);
+    return callGroups(listGroups(), operation, timeout).thenRun(() -> {});
   }
 
   Set<Integer> listGroups() {
@@ -199,9 +195,8 @@ public final class DecisionSession {
   }
 
   /** Completes when two nodes of each of {@code groups} have performed their operation. */
-  private CompletableFuture<Void> callGroups(
-      Set<Integer> groups, Operation operation, Duration timeout) {
-    return CompletableFuture.allOf(
+  private CompletableFuture<List<Outcome>> callGroups(Set<Integer> groups, Operation operation, Duration timeout) {
+    List<CompletableFuture<List<Outcome>>> calls =
         groups.stream()
             .map(
                 group ->
@@ -212,7 +207,9 @@ public final class DecisionSession {
                             Outcome.class,
                             QUORUM)
                         .collectOutcomes(timeout))
-            .toArray(CompletableFuture<?>[]::new));
+            .toList();
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> calls.stream().flatMap(call -> call.join().stream()).toList());
   }
 
   /** Calls the catalog nodes. */

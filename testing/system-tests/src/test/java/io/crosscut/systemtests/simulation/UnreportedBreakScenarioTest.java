@@ -1,0 +1,147 @@
+package io.crosscut.systemtests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.crosscut.protocol.message.CutFlags;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.simulation.SimulatedDisk;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The standbys have heard of a break that the coordinators have not committed. */
+final class UnreportedBreakScenarioTest extends Scenario {
+  private static final String CLONE = "clone";
+
+  private PrimaryRegion region;
+  private ExpectedSource source;
+  private SimulatedDisk.Snapshot oldDisk;
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void promotionFlagsTheWritesOfAStoppedImage(int group, boolean restartsStandbys) {
+    startSystem(group);
+    runImageWhileTheAgentIsDown();
+    losePrimaryCoordinators();
+    getAgentNode().startIfStopped();
+    simulation.runFor(FAULT_DURATION);
+    if (restartsStandbys) {
+      region.getHost(source).losePower();
+      restartNodes(system.getLayout().listStandbys());
+    }
+
+    assertThat(promoteAndListBreaks()).singleElement().matches(HistoryBreak::isFromCopy);
+  }
+
+  @Test
+  void noCutIsSavedBetweenTheComparisonOfAnImageAndItsReport() {
+    startSystem(1);
+    runImageWhileTheAgentIsDown();
+    long savedEpoch = system.checker.getSavedEpoch();
+
+    getAgentNode().startIfStopped();
+    system.runUntil("a cut is saved", () -> system.checker.getSavedEpoch() > savedEpoch, TIMEOUT);
+
+    assertThat(getHistory(source).breaks()).singleElement().matches(HistoryBreak::isFromCopy);
+  }
+
+  @Test
+  void writesOfAStoppedImageAreFlaggedAfterARestartOfAllWitnesses() {
+    startSystem(1);
+    runImageWhileTheAgentIsDown();
+    simulation.runFor(FAULT_DURATION);
+    restartNodes(system.getLayout().listStandbys());
+    restartNodes(region.coordinatorHosts);
+
+    getAgentNode().startIfStopped();
+    awaitFreshCut();
+
+    system.checker.savedCuts.checkBreaksAreFlagged();
+    assertThat(promoteAndListBreaks()).isEqualTo(getHistory(source).breaks());
+  }
+
+  @Test
+  void promotionFlagsAnOldDiskBeforeTheReportOfItsBreak() throws IOException {
+    startSystem(1);
+    rollBackSource(region, source, oldDisk);
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(promoteAndListBreaks()).hasSize(1);
+    assertThat(getHistory(source).breaks()).isEmpty();
+  }
+
+  @Test
+  void emptyDiskFlagsNoPromotion() throws IOException {
+    startSystem(1);
+    region.recordBreak(source);
+    region.getHost(source).wipeDisk();
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(promoteAndListBreaks()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void imageWithoutWritesFlagsNoPromotion(boolean stopsImage) {
+    startSystem(1);
+    SourceCopy image = SourceCopy.bootClone(system, source, oldDisk, CLONE);
+    image.startAgent(CLONE);
+    simulation.runFor(Duration.ofSeconds(1));
+    if (stopsImage) {
+      image.stop();
+    }
+
+    assertThat(promoteAndListBreaks()).isEmpty();
+  }
+
+  private void startSystem(int group) {
+    startSystem(
+        new SystemParameters(
+            100, 2, 2, false, false, 2, 20, 100, 1, 100_000_000, null, null, null, false, false),
+        ClusterLayout.create(group, group, 1),
+        15);
+    region = system.getPrimary();
+    source = getSource(0);
+    oldDisk = copyDisk(source);
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  /** Saved cuts depend on the image's writes before any witness hears its agent. */
+  private void runImageWhileTheAgentIsDown() {
+    SourceCopy image = SourceCopy.bootClone(system, source, oldDisk, CLONE);
+    simulation.runFor(Duration.ofMillis(100));
+    image.setReceivesRequests(true);
+    simulation.runFor(Duration.ofSeconds(1));
+    image.setReceivesRequests(false);
+    getAgentNode().getProcess().kill();
+    image.startAgent(CLONE);
+    simulation.runFor(Duration.ofSeconds(1));
+    image.stop();
+    simulation.runFor(Duration.ofMillis(200));
+  }
+
+  private List<HistoryBreak> promoteAndListBreaks() {
+    operator.promoteTimeline();
+    long finalEpoch = awaitPromotion().finalWatermark().epoch();
+    ExpectedBackup expected = system.checker.expected;
+    return CutFlags.create(expected.getTopology(), expected.getRetention()).listBreaks(finalEpoch);
+  }
+
+  private void losePrimaryCoordinators() {
+    region.coordinatorHosts.forEach(name -> simulation.getHost(name).losePower());
+  }
+
+  private void restartNodes(List<String> names) {
+    names.forEach(name -> simulation.getHost(name).losePower());
+    names.forEach(name -> system.getNode(name).startIfStopped());
+  }
+
+  private SimulatedNode getAgentNode() {
+    return system.getNode("agent-0");
+  }
+}
