@@ -109,9 +109,23 @@ final class ActiveAgent implements EpochFeed.Listener {
         .ifPresent(source -> followSource(topology, source));
   }
 
+  /** An agent with another source cannot be elected, and its remedy may need a commit. */
   @Override
-  public boolean mayPromise() {
-    return !election.isRefused();
+  public boolean isWriter() {
+    return sourceMismatch != null || election.representsSource();
+  }
+
+  @Override
+  public void onSourceHint(SourceHistory source) {
+    if (generations.getHistory() != null) {
+      return;
+    }
+    if (!source.getName().equals(sourceName)) {
+      refuseSource(source);
+    } else if (groups.isConfigured(source.placement().getGroup())) {
+      groups.followSource(source);
+      election.followSource(source);
+    }
   }
 
   @Override

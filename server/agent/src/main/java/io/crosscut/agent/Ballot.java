@@ -1,8 +1,8 @@
 package io.crosscut.agent;
 
-import io.crosscut.protocol.message.WriterProtocol.ComparedTail;
 import io.crosscut.platform.Message;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.ComparedTail;
 import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.message.WriterProtocol.WriterClaim;
@@ -64,7 +64,8 @@ final class Ballot implements Dialer.Listener {
         round,
         hasBeenWriter && candidate.tail() != null && isGranted(),
         candidate.priority() == Priority.WRITER
-            ? listRunningCompetitors().stream().map(CompetingClaim::id).toList() : List.of(),
+            ? listRunningCompetitors().stream().map(CompetingClaim::id).toList()
+            : List.of(),
         listComparedTails(candidate),
         topologyEpoch);
   }

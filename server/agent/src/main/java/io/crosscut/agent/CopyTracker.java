@@ -118,7 +118,9 @@ final class CopyTracker {
             nextRepetitionAtNanos = nowNanos + MIN_REPORT_INTERVAL_NANOS;
           }
           if (copy.needsReport
-              && (includesDeferred || copy.replacedEpoch == 0 || nowNanos - nextRepetitionAtNanos >= 0)) {
+              && (includesDeferred
+                  || copy.replacedEpoch == 0
+                  || nowNanos - nextRepetitionAtNanos >= 0)) {
             reports.add(
                 new ReportCopy(
                     history.getName(),

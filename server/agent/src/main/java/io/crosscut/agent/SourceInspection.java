@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 record SourceInspection(
     @Nullable Marker tail,
-    long trimmedEpoch, boolean isEmptyDisk, boolean isMarkerMissing,
+    long trimmedEpoch,
+    boolean isEmptyDisk,
+    boolean isMarkerMissing,
     List<LastWriter> lostPredecessors,
     List<ComparedClaim> rivals,
     List<LostWrites> lostWrites) {
@@ -87,7 +89,10 @@ record SourceInspection(
     try {
       return new SourceInspection(
           source.readTail(),
-          trimmedEpoch, context.journal().getLastEntry() == null && source.readMarkerProgress().placedEpoch() == 0 && !source.needsSnapshot(),
+          trimmedEpoch,
+          context.journal().getLastEntry() == null
+              && source.readMarkerProgress().placedEpoch() == 0
+              && !source.needsSnapshot(),
           isMarkerMissing,
           lostPredecessors,
           rivals,

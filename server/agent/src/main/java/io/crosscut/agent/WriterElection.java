@@ -1,6 +1,5 @@
 package io.crosscut.agent;
 
-import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
 import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -18,6 +17,7 @@ import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import io.crosscut.protocol.message.WriterProtocol.LastWriter;
 import io.crosscut.protocol.message.WriterProtocol.Priority;
+import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
@@ -69,7 +69,7 @@ final class WriterElection {
   private @Nullable SourceInspection inspection;
   private Priority priority = Priority.CURRENT;
   private @Nullable UnreportedBreak unreportedBreak;
-private long savedEpoch;
+  private long savedEpoch;
   private boolean ranConcurrentlyWithWriter;
 
   /** The end of the log when it was found to lack a writer's tail. */
@@ -78,13 +78,15 @@ private long savedEpoch;
   private String competitorLocation = "";
   private boolean hasBeenWriter;
   private long uncontestedSinceNanos;
+  private long votedSinceNanos;
+  private boolean representsSource;
   private OptionalLong lastIntactEpoch = OptionalLong.empty();
   private boolean inspecting;
   private boolean claimsDue;
 
   /**
-   * Calls {@code listener} when this process is elected or refused, or has a break to report. The source thread must not use
-   * the journal yet.
+   * Calls {@code listener} when this process is elected or refused, or has a break to report. The
+   * source thread must not use the journal yet.
    */
   WriterElection(SourceContext context, ReplicaGroups groups, Runnable listener) {
     this.context = context;
@@ -97,6 +99,7 @@ private long savedEpoch;
     MarkerEntry lastEntry = context.journal().getLastEntry();
     startMarker = lastEntry == null ? null : lastEntry.marker();
     uncontestedSinceNanos = clock.getMonotonicNanos();
+    votedSinceNanos = uncontestedSinceNanos;
     for (CoordinatorConfig coordinator : context.config().coordinators()) {
       Ballot ballot = new Ballot();
       Dialer dialer =
@@ -125,6 +128,14 @@ private long savedEpoch;
 
   boolean isElected() {
     return process.elected;
+  }
+
+  /**
+   * Returns whether the coordinators may take this process for the writer. Unlike {@link
+   * #isElected}, this needs no topology on the standbys, which may depend on the result.
+   */
+  boolean representsSource() {
+    return representsSource;
   }
 
   /** Returns whether this process can never become the writer. */
@@ -191,15 +202,16 @@ private long savedEpoch;
   private List<ReportCopy> listReports(SourceHistory source, boolean includesDeferred) {
     List<ReportCopy> reports = new ArrayList<>(copies.listReports(source, includesDeferred));
     // The clients of the writer also present their proofs to an old image, which lacks them.
-    if (inspection != null
-        && (priority == Priority.WRITER || source.isCurrentGenerationBroken())) {
+    if (inspection != null && (priority == Priority.WRITER || source.isCurrentGenerationBroken())) {
       List<LostWrites> losses = inspection.lostWrites();
       LostWritesReports.findReport(
-              losses, earlierLosses.detectEarlierLosses(losses, source), source).ifPresent(reports::add); }
+              losses, earlierLosses.detectEarlierLosses(losses, source), source)
+          .ifPresent(reports::add);
+    }
     return reports;
   }
 
-    /**
+  /**
    * A process that lacks records may be an image that has taken writes since any of its markers. No
    * cut depends on an empty disk, which serves nothing.
    */
@@ -370,11 +382,33 @@ private long savedEpoch;
             && (priority == Priority.CURRENT
                 || (process.elected && !outdated)
                 || nowNanos - uncontestedSinceNanos >= GRACE_PERIOD_NANOS);
+    updateRepresentation(nowNanos);
     if (process.elected && !outdated) {
       priority = Priority.WRITER;
       hasBeenWriter = true;
       ranConcurrentlyWithWriter = false;
     }
+  }
+
+  /**
+   * While the link is down, two coordinators that know the last writer replace the standbys, so
+   * that epochs continue. They know no marker, so their votes need the grace period.
+   */
+  private void updateRepresentation(long nowNanos) {
+    boolean hasStandbyVotes = !isRefused() && countVotes() >= QUORUM;
+    long coordinatorVoteCount =
+        coordinators.keySet().stream()
+            .filter(Ballot::isGranted)
+            .filter(ballot -> ballot.getVote().orElseThrow().predecessor() != null)
+            .count();
+    boolean isCurrent = priority == Priority.CURRENT;
+    if (isContested() || !(hasStandbyVotes || (isCurrent && coordinatorVoteCount >= QUORUM))) {
+      votedSinceNanos = nowNanos;
+    }
+    representsSource =
+        process.elected
+            || (isCurrent && hasStandbyVotes)
+            || nowNanos - votedSinceNanos >= GRACE_PERIOD_NANOS;
   }
 
   private boolean isRelocated() {
@@ -406,7 +440,9 @@ private long savedEpoch;
                 listWitnesses()
                     .forEach(
                         (ballot, sender) ->
-                            sender.accept(ballot.createClaim(candidate, hasBeenWriter, context.progress().topologyEpoch))));
+                            sender.accept(
+                                ballot.createClaim(
+                                    candidate, hasBeenWriter, context.progress().topologyEpoch))));
   }
 
   private Optional<Candidate> createCandidate() {
@@ -423,7 +459,9 @@ private long savedEpoch;
                 savedEpoch,
                 priority == Priority.WRITER ? null : startMarker,
                 inspection.trimmedEpoch(),
-                inspection.isPast(context.source(), forkTail), ranConcurrentlyWithWriter, unreportedBreak));
+                inspection.isPast(context.source(), forkTail),
+                ranConcurrentlyWithWriter,
+                unreportedBreak));
   }
 
   private long countVotes() {

@@ -12,7 +12,9 @@ import io.crosscut.protocol.message.EpochProtocol.EpochKeyStored;
 import io.crosscut.protocol.message.EpochProtocol.EpochsOpened;
 import io.crosscut.protocol.message.EpochProtocol.QueryEpoch;
 import io.crosscut.protocol.message.EpochProtocol.RequestPromise;
+import io.crosscut.protocol.message.EpochProtocol.SourceHint;
 import io.crosscut.protocol.message.EpochProtocol.SubscribeEpochs;
+import io.crosscut.protocol.message.EpochProtocol.WriterStatus;
 import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.protocol.message.TopologyProtocol;
 import io.crosscut.protocol.message.TopologyProtocol.ChangeTopology;
@@ -121,13 +123,36 @@ final class AgentSubscriptions {
         .toList();
   }
 
+  /**
+   * Returns whether the writer of {@code agent} has promised {@code incarnation}, and reported its
+   * topology. Any process counts until this timeline has a topology, because none can be elected.
+   *
+   * @param topology the newest known one, from which the other processes get a {@link SourceHint}
+   */
+  boolean pollWriterPromise(String agent, long incarnation, Topology topology) {
+    for (Subscription subscription : subscriptionsByAgent.getOrDefault(agent, List.of())) {
+      if (subscription.request == null
+          || subscription.request.promisedIncarnation() != incarnation
+          || subscription.hasNewerTopology()) {
+        continue;
+      }
+      if (subscription.isWriter
+          || (topology.timeline() != timeline
+              && subscription.storedVersion.timeline() != timeline)) {
+        return true;
+      }
+      topology.findSourceOfAgent(timeline, agent).ifPresent(subscription::sendHint);
+    }
+    return false;
+  }
+
   /** Returns the key that {@code agent} has reported on each open connection. */
   Stream<EpochKeyStored> streamStoredKeys(String agent) {
     return subscriptionsByAgent.getOrDefault(agent, List.of()).stream()
         .flatMap(subscription -> Stream.ofNullable(subscription.storedKey));
   }
 
-  /** Returns the newest topology that an agent has stored. */
+  /** Returns the newest topology that the writer of a source has stored. */
   Topology getReportedTopology() {
     return reportedTopology;
   }
@@ -192,8 +217,10 @@ final class AgentSubscriptions {
 
     private TopologyVersion storedVersion = Topology.NONE.getVersion();
     private Topology sentTopology = Topology.NONE;
+    private @Nullable SourceHistory sentHint;
     private long sentIncarnation;
     private long sentEpoch;
+    private boolean isWriter;
     private boolean pushScheduled;
     private boolean closed;
 
@@ -212,7 +239,11 @@ final class AgentSubscriptions {
           pushUpdates();
         }
         case TopologyProtocol.TopologyStored(TopologyVersion version) -> acceptVersion(version);
-        case TopologyUpdate(Topology topology) -> recordReportedTopology(topology);
+        case TopologyUpdate(Topology topology) when isWriter -> recordReportedTopology(topology);
+        case WriterStatus status -> {
+          isWriter = status.isWriter();
+          acceptVersion(storedVersion);
+        }
         case ChangeTopology(TopologyChange change) when permitsChange(change) ->
             listener.onChangeRequest(change, connection);
 
@@ -229,13 +260,20 @@ final class AgentSubscriptions {
       subscriptionsByAgent.remove(agent, List.of());
     }
 
+    private void sendHint(SourceHistory source) {
+      if (!source.equals(sentHint)) {
+        sentHint = source;
+        connection.send(new SourceHint(source));
+      }
+    }
+
     private boolean hasNewerTopology() {
-      return storedVersion.isNewerThan(reportedTopology.getVersion());
+      return isWriter && storedVersion.isNewerThan(reportedTopology.getVersion());
     }
 
     private void acceptVersion(TopologyVersion version) {
       storedVersion = version.isNewerThan(storedVersion) ? version : storedVersion;
-      if (version.equals(sentTopology.getVersion())) {
+      if (isWriter && version.equals(sentTopology.getVersion())) {
         recordReportedTopology(sentTopology);
       } else if (hasNewerTopology()) {
         newerSubscriptions.add(this);

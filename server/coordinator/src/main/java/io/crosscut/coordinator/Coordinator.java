@@ -14,7 +14,6 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
-import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.session.Acceptor;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange;

@@ -19,9 +19,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A leader's preparation for a new incarnation, when its log may lack committed epochs. It obtains
- * every agent's promise, and continues after the highest epoch that the agents and two standbys
- * report. Waiting for an absent agent delays no cut, because every cut needs that agent's markers.
- * See journal/coordinator-incarnations.md.
+ * the promise of every source's writer, and continues after the highest epoch that the agents and
+ * two standbys report. Waiting for an absent agent delays no cut, because every cut needs that
+ * agent's markers. See journal/coordinator-incarnations.md.
  */
 final class IncarnationStart {
   /**
@@ -102,19 +102,17 @@ final class IncarnationStart {
               + platform.random().nextLong(1, MAX_INCARNATION_STEP);
       agents.requestPromises(incarnation);
     }
-    return hasAllEvidence(agentNames)
+    return hasAllEvidence(agentNames, topology)
         ? Optional.of(
             new Baseline(incarnation, computeLastEpoch(topology), topology, agentNames, superseded))
         : Optional.empty();
   }
 
-  private boolean hasAllEvidence(Set<String> agentNames) {
+  private boolean hasAllEvidence(Set<String> agentNames, Topology topology) {
     long nowNanos = platform.clock().getMonotonicNanos();
     List<String> missingAgents =
         agentNames.stream()
-            .filter(
-                agent ->
-                    findMaximum(Set.of(agent), SubscribeEpochs::promisedIncarnation) != incarnation)
+            .filter(agent -> !agents.pollWriterPromise(agent, incarnation, topology))
             .sorted()
             .toList();
     boolean awaitsBeacons =
@@ -124,7 +122,8 @@ final class IncarnationStart {
     if (!complete && nowNanos - warnedAtNanos >= WARNING_INTERVAL_NANOS) {
       warnedAtNanos = nowNanos;
       LOGGER.warn(
-          "no epoch opens until these nodes report their highest epoch: agents {}{}",
+          "no epoch opens until these nodes report their highest epoch: the elected writers of"
+              + " agents {}{}",
           missingAgents,
           awaitsBeacons ? " and two standbys" : "");
     }

@@ -1,13 +1,6 @@
 package io.crosscut.standby;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.List;
-import io.crosscut.protocol.message.WriterProtocol.Priority;
-import io.crosscut.protocol.message.WriterProtocol.Candidate;
-import io.crosscut.protocol.topology.TopologyVersion;
-import io.crosscut.protocol.topology.HistoryBreak;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -30,17 +23,24 @@ import io.crosscut.protocol.message.ShippingProtocol.Inventory;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.message.ShippingProtocol.SubscribeBase;
 import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.TopologyVersion;
 import io.crosscut.protocol.writer.WriterRegistry;
 import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.store.DurableState;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the agents' frames and reports, and tells them what this node has. */
@@ -58,7 +58,8 @@ final class AgentService {
 
   private static final long MAX_QUEUED_BYTES = 64 << 10;
   private static final String UNREPORTED_BREAK_DETAIL =
-      "the standbys had heard of an old disk or a copy of it when the promotion preceded the report";
+      "the standbys had heard of an old disk or a copy of it when the promotion preceded the"
+          + " report";
 
   private final RandomGenerator random;
   private final StoreWriter writer;
@@ -91,8 +92,7 @@ final class AgentService {
     this.frameReceiver = frameReceiver;
     this.scheduler = scheduler;
     this.losses = losses;
-    writers =
-        new WriterRegistry(platform, dataDirectory, new StandbyWitness());
+    writers = new WriterRegistry(platform, dataDirectory, new StandbyWitness());
     platform.loop().scheduleRepeatedly(ACKNOWLEDGEMENT_INTERVAL_NANOS, this::sendAcknowledgements);
   }
 
@@ -130,7 +130,8 @@ final class AgentService {
             reporter ->
                 reporter.priority() == Priority.WRITER
                     || source.breaks().stream()
-                        .noneMatch(known -> known.generation() >= reporter.sequence().generation()));
+                        .noneMatch(
+                            known -> known.generation() >= reporter.sequence().generation()));
   }
 
   /** Only a writer's finding pauses here, because a copy must not stop the backup (rule 18). */

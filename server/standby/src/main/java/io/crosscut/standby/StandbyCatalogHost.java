@@ -1,15 +1,15 @@
 package io.crosscut.standby;
 
-import java.util.List;
-import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standby.catalog.CatalogHost;
 import io.crosscut.standby.compaction.Compactor;
 import io.crosscut.standby.compaction.ExpiryEstimate;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.NodeState;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Connects the catalog log to the rest of a standby. */

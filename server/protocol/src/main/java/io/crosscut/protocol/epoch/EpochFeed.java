@@ -1,5 +1,7 @@
 package io.crosscut.protocol.epoch;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
@@ -17,7 +19,9 @@ import io.crosscut.protocol.message.EpochProtocol.EpochNotOpened;
 import io.crosscut.protocol.message.EpochProtocol.EpochsOpened;
 import io.crosscut.protocol.message.EpochProtocol.QueryEpoch;
 import io.crosscut.protocol.message.EpochProtocol.RequestPromise;
+import io.crosscut.protocol.message.EpochProtocol.SourceHint;
 import io.crosscut.protocol.message.EpochProtocol.SubscribeEpochs;
+import io.crosscut.protocol.message.EpochProtocol.WriterStatus;
 import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.TopologyProtocol.ChangeRefused;
@@ -28,6 +32,7 @@ import io.crosscut.protocol.message.TopologyProtocol.TopologyStored;
 import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
+import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange;
 import io.crosscut.protocol.topology.TopologyPatch;
@@ -72,12 +77,13 @@ public final class EpochFeed {
     /** Receives each record once, in order. Those that no coordinator has are omitted. */
     void onRecords(List<EpochRecord> records);
 
-    /**
-     * Returns false in a refused copy, which does not know what its source's writer has accepted.
-     */
-    default boolean mayPromise() {
+    /** See {@link WriterStatus}. */
+    default boolean isWriter() {
       return true;
     }
+
+    /** See {@link SourceHint}. */
+    default void onSourceHint(SourceHistory source) {}
   }
 
   /** The content of the file {@value #FILE_NAME} in the agent's data directory. */
@@ -92,6 +98,7 @@ public final class EpochFeed {
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(EpochFeed.class);
+  private static final long WRITER_POLL_NANOS = MILLISECONDS.toNanos(20);
   private static final String FILE_NAME = "subscription";
   private static final FileFormat FORMAT = new FileFormat("XSUB", 1);
 
@@ -107,6 +114,7 @@ public final class EpochFeed {
   private long unopenedEpoch;
   private int pendingTaskCount;
   private int pendingInstallCount;
+  private boolean isWriter;
 
   /**
    * Whether the topology of the existing markers was lost with the file. A coordinator that lags
@@ -140,6 +148,8 @@ public final class EpochFeed {
             listener.onTopology(state.topology);
           }
           connectToCoordinators();
+          updateWriterStatus();
+          platform.loop().scheduleRepeatedly(WRITER_POLL_NANOS, this::updateWriterStatus);
         });
   }
 
@@ -178,13 +188,20 @@ public final class EpochFeed {
     config.coordinators().forEach(coordinator -> dialers.add(new Subscription(coordinator).dialer));
   }
 
+  private void updateWriterStatus() {
+    if (isWriter != listener.isWriter()) {
+      isWriter = !isWriter;
+      broadcastMessage(new WriterStatus(isWriter));
+    }
+  }
+
   private void broadcastMessage(Message message) {
     dialers.forEach(dialer -> dialer.send(message));
   }
 
   /** Closing the connections discards what earlier incarnations still have in flight. */
   private void promiseIncarnation(long incarnation) {
-    if (incarnation > state.promisedIncarnation && listener.mayPromise()) {
+    if (incarnation > state.promisedIncarnation) {
       renewSubscriptions(
           new StoredState(incarnation, state.acceptedIncarnation, state.topology, state.epochKey));
     }
@@ -322,6 +339,7 @@ public final class EpochFeed {
       storeState(
           shown,
           () -> {
+            dialer.send(new WriterStatus(isWriter));
             dialer.send(new TopologyStored(shown.topology.getVersion()));
             if (shown.epochKey != null) {
               dialer.send(new EpochKeyStored(shown.epochKey, false));
@@ -356,6 +374,7 @@ public final class EpochFeed {
     public void onMessage(Message message) {
       switch (message) {
         case RequestPromise(long incarnation) -> promiseIncarnation(incarnation);
+        case SourceHint(SourceHistory source) -> listener.onSourceHint(source);
         case TopologyUpdate(Topology topology) -> {
           acceptTopology(topology);
           sendWhenDurable(new TopologyStored(topology.getVersion()));

@@ -37,7 +37,9 @@ public record CutFlags(List<Flag> flags) {
     List<Flag> flags = new ArrayList<>();
     for (SourceHistory source : topology.sources()) {
       for (HistoryBreak historyBreak : source.breaks()) {
-        flags.add(createFlag(historyBreak, findLastBrokenEpoch(topology, source, historyBreak), retention));
+        flags.add(
+            createFlag(
+                historyBreak, findLastBrokenEpoch(topology, source, historyBreak), retention));
       }
     }
     for (HistoryBreak historyBreak : retention.getPolicy().unreportedBreaks()) {
@@ -46,7 +48,8 @@ public record CutFlags(List<Flag> flags) {
     return new CutFlags(flags);
   }
 
-  private static Flag createFlag(HistoryBreak historyBreak, long lastBrokenEpoch, Retention retention) {
+  private static Flag createFlag(
+      HistoryBreak historyBreak, long lastBrokenEpoch, Retention retention) {
     return new Flag(
         historyBreak,
         lastBrokenEpoch,

@@ -1,7 +1,7 @@
 package io.crosscut.protocol.message;
 
-import io.crosscut.protocol.topology.HistoryBreak;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.crosscut.protocol.topology.HistoryBreak;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -85,7 +85,8 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
    *
    * @param unreportedBreaks see {@link Retention.Policy}; absent in the logs of version 1.0.0
    */
-  record CommitPromotion(Promotion promotion, @Nullable List<HistoryBreak> unreportedBreaks) implements LogOperation {}
+  record CommitPromotion(Promotion promotion, @Nullable List<HistoryBreak> unreportedBreaks)
+      implements LogOperation {}
 
   /**
    * Makes one node refuse the timelines below {@code timeline}. Answered by {@link Fenced}.
@@ -143,7 +144,11 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
    * @param verifiedSealIds the {@link Fence#sealIds} that the node has accepted
    * @param unreportedBreaks at most one for each source of the node's group, without a report epoch
    */
-  record Fenced(Watermark watermark, @Nullable Long sealId, List<Long> verifiedSealIds, List<HistoryBreak> unreportedBreaks)
+  record Fenced(
+      Watermark watermark,
+      @Nullable Long sealId,
+      List<Long> verifiedSealIds,
+      List<HistoryBreak> unreportedBreaks)
       implements Outcome {}
 
   /**

@@ -1,6 +1,7 @@
 package io.crosscut.protocol.message;
 
 import io.crosscut.connector.source.EpochKey;
+import io.crosscut.protocol.topology.SourceHistory;
 import java.util.List;
 
 /**
@@ -24,6 +25,19 @@ public sealed interface EpochProtocol extends ProtocolMessage {
    * history of the coordinators' log. The agent stores its promise and subscribes again.
    */
   record RequestPromise(long incarnation) implements EpochProtocol {}
+
+  /**
+   * From an agent, before its subscription and on each change. A copy of a source does not know
+   * what the writer has accepted, so coordinators count only a writer's promise and stored
+   * topology.
+   */
+  record WriterStatus(boolean isWriter) implements EpochProtocol {}
+
+  /**
+   * From a leader that waits for a {@link WriterStatus}. An agent without a topology uses {@code
+   * source} only for the writer election, because it may be outdated.
+   */
+  record SourceHint(SourceHistory source) implements EpochProtocol {}
 
   /** From a coordinator, before any topology or record that is committed with or after it. */
   record EpochKeyCommitted(EpochKey key) implements EpochProtocol {}

@@ -1,10 +1,10 @@
 package io.crosscut.protocol.message;
 
-import io.crosscut.protocol.topology.HistoryBreak;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.topology.HistoryBreak;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -31,9 +31,14 @@ public record Retention(
    * @param provisionalEpoch the held cut that the catalog releases by itself once no unreported
    *     break can flag the cuts from the floor on; 0 if there is none
    * @param acknowledgedEpochs increasing; see {@link CutFlags}
-   * @param unreportedBreaks those that the standbys had heard of at a promotion, and no topology has
+   * @param unreportedBreaks those that the standbys had heard of at a promotion, and no topology
+   *     has
    */
-  public record Policy(long periodMs, long provisionalEpoch, List<Long> acknowledgedEpochs, List<HistoryBreak> unreportedBreaks) {
+  public record Policy(
+      long periodMs,
+      long provisionalEpoch,
+      List<Long> acknowledgedEpochs,
+      List<HistoryBreak> unreportedBreaks) {
     public static final Policy NONE = new Policy(0, 0, List.of(), List.of());
   }
 

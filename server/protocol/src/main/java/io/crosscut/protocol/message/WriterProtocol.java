@@ -1,9 +1,9 @@
 package io.crosscut.protocol.message;
 
-import io.crosscut.connector.source.Position;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Position;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import java.util.Comparator;
@@ -64,7 +64,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       long trimmedEpoch,
       boolean hasOwnWrites,
       boolean ranConcurrentlyWithWriter,
- @Nullable UnreportedBreak unreportedBreak) {
+      @Nullable UnreportedBreak unreportedBreak) {
     /** The greatest candidate gets a free vote. */
     public static final Comparator<Candidate> ORDER =
         Comparator.comparing(Candidate::priority)
@@ -84,7 +84,10 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    */
   record UnreportedBreak(long lastClosedEpoch, boolean isRenewal) {}
 
-  /** The {@link Candidate#listTailPositions} of a competitor that the writer has compared with its log. */
+  /**
+   * The {@link Candidate#listTailPositions} of a competitor that the writer has compared with its
+   * log.
+   */
   record ComparedTail(long competitorId, List<Position> positions) {}
 
   /**
@@ -133,9 +136,16 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param replacesPredecessor the process has been the writer, and its log contains the tail of
    *     this witness's {@link WriterVote#predecessor}
    * @param seenCompetitorIds from a writer, the ids of the running competitors that it has seen
+   * @param comparedTails from a writer, the competitors with an unreported break that need no
+   *     report beyond the topology of {@code topologyEpoch}
    */
   record WriterClaim(
-      Candidate candidate, long round, boolean replacesPredecessor, List<Long> seenCompetitorIds, List<ComparedTail> comparedTails, long topologyEpoch)
+      Candidate candidate,
+      long round,
+      boolean replacesPredecessor,
+      List<Long> seenCompetitorIds,
+      List<ComparedTail> comparedTails,
+      long topologyEpoch)
       implements WriterProtocol {}
 
   /** The last claim on another connection of the same agent. */

@@ -1,10 +1,5 @@
 package io.crosscut.protocol.writer;
 
-import java.util.function.Predicate;
-import java.util.ArrayList;
-import java.util.List;
-import io.crosscut.protocol.message.WriterProtocol.Candidate;
-import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.platform.Disk;
@@ -13,18 +8,24 @@ import io.crosscut.platform.Worker;
 import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import io.crosscut.protocol.message.WriterProtocol.LastWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The last writer of each agent whose claim a witness has received, stored once a second. Every
- * other witness has the same evidence, so a failure to read or write the file stops nothing.
+ * The last writer and the unreported breaks of each agent whose claim a witness has received,
+ * stored once a second. Every other witness has the same evidence, so a failure to read or write
+ * the file stops nothing.
  */
 final class WriterFile {
   /** Each key is a timeline, a slash and the name of an agent. */
@@ -39,7 +40,7 @@ final class WriterFile {
   private final Worker worker;
   private final Map<String, LastWriter> writers = new TreeMap<>();
   private final Map<String, List<CompetingClaim>> reporters = new TreeMap<>();
-private boolean changed;
+  private boolean changed;
   private boolean storing;
 
   WriterFile(Platform platform, Path dataDirectory) {
@@ -48,7 +49,11 @@ private boolean changed;
     worker = platform.loop().createWorker("writers");
     try {
       AtomicFiles.readUndamagedValue(disk, path, FORMAT, Content.class)
-          .ifPresent(content -> { writers.putAll(content.writers()); reporters.putAll(content.reporters()); });
+          .ifPresent(
+              content -> {
+                writers.putAll(content.writers());
+                reporters.putAll(content.reporters());
+              });
     } catch (IOException e) {
       LOGGER.warn("{}; the agents' next claims rebuild it", e.getMessage());
       changed = true;
@@ -92,7 +97,11 @@ private boolean changed;
   }
 
   long findGreatestReporterId() {
-    return reporters.values().stream().flatMap(List::stream).mapToLong(CompetingClaim::id).max().orElse(0);
+    return reporters.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(CompetingClaim::id)
+        .max()
+        .orElse(0);
   }
 
   private void storeChanges() {

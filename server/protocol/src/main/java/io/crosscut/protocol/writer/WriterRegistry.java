@@ -1,8 +1,5 @@
 package io.crosscut.protocol.writer;
 
-import java.util.LinkedHashMap;
-import io.crosscut.protocol.topology.TopologyVersion;
-import io.crosscut.protocol.message.WriterProtocol.ComparedTail;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -13,6 +10,7 @@ import io.crosscut.platform.Platform;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.ComparedTail;
 import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import io.crosscut.protocol.message.WriterProtocol.IdentifyProcess;
 import io.crosscut.protocol.message.WriterProtocol.LastWriter;
@@ -20,19 +18,23 @@ import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.message.WriterProtocol.WriterClaim;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.protocol.topology.TopologyVersion;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-
 import org.jspecify.annotations.Nullable;
 
 /**
  * A witness's side of the writer election (rule 18). The vote for an agent belongs to a connection,
  * because clones of a virtual machine's memory differ in nothing else. It stays there until that
  * connection returns it, closes or times out.
+ *
+ * <p>It also keeps each {@link Candidate#unreportedBreak} until the witness has a topology that
+ * shows the break, or in which the writer has found none. See journal/unreported-breaks.md.
  */
 public final class WriterRegistry {
   /** The node's stored state. The defaults are those of a coordinator. */
@@ -135,7 +137,7 @@ public final class WriterRegistry {
     private @Nullable Grant grant;
     private @Nullable WriterVote sentVote;
     private @Nullable ComparedTail comparedTail;
-private boolean isPredecessor;
+    private boolean isPredecessor;
     private boolean closed;
 
     private Member(Election election, Connection connection) {
@@ -225,11 +227,14 @@ private boolean isPredecessor;
                     || received
                         .comparedTails()
                         .contains(
-                            new ComparedTail(reporter.id(), reporter.candidate().listTailPositions())));
+                            new ComparedTail(
+                                reporter.id(), reporter.candidate().listTailPositions())));
       }
     }
 
-    /** Includes the reporters from before a restart of this node, so that a writer compares them. */
+    /**
+     * Includes the reporters from before a restart of this node, so that a writer compares them.
+     */
     private List<CompetingClaim> listCompetitors() {
       Map<Long, CompetingClaim> claimsById = new LinkedHashMap<>();
       election.claimants.stream()
@@ -237,8 +242,10 @@ private boolean isPredecessor;
           .forEach(
               other ->
                   claimsById.put(
-                      other.id, new CompetingClaim(other.id, other.getCandidate(), other.isRunning())));
-      for (CompetingClaim reporter : file.listReporters(election.agent.timeline(), election.agent.name())) {
+                      other.id,
+                      new CompetingClaim(other.id, other.getCandidate(), other.isRunning())));
+      for (CompetingClaim reporter :
+          file.listReporters(election.agent.timeline(), election.agent.name())) {
         claimsById.merge(reporter.id(), reporter, (last, stored) -> last.running() ? last : stored);
       }
       claimsById.remove(id);
@@ -257,7 +264,8 @@ private boolean isPredecessor;
       Grant state =
           equals(election.grantee) && grant != null
               ? grant
-              : new Grant(0, witness.getNewestMarker(election.agent), file.findWriter(election.agent));
+              : new Grant(
+                  0, witness.getNewestMarker(election.agent), file.findWriter(election.agent));
       Member grantee = election.grantee;
       WriterVote vote =
           new WriterVote(

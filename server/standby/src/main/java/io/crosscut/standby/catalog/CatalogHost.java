@@ -1,10 +1,10 @@
 package io.crosscut.standby.catalog;
 
-import java.util.List;
-import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.Topology;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** What a standby offers to its member of the catalog log. Everything runs on the event loop. */

@@ -1,8 +1,5 @@
 package io.crosscut.standby.catalog;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import io.crosscut.protocol.topology.HistoryBreak;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.consensus.StateMachine;
@@ -20,6 +17,7 @@ import io.crosscut.protocol.message.DecisionProtocol.ReleaseLease;
 import io.crosscut.protocol.message.DecisionProtocol.SetRetention;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Retention.Policy;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.standby.catalog.CatalogCommand.Execute;
 import io.crosscut.standby.catalog.CatalogCommand.HoldClosedCut;
 import io.crosscut.standby.catalog.CatalogCommand.RecoverRetention;
@@ -27,10 +25,12 @@ import io.crosscut.standby.catalog.CatalogCommand.Tick;
 import io.crosscut.standby.catalog.CatalogState.RenewedLease;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -62,8 +62,9 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
     long provisionalEpoch = retention.getPolicy().provisionalEpoch();
     NavigableSet<Long> acknowledgedEpochs =
         new TreeSet<>(retention.getPolicy().acknowledgedEpochs());
-    Set<HistoryBreak> unreportedBreaks = new LinkedHashSet<>(retention.getPolicy().unreportedBreaks());
-switch (command) {
+    Set<HistoryBreak> unreportedBreaks =
+        new LinkedHashSet<>(retention.getPolicy().unreportedBreaks());
+    switch (command) {
       case Tick tick -> {
         announcements =
             announcements.addSample(tick.timeMs(), tick.announcedEpoch(), tick.retentionMs());
@@ -98,7 +99,7 @@ switch (command) {
         periodMs = recovered.getPolicy().periodMs();
         provisionalEpoch = recovered.getPolicy().provisionalEpoch();
         acknowledgedEpochs.addAll(recovered.getPolicy().acknowledgedEpochs());
-unreportedBreaks.addAll(recovered.getPolicy().unreportedBreaks());
+        unreportedBreaks.addAll(recovered.getPolicy().unreportedBreaks());
         // The recovered state may lack the holds that this log has placed.
         handledBreakEpochs.clear();
         holdVersions.clear();
@@ -152,7 +153,7 @@ unreportedBreaks.addAll(recovered.getPolicy().unreportedBreaks());
       case Execute(_, CommitPromotion(Promotion promotion, List<HistoryBreak> breaks)) -> {
         if (state.createView().findPromotion(promotion.timeline()).isEmpty()) {
           promotions.add(promotion);
-unreportedBreaks.addAll(requireNonNullElse(breaks, List.of()));
+          unreportedBreaks.addAll(requireNonNullElse(breaks, List.of()));
         }
       }
     }
@@ -162,7 +163,12 @@ unreportedBreaks.addAll(requireNonNullElse(breaks, List.of()));
             .distinct()
             .sorted()
             .toList();
-    Policy policy = new Policy(periodMs, provisionalEpoch, List.copyOf(acknowledgedEpochs), List.copyOf(unreportedBreaks));
+    Policy policy =
+        new Policy(
+            periodMs,
+            provisionalEpoch,
+            List.copyOf(acknowledgedEpochs),
+            List.copyOf(unreportedBreaks));
     if (floorEpoch != retention.floorEpoch()
         || !policy.equals(retention.getPolicy())
         || !holdVersions.equals(state.holdVersions())

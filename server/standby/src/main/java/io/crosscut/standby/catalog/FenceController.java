@@ -1,6 +1,5 @@
 package io.crosscut.standby.catalog;
 
-import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.Confirmed;
@@ -11,6 +10,7 @@ import io.crosscut.protocol.message.DecisionProtocol.RequestSeal;
 import io.crosscut.protocol.message.DecisionProtocol.SealAcknowledged;
 import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
 import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.HistoryBreak;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,7 +152,8 @@ final class FenceController {
 
   private Fenced reportFence(int endedTimeline, Watermark watermark) {
     List<HistoryBreak> breaks = host.listUnreportedBreaks();
-return findIntactSeal(endedTimeline).map(intact -> new Fenced(watermark, intact.id, intact.verifiedIds, breaks))
+    return findIntactSeal(endedTimeline)
+        .map(intact -> new Fenced(watermark, intact.id, intact.verifiedIds, breaks))
         .orElseGet(() -> new Fenced(watermark, null, List.of(), breaks));
   }
 

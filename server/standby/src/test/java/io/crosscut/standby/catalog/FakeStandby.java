@@ -1,13 +1,13 @@
 package io.crosscut.standby.catalog;
 
-import java.util.List;
-import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.simulation.SimulatedProcess;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A model of one standby's store. All fields but the seal request survive a restart. */

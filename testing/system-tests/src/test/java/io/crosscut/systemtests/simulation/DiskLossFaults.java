@@ -96,7 +96,7 @@ final class DiskLossFaults {
 
   /** Returns whether coordinators may lose data now, and if so expects that they do. */
   boolean tryAdmitCoordinatorLoss() {
-    if (!coordinatorRepaired.getAsBoolean() || copies.hasUnrefusedCopy()) {
+    if (!coordinatorRepaired.getAsBoolean()) {
       return false;
     }
     long openEpoch = listReports().mapToLong(CoordinatorReport::openEpoch).max().orElse(0);
@@ -174,9 +174,7 @@ final class DiskLossFaults {
   }
 
   private boolean canStartCopy(ExpectedSource source) {
-    return isLossDetectable(source)
-        && !mayHaveLostEvidence(source)
-        && coordinatorRepaired.getAsBoolean();
+    return isLossDetectable(source) && !mayHaveLostEvidence(source);
   }
 
   /** Boots the old disk on a second host. Returns null if that does not apply. */

@@ -24,11 +24,6 @@ final class SourceCopyFaults {
     return running == null;
   }
 
-  /** Returns whether a copy runs whose promise the coordinators would take for its source's. */
-  boolean hasUnrefusedCopy() {
-    return running != null && !running.copy.isRefused();
-  }
-
   boolean hasCopyOf(ExpectedSource source) {
     return running != null && running.source.equals(source);
   }

@@ -1,6 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.simulation.SimulatedDisk;

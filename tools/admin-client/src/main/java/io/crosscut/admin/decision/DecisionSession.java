@@ -124,8 +124,7 @@ public final class DecisionSession {
             view ->
                 view.findPromotion(timeline).isPresent()
                     ? CompletableFuture.completedFuture(view)
-                    : fenceQuorum(request)
-                        .thenCompose(nodes -> commitFinalCut(request, nodes)))
+                    : fenceQuorum(request).thenCompose(nodes -> commitFinalCut(request, nodes)))
         .thenCompose(
             view ->
                 callNodes(
@@ -151,12 +150,14 @@ public final class DecisionSession {
             _ -> callGroups(seal == null ? Set.of() : otherGroups, checkSeal, request.timeout()))
         .thenCompose(_ -> callNodes(() -> fence, Fenced.class, QUORUM, request.timeout()))
         .thenCompose(
-            nodes -> callGroups(otherGroups, fence, request.timeout()).thenApply(others -> new FencedNodes(nodes, others)));
+            nodes ->
+                callGroups(otherGroups, fence, request.timeout())
+                    .thenApply(others -> new FencedNodes(nodes, others)));
   }
 
   private CompletableFuture<CatalogView> commitFinalCut(
       PromotionRequest request, FencedNodes nodes) {
-Watermark watermark = nodes.getFinalWatermark();
+    Watermark watermark = nodes.getFinalWatermark();
     Promotion promotion =
         new Promotion(
             request.timeline(),
@@ -165,7 +166,11 @@ Watermark watermark = nodes.getFinalWatermark();
             request.location(),
             request.seal() != null);
     return confirmInAllGroups(new CheckCut(watermark.epoch()), request.timeout())
-        .thenCompose(_ -> commitOperation(new CommitPromotion(promotion, nodes.listUnreportedBreaks()), request.timeout()));
+        .thenCompose(
+            _ ->
+                commitOperation(
+                    new CommitPromotion(promotion, nodes.listUnreportedBreaks()),
+                    request.timeout()));
   }
 
   private CompletableFuture<CatalogView> commitOperation(LogOperation operation) {
@@ -195,7 +200,8 @@ Watermark watermark = nodes.getFinalWatermark();
   }
 
   /** Completes when two nodes of each of {@code groups} have performed their operation. */
-  private CompletableFuture<List<Outcome>> callGroups(Set<Integer> groups, Operation operation, Duration timeout) {
+  private CompletableFuture<List<Outcome>> callGroups(
+      Set<Integer> groups, Operation operation, Duration timeout) {
     List<CompletableFuture<List<Outcome>>> calls =
         groups.stream()
             .map(

@@ -4,16 +4,18 @@ import io.crosscut.protocol.message.DecisionProtocol.Fenced;
 import io.crosscut.protocol.message.DecisionProtocol.Outcome;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.HistoryBreak;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.Comparator;
 import java.util.stream.Stream;
 
 /** The answers to a promotion's fence, from two nodes of each replica group. */
 record FencedNodes(List<Fenced> catalogNodes, List<Outcome> otherNodes) {
   Watermark getFinalWatermark() {
-    return catalogNodes.stream().map(Fenced::watermark).reduce(Watermark.NONE, Watermark::getMaximum);
+    return catalogNodes.stream()
+        .map(Fenced::watermark)
+        .reduce(Watermark.NONE, Watermark::getMaximum);
   }
 
   /** Returns each source's earliest unreported break that flags the final cut. */
@@ -21,14 +23,17 @@ record FencedNodes(List<Fenced> catalogNodes, List<Outcome> otherNodes) {
     long finalEpoch = getFinalWatermark().epoch();
     Map<String, HistoryBreak> breaksBySource = new TreeMap<>();
     Stream.concat(catalogNodes.stream(), otherNodes.stream())
-        .flatMap(node -> node instanceof Fenced fenced ? fenced.unreportedBreaks().stream() : Stream.empty())
+        .flatMap(
+            node ->
+                node instanceof Fenced fenced ? fenced.unreportedBreaks().stream() : Stream.empty())
         .filter(heard -> heard.lastClosedEpoch() < finalEpoch)
         .sorted(Comparator.comparingLong(HistoryBreak::lastClosedEpoch))
         .forEach(
             heard ->
                 breaksBySource.putIfAbsent(
                     heard.source(),
-                    new HistoryBreak(heard.source(), -finalEpoch, heard.lastClosedEpoch(), heard.detail())));
+                    new HistoryBreak(
+                        heard.source(), -finalEpoch, heard.lastClosedEpoch(), heard.detail())));
     return List.copyOf(breaksBySource.values());
   }
 }

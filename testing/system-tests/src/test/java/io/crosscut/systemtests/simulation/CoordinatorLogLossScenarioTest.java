@@ -1,0 +1,116 @@
+package io.crosscut.systemtests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.simulation.SimulatedClusters;
+import io.crosscut.simulation.SimulatedDisk;
+import io.crosscut.simulation.SimulatedHost;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only a source's writer tells coordinators that have lost their log what it had accepted. */
+final class CoordinatorLogLossScenarioTest extends Scenario {
+  private static final String CLONE = "clone";
+
+  /** Shorter than the time after which a copy replaces a source that no witness hears. */
+  private static final Duration COPY_RUN = Duration.ofMillis(1500);
+
+  private PrimaryRegion region;
+  private ExpectedSource source;
+  private SimulatedHost host;
+  private SimulatedDisk.Snapshot oldDisk;
+
+  /** No model client uses {@link #source}, so no token reveals its epoch. */
+  @BeforeEach
+  void startSystem() {
+    startSystem(
+        new SystemParameters(
+            100, 2, 1, false, false, 1, 20, 100, 1, 100_000_000, null, null, null, false, false),
+        ClusterLayout.ONE_GROUP,
+        5);
+    region = system.getPrimary();
+    source = getSource(0);
+    host = region.getHost(source);
+    oldDisk = copyDisk(source);
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void promiseOfACopyReopensNoEpochThatOnlyTheWriterHasAccepted(boolean isImage) {
+    disconnectHosts(List.of(region.getHost(getSource(1)).getName()), region.coordinatorHosts);
+    disconnectHosts(region.hosts, SimulatedClusters.STANDBYS);
+    simulation.runFor(Duration.ofSeconds(1));
+    system.getNode("agent-0").getProcess().kill();
+    wipeCoordinators();
+    simulation.getNetwork().healAll();
+
+    SourceCopy copy =
+        isImage ? startImage() : SourceCopy.startSecondAgent(region, source, "/data/second");
+    simulation.runFor(COPY_RUN);
+    long openEpoch = region.findOpenEpoch();
+    copy.stop();
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+
+    awaitFreshCut();
+    assertThat(openEpoch).isZero();
+  }
+
+  @Test
+  void promiseOfAnImageDoesNotCountWhileOnlyTheStandbysHearTheWriter() {
+    disconnectHosts(List.of(host.getName()), region.coordinatorHosts);
+    wipeCoordinators();
+
+    startImage();
+    simulation.runFor(FAULT_DURATION);
+    assertThat(region.findOpenEpoch()).isZero();
+    simulation.getNetwork().healAll();
+
+    awaitFreshCut();
+  }
+
+  /** The agent needs the topology to be elected, and no coordinator may send it a committed one. */
+  @Test
+  void agentWithAnEmptyDirectoryIsElectedBeforeTheNewIncarnation() {
+    assertThat(new DiskLossFaults(system).tryLoseAgentDirectory(source)).isTrue();
+    wipeCoordinators();
+
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+    simulation.runFor(FAULT_DURATION);
+
+    awaitFreshCut();
+    assertThat(getHistory(source).breaks()).isEmpty();
+  }
+
+  @Test
+  void epochsContinueAfterARestartOfThePrimaryRegionWhileTheLinkIsDown() {
+    disconnectHosts(region.hosts, SimulatedClusters.STANDBYS);
+    long openEpoch = region.findOpenEpoch();
+    region.hosts.forEach(name -> simulation.getHost(name).losePower());
+
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+
+    system.runUntil("epochs open", () -> region.findOpenEpoch() > openEpoch + 10, TIMEOUT);
+  }
+
+  private SourceCopy startImage() {
+    SourceCopy image = SourceCopy.bootClone(system, source, oldDisk, CLONE);
+    image.startAgent(host.getName());
+    return image;
+  }
+
+  private void wipeCoordinators() {
+    region.coordinatorHosts.forEach(name -> simulation.getHost(name).wipeDisk());
+    region.coordinators.clear();
+    region.coordinatorHosts.forEach(name -> system.getNode(name).startIfStopped());
+  }
+
+  private void disconnectHosts(List<String> hosts, List<String> otherHosts) {
+    simulation.getNetwork().partition(hosts, otherHosts);
+    simulation.getNetwork().resetConnections(hosts, otherHosts);
+  }
+}
