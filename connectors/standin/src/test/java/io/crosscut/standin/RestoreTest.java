@@ -16,6 +16,7 @@ import io.crosscut.standinclient.Row;
 import io.crosscut.standinclient.StandinClient;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -126,8 +127,9 @@ final class RestoreTest {
     assertThatThrownBy(() -> createDump(directory.resolve("restored")))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining("unfinished restore");
-    assertThatThrownBy(() -> createDump(directory.resolve("absent")))
-        .isInstanceOf(UsageException.class);
+    assertThat(
+            DataDump.writeJsonLines(directory.resolve("absent"), OutputStream.nullOutputStream()))
+        .isFalse();
   }
 
   @Test

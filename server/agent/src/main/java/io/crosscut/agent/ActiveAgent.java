@@ -74,7 +74,11 @@ final class ActiveAgent implements EpochFeed.Listener {
   AgentReport createReport(long roundTripNanos) {
     return new AgentReport(
         getState(),
-        findRefusal().or(this::findDivergence).or(this::findDamage).orElse(""),
+        findRefusal()
+            .or(this::findDivergence)
+            .or(access::findFailure)
+            .or(this::findDamage)
+            .orElse(""),
         placer.getMarkerEpoch(),
         getSendingEpoch(),
         feed.getUnopenedEpoch(),
@@ -155,8 +159,8 @@ final class ActiveAgent implements EpochFeed.Listener {
   private void refuseSource(SourceHistory assigned) {
     sourceMismatch =
         ("[[agent]] '%s' has source '%s', but the topology assigns it '%s'; set source = \"%3$s\""
-             + " and restart it, or reassign it with an empty data_directory and 'crosscut topology"
-             + " apply'")
+                + " and restart it, or reassign it with an empty data_directory and 'crosscut topology"
+                + " apply'")
             .formatted(assigned.agent(), sourceName, assigned.getName());
     LOGGER.error("{}", sourceMismatch);
     election.followSource(null);
@@ -202,6 +206,9 @@ final class ActiveAgent implements EpochFeed.Listener {
     }
     if (findDivergence().isPresent()) {
       return AgentState.DIVERGED;
+    }
+    if (access.findFailure().isPresent()) {
+      return AgentState.SOURCE_FAILING;
     }
     if (generations.getHistory() == null) {
       return AgentState.NOT_IN_TOPOLOGY;

@@ -54,7 +54,7 @@ public final class Agent {
     this.self = self;
     this.source = new SourceAdapter(source);
     hello = Hello.create(config, Role.AGENT, self.name());
-    access = new SourceAccess(platform);
+    access = new SourceAccess(platform, this.source);
 
     AgentProcess process =
         new AgentProcess(
@@ -170,10 +170,13 @@ public final class Agent {
   /** Returns what this process tells the standbys about itself. Call it on the event loop. */
   public AgentReport createReport() {
     long roundTripNanos = groups.getCurrentGroup().findRoundTripNanos();
+    Optional<String> failure = access.findFailure();
+    AgentState unreadyState =
+        failure.isPresent() ? AgentState.SOURCE_FAILING : AgentState.SOURCE_NOT_READY;
     return active == null
         ? new AgentReport(
-            isActive() ? AgentState.SOURCE_NOT_READY : AgentState.SPARE,
-            "",
+            isActive() ? unreadyState : AgentState.SPARE,
+            failure.orElse(""),
             0,
             0,
             0,

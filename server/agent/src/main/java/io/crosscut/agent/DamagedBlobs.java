@@ -180,7 +180,7 @@ final class DamagedBlobs {
       return context
           .source()
           .listObsoleteBlobs(transfers.stream().map(BlobTransfer::object).toList());
-    } catch (SourceDamagedException e) {
+    } catch (SourceDamagedException | SourceFailedException e) {
       LOGGER.error("{}", e.getMessage());
       return List.of();
     }

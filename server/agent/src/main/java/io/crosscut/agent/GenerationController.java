@@ -217,7 +217,10 @@ final class GenerationController {
           firstEpoch,
           seed.highestEpoch());
       Marker marker = seed.snapshot().getMarker(firstEpoch - 1);
-      journal.append(List.of(new MarkerEntry(firstEpoch, marker, null, 0)));
+      // This task is repeated if retainFrom fails.
+      if (journal.getGeneration() != firstEpoch) {
+        journal.append(List.of(new MarkerEntry(firstEpoch, marker, null, 0)));
+      }
       // Not before the generation is committed: a restarted agent would resume the previous one.
       context.source().retainFrom(marker);
     } else if (context.createGuard().isJournalLost()) {

@@ -55,7 +55,7 @@ final class SealController {
     // Only the writer unseals, so that a second agent of the same service cannot undo its seal.
     boolean mayUnseal = !timelineSealed && groups.getProcess().elected && isKnownUnrequested();
     unrequestedCount = mayUnseal ? unrequestedCount + 1 : 0;
-    if (unrequestedCount == UPDATES_BEFORE_UNSEALING) {
+    if (unrequestedCount >= UPDATES_BEFORE_UNSEALING && !context.access().isStalled()) {
       // Repeated even if sealed is false, because a second agent may have sealed the source.
       unrequestedCount = 0;
       submitSeal(false);

@@ -35,6 +35,7 @@ final class Seeder implements StandbyLink.Listener {
   private final ReplicaGroup group;
   private final FrameSender sender;
   private final ShippingSession session;
+  private boolean hasFailedSnapshot;
 
   /**
    * Takes over {@code group}, and calls {@code failureListener} if the snapshot becomes unreadable.
@@ -67,7 +68,8 @@ final class Seeder implements StandbyLink.Listener {
               if (access.getDamage().isEmpty()) {
                 failureListener.run();
               }
-            });
+            },
+            () -> hasFailedSnapshot = true);
     sender.startSession(session);
     reader.readAhead();
   }
@@ -77,11 +79,15 @@ final class Seeder implements StandbyLink.Listener {
         session.getContentBytes(), Math.max(session.getContentBytes(), estimatedBytes));
   }
 
-  /** Returns whether every frame has reached two standbys. */
+  /**
+   * Returns whether every frame has reached two standbys, or the snapshot has failed. The missing
+   * base then causes another seeding.
+   */
   boolean isFinished() {
-    return sender.getSendingEpoch() > reader.getPartCount()
-        && sender.getWindow().getByteCount() == 0
-        && session.getDamagedBlobs().isEmpty();
+    return hasFailedSnapshot
+        || (sender.getSendingEpoch() > reader.getPartCount()
+            && sender.getWindow().getByteCount() == 0
+            && session.getDamagedBlobs().isEmpty());
   }
 
   /** Call this every {@link FrameSender#INTERVAL_NANOS}. */

@@ -244,8 +244,7 @@ final class Shipper implements StandbyLink.Listener {
     }
     if (epoch > oldestResumeEpoch) {
       LOGGER.warn("no standby has all of delta {}, although it was sent; sending it again", epoch);
-      sender.closeSession();
-      requestResumePoint();
+      restartSession();
     } else if (allNodesAcknowledged) {
       LOGGER.error("neither a standby nor the source has all of delta {}", epoch);
       reportFailure();
@@ -296,13 +295,19 @@ final class Shipper implements StandbyLink.Listener {
                     sender.getWindow(),
                     this::getWindowLimit,
                     firstEpoch,
-                    () -> skipUnreadableDelta(getSendingEpoch())));
+                    () -> skipUnreadableDelta(getSendingEpoch()),
+                    this::restartSession));
           }
         },
         () -> {
           opening = false;
           skipUnreadableDelta(firstEpoch);
         });
+  }
+
+  private void restartSession() {
+    sender.closeSession();
+    requestResumePoint();
   }
 
   /** Runs on the source thread. */

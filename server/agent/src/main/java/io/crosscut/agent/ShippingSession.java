@@ -34,6 +34,7 @@ final class ShippingSession {
   private final Deque<BlobTransfer> sentBlobs = new ArrayDeque<>();
 
   private final Runnable failureListener;
+  private final Runnable restartListener;
   private long readingEpoch;
   private long contentBytes;
   private long pollCount;
@@ -42,7 +43,11 @@ final class ShippingSession {
   private boolean reading;
   private boolean closed;
 
-  /** {@code windowLimit} gives the window's size in bytes for an epoch; 0 stands for uploads. */
+  /**
+   * {@code windowLimit} gives the window's size in bytes for an epoch; 0 stands for uploads. {@code
+   * restartListener} must replace the session, because {@code recordReader} has failed after an
+   * unknown number of records.
+   */
   ShippingSession(
       SourceContext context,
       SequenceId sequence,
@@ -50,10 +55,12 @@ final class ShippingSession {
       SendWindow window,
       LongUnaryOperator windowLimit,
       long firstEpoch,
-      Runnable failureListener) {
+      Runnable failureListener,
+      Runnable restartListener) {
     access = context.access();
     this.recordReader = recordReader;
     this.failureListener = failureListener;
+    this.restartListener = restartListener;
     blobReader = new BlobReader(sequence, context.source());
     damagedBlobs = new DamagedBlobs(context, sequence);
     this.window = window;
@@ -164,7 +171,8 @@ final class ShippingSession {
           transfers.addAll(batch.transfers());
           readingEpoch = batch.epoch();
           recordsDue |= !batch.caughtUp();
-        });
+        },
+        restartListener);
   }
 
   /** Reads the next chunks that neither an earlier session nor the upload phase has delivered. */
@@ -195,7 +203,8 @@ final class ShippingSession {
                 .reversed()
                 .forEach(frame -> transfers.addFirst(new FrameTransfer(transfer.epoch(), frame)));
           }
-        });
+        },
+        this::retryRead);
   }
 
   private void readUploads() {
@@ -204,12 +213,18 @@ final class ShippingSession {
         frames -> {
           uploadsDue = !frames.isEmpty();
           frames.forEach(frame -> window.addFrame(0, frame));
-        });
+        },
+        this::retryRead);
   }
 
-  private <T> void submitRead(Worker.Task<T> read, Consumer<T> callback) {
+  private void retryRead() {
+    reading = false;
+    fillWindow();
+  }
+
+  private <T> void submitRead(Worker.Task<T> read, Consumer<T> callback, Runnable retryCallback) {
     reading = true;
-    access.submit(
+    access.submitRead(
         read,
         result -> {
           reading = false;
@@ -218,10 +233,13 @@ final class ShippingSession {
             fillWindow();
           }
         },
-        () -> {
-          if (!closed) {
-            failureListener.run();
-          }
-        });
+        () -> runUnlessClosed(failureListener),
+        () -> runUnlessClosed(retryCallback));
+  }
+
+  private void runUnlessClosed(Runnable callback) {
+    if (!closed) {
+      callback.run();
+    }
   }
 }

@@ -5,12 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
-import io.crosscut.platform.Clock;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Worker;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,16 +23,22 @@ final class SourceAccess {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceAccess.class);
   private static final long STALL_THRESHOLD_NANOS = MILLISECONDS.toNanos(200);
 
-  private final Clock clock;
-  private final Worker thread;
+  private final RetryingWorker thread;
   private final SnapshotReader.Threads snapshotThreads;
-  private final Deque<Long> submissionTimesNanos = new ArrayDeque<>();
+
   private volatile @Nullable String divergence;
   private volatile @Nullable String damage;
 
-  SourceAccess(Platform platform) {
-    clock = platform.clock();
-    thread = platform.loop().createWorker("source");
+  SourceAccess(Platform platform, SourceAdapter source) {
+    thread =
+        new RetryingWorker(
+            platform,
+            () ->
+                runTask(
+                    () -> {
+                      source.reconnect();
+                      return true;
+                    }));
     snapshotThreads = SnapshotReader.Threads.create(platform.loop());
   }
 
@@ -46,28 +49,36 @@ final class SourceAccess {
 
   /**
    * Runs {@code task} unless the source has diverged. Calls {@code failureCallback} instead of
-   * {@code callback} if it has, or if data that the task needs is discarded or damaged.
+   * {@code callback} if it has, or if data that the task needs is discarded or damaged. Repeats
+   * {@code task} after a {@link SourceFailedException}, so it must be idempotent.
    */
   <T> void submit(Worker.Task<T> task, Consumer<T> callback, Runnable failureCallback) {
-    submitDespiteDivergence(
-        () -> {
-          requireNoDivergence();
-          return task.run();
-        },
-        callback,
-        failureCallback);
+    submitDespiteDivergence(() -> runUnlessDiverged(task), callback, failureCallback);
+  }
+
+  /**
+   * Acts like {@link #submit}, for a read that no later task depends on. After a {@link
+   * SourceFailedException} and the backoff, it calls {@code retryCallback} instead of repeating the
+   * read.
+   */
+  <T> void submitRead(
+      Worker.Task<T> read, Consumer<T> callback, Runnable failureCallback, Runnable retryCallback) {
+    thread.submit(
+        () -> runTask(() -> runUnlessDiverged(read)),
+        result -> result.ifPresentOrElse(callback, failureCallback),
+        retryCallback);
   }
 
   /** Acts like {@link #submit}, for a task that continues no history. */
   <T> void submitDespiteDivergence(
       Worker.Task<T> task, Consumer<T> callback, Runnable failureCallback) {
-    submissionTimesNanos.addLast(clock.getMonotonicNanos());
     thread.submit(
-        () -> runTask(task),
-        result -> {
-          submissionTimesNanos.removeFirst();
-          result.ifPresentOrElse(callback, failureCallback);
-        });
+        () -> runTask(task), result -> result.ifPresentOrElse(callback, failureCallback), null);
+  }
+
+  /** See {@link RetryingWorker#findFailure}. */
+  Optional<String> findFailure() {
+    return thread.findFailure();
   }
 
   Optional<String> getDivergence() {
@@ -101,8 +112,12 @@ final class SourceAccess {
   }
 
   boolean isStalled() {
-    return !submissionTimesNanos.isEmpty()
-        && clock.getMonotonicNanos() - submissionTimesNanos.getFirst() > STALL_THRESHOLD_NANOS;
+    return thread.getQueueingNanos() > STALL_THRESHOLD_NANOS;
+  }
+
+  private <T> T runUnlessDiverged(Worker.Task<T> task) throws IOException {
+    requireNoDivergence();
+    return task.run();
   }
 
   private <T> Optional<T> runTask(Worker.Task<T> task) throws IOException {

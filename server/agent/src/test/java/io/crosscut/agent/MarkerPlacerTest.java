@@ -51,7 +51,7 @@ class MarkerPlacerTest {
                           Hello.create(CONFIG, Role.AGENT, AGENT.name()),
                           new SourceAdapter(source),
                           journal,
-                          new SourceAccess(platform),
+                          new SourceAccess(platform, new SourceAdapter(source)),
                           new ClusterProgress());
                   placer =
                       new MarkerPlacer(

@@ -151,6 +151,8 @@ final class SourceStatusBuilder {
               + " configuration file and the agent's differ in control_directory or data_directory;"
               + " make them equal, then restart the service";
       case SOURCE_DAMAGED -> "source " + source + ": " + agent.detail();
+      case SOURCE_FAILING ->
+          "source " + source + " fails, and its agent retries: " + agent.detail();
       case DISK_STALLED -> "the disk of " + source + " is slow or stalled";
       case EPOCH_NOT_ANNOUNCED ->
           source + " shows an epoch that no coordinator has announced to its agent";

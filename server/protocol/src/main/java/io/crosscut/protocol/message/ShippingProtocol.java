@@ -169,7 +169,9 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
     /** Data that the next cut needs fails the service's own checksums, or is missing. */
     SOURCE_DAMAGED,
     /** The source's history differs from the backup's. */
-    DIVERGED
+    DIVERGED,
+    /** A call of the source has failed, and the agent retries it. */
+    SOURCE_FAILING
   }
 
   /**

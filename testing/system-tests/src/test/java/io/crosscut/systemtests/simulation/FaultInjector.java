@@ -250,6 +250,8 @@ final class FaultInjector {
           case LOG_TAIL_DAMAGE_WITH_STALE_PEER ->
               isolateStandbyUntilDataLoss(
                   group, victim -> fileDamage.damageLogTail(victim) != null);
+          case SOURCE_CALL_FAILURE ->
+              new Fault(source.name, primary.getFailures(source).failRandomCalls());
           case SOURCE_BLOB_DAMAGE -> blobDamage.damageBlob(source);
           case ALL_COPIES_DAMAGE ->
               !operator.isPromoting() && system.lostCopies.tryDestroyFrame(group, _ -> true)

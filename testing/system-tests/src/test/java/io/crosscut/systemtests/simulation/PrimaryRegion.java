@@ -2,6 +2,7 @@ package io.crosscut.systemtests.simulation;
 
 import io.crosscut.agent.Agent;
 import io.crosscut.connector.source.BlobReference;
+import io.crosscut.connector.source.Source;
 import io.crosscut.coordinator.Coordinator;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Platform;
@@ -53,6 +54,7 @@ final class PrimaryRegion {
   private final Map<String, ModelService> services = new HashMap<>();
   private final Map<String, ModelService> clonedServices = new HashMap<>();
   private final Map<String, ControlBlockDirectory> controlBlocksBySource = new HashMap<>();
+  private final Map<String, SourceFailures> failuresBySource = new HashMap<>();
   private final Map<String, Agent> agents = new HashMap<>();
   private final List<Runnable> agentStarters = new ArrayList<>();
   private final SharedLink link;
@@ -144,6 +146,10 @@ final class PrimaryRegion {
     return agents.get(source.name);
   }
 
+  SourceFailures getFailures(ExpectedSource source) {
+    return failuresBySource.get(source.name);
+  }
+
   ControlBlockDirectory getControlBlocks(ExpectedSource source) {
     return controlBlocksBySource.get(source.name);
   }
@@ -169,18 +175,21 @@ final class PrimaryRegion {
       ExpectedSource source,
       ControlBlockDirectory controlBlocks) {
     return Agent.start(
-        platform,
+        platform, config, name, hostName, createSource(platform, config, source, controlBlocks));
+  }
+
+  private static Source createSource(
+      Platform platform,
+      ClusterConfig config,
+      ExpectedSource source,
+      ControlBlockDirectory controlBlocks) {
+    return new StandinSource(
         config,
-        name,
-        hostName,
-        new StandinSource(
-            config,
-            source.name,
-            platform.clock(),
-            platform.disk(),
-            controlBlocks,
-            (directory, _) ->
-                FlushedState.read(platform.disk(), directory, source).openReader(source)));
+        source.name,
+        platform.clock(),
+        platform.disk(),
+        controlBlocks,
+        (directory, _) -> FlushedState.read(platform.disk(), directory, source).openReader(source));
   }
 
   private ModelService selectService(String source) {
@@ -249,10 +258,17 @@ final class PrimaryRegion {
                     () -> backedUp || addedLater,
                     unprovenEpochs)));
     String agent = config.findAgentOf(source.name).orElseThrow().name();
+    SourceFailures failures = new SourceFailures(simulation.getRandom());
+    failuresBySource.put(source.name, failures);
     SimulatedHost.EntryPoint entryPoint =
         platform -> {
           Agent started =
-              startAgent(platform, config, agent, standin.address().host(), source, controlBlocks);
+              Agent.start(
+                  platform,
+                  config,
+                  agent,
+                  standin.address().host(),
+                  failures.decorateSource(createSource(platform, config, source, controlBlocks)));
           agents.put(source.name, started);
           distribution.addReader(platform, () -> started.updateConfig(config));
         };

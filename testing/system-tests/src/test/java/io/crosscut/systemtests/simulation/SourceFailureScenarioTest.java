@@ -1,0 +1,138 @@
+package io.crosscut.systemtests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A source's calls fail with an ordinary {@code IOException}. An agent that ends fails the test.
+ */
+final class SourceFailureScenarioTest extends Scenario {
+  private ExpectedSource source;
+  private SourceFailures failures;
+
+  @BeforeEach
+  void startSystem() {
+    startSystem(
+        new SystemParameters(
+            100, 2, 2, false, true, 2, 20, 100, 1, 100_000_000, null, null, null, false, false),
+        ClusterLayout.ONE_GROUP,
+        10);
+    source = getSource(0);
+    failures = system.getPrimary().getFailures(source);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ".*",
+        "placeMarkers",
+        "readToMarker",
+        "readBlob",
+        "getHighestEpoch",
+        "isSealedAt",
+        "retainFrom"
+      })
+  void failingCallBlocksCutsUntilItSucceeds(String methodPattern) {
+    Runnable repair = failures.failCalls(method -> method.matches(methodPattern));
+    requireBlockedCuts();
+
+    repair.run();
+    awaitRecovery();
+    assertThat(getHistory(source).generations()).hasSize(1);
+  }
+
+  @Test
+  void retriesBackOff() {
+    var _ = failures.failCalls(_ -> true);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(failures.getFailureCount()).isBetween(10, 20);
+  }
+
+  @Test
+  void agentStartsWhileTheSourceFails() {
+    SimulatedNode agent = system.getNode("agent-0");
+    agent.getProcess().kill();
+    Runnable repair = failures.failCalls(_ -> true);
+    agent.startIfStopped();
+    requireBlockedCuts();
+
+    repair.run();
+    awaitRecovery();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"openSnapshot", "readRecords", "getEstimatedBytes"})
+  void seedingResumesAfterAFailure(String failingMethod) {
+    Runnable repair = failures.failCalls(failingMethod::equals);
+    operator.reseedSource(source);
+    requireBlockedCuts();
+
+    repair.run();
+    awaitRecovery();
+  }
+
+  @Test
+  void generationStartsAlthoughTheCallAfterItsJournalEntryFails() {
+    system.runUntil("the log is released", () -> system.checker.getSavedEpoch() > 20, TIMEOUT);
+    long[] openedCount = new long[1];
+    var _ =
+        failures.failCalls(
+            method -> {
+              openedCount[0] += method.equals("openSnapshot") ? 1 : 0;
+              return openedCount[0] > 0
+                  && method.equals("retainFrom")
+                  && failures.getFailureCount() < 3;
+            });
+    operator.reseedSource(source);
+    system.runUntil("the call has failed", () -> failures.getFailureCount() == 3, TIMEOUT);
+
+    awaitRecovery();
+    assertThat(getHistory(source).generations()).hasSize(2);
+  }
+
+  @Test
+  void operatorCanReseedPastALogThatStaysUnreadable() {
+    Runnable repair = failures.failCalls("readToMarker"::equals);
+    requireBlockedCuts();
+
+    operator.reseedSource(source);
+    system.runUntil(
+        "a generation has started", () -> getHistory(source).generations().size() == 2, TIMEOUT);
+    repair.run();
+    awaitRecovery();
+  }
+
+  private void requireBlockedCuts() {
+    system.runUntil("the agent reports the error", this::isFailureReported, TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
+    long savedEpoch = system.checker.getSavedEpoch();
+    simulation.runFor(FAULT_DURATION);
+    assertThat(system.checker.getSavedEpoch()).isEqualTo(savedEpoch);
+  }
+
+  private void awaitRecovery() {
+    long epoch = system.getPrimary().findOpenEpoch();
+    system.runUntil(
+        "a new cut is announced", () -> system.checker.getAnnouncedEpoch() > epoch, TIMEOUT);
+    awaitFreshCut();
+    system.runUntil("the agent reports no error", () -> !isFailureReported(), TIMEOUT);
+    assertThat(getHistory(source).breaks()).isEmpty();
+  }
+
+  private boolean isFailureReported() {
+    return system.getLatestReading().reports().stream()
+        .flatMap(report -> report.sources().stream())
+        .anyMatch(
+            report ->
+                report.agent() != null
+                    && report.agent().state() == AgentState.SOURCE_FAILING
+                    && report.agent().detail().contains(SourceFailures.MESSAGE));
+  }
+}
