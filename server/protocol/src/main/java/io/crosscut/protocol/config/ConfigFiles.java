@@ -69,21 +69,24 @@ public final class ConfigFiles {
     SourceTables.addSources(root, config.sources());
     // The agents follow the sources that they name.
     Stream.of("agent", "link", "tls").forEach(table -> root.set(table, root.remove(table)));
-    appendTable(text, root);
+    appendTable(text, "", root);
     AtomicFiles.replace(disk, file, UTF_8.encode(text.toString()));
   }
 
   /** Jackson's TOML generator writes tables inline only, on one line. */
-  private static void appendTable(StringBuilder text, JsonNode table) {
+  private static void appendTable(StringBuilder text, String prefix, JsonNode table) {
     StringBuilder subtables = new StringBuilder();
     table.forEachEntry(
         (key, value) -> {
           if (value.isObject()) {
-            appendTable(subtables.append("\n[").append(key).append("]\n"), value);
+            appendTable(subtables.append("\n[" + prefix + key + "]\n"), prefix + key + ".", value);
           } else if (value.path(0).isObject()) {
             value.forEach(
                 element ->
-                    appendTable(subtables.append("\n[[").append(key).append("]]\n"), element));
+                    appendTable(
+                        subtables.append("\n[[" + prefix + key + "]]\n"),
+                        prefix + key + ".",
+                        element));
           } else if (!value.isNull() && !(value.isArray() && value.isEmpty())) {
             text.append(TomlFiles.MAPPER.writeValueAsString(Map.of(key, value)));
           }
