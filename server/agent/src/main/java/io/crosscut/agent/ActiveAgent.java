@@ -159,8 +159,8 @@ final class ActiveAgent implements EpochFeed.Listener {
   private void refuseSource(SourceHistory assigned) {
     sourceMismatch =
         ("[[agent]] '%s' has source '%s', but the topology assigns it '%s'; set source = \"%3$s\""
-                + " and restart it, or reassign it with an empty data_directory and 'crosscut topology"
-                + " apply'")
+             + " and restart it, or reassign it with an empty data_directory and 'crosscut topology"
+             + " apply'")
             .formatted(assigned.agent(), sourceName, assigned.getName());
     LOGGER.error("{}", sourceMismatch);
     election.followSource(null);
