@@ -2,6 +2,7 @@ package io.crosscut.bench.command;
 
 import io.crosscut.admin.ClusterStatus;
 import io.crosscut.bench.fault.AppliedFault;
+import io.crosscut.bench.hosts.Placement;
 import io.crosscut.bench.run.Bench;
 import io.crosscut.bench.run.BenchListener;
 import io.crosscut.bench.run.BenchOptions;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description =
-        "Starts a local cluster, runs a workload and its schedule, checks the result, and stops"
+        "Starts a cluster, runs a workload and its schedule, checks the result, and stops"
             + " everything. Exits 1 on a violation or a missed 'brief' freshness window.",
     footerHeading = "%nExample:%n",
     footer = "  crosscut bench --workload workloads/peak.toml --scale 0.05 --report out.json")
@@ -77,12 +78,38 @@ final class BenchCommand implements Callable<Integer>, BenchListener {
           "Leaves out the restores, and the checks of restored content, for a quick measurement.")
   boolean withoutRestores;
 
+  @Option(
+      names = "--hosts",
+      paramLabel = "FILE",
+      description =
+          "Runs on the hosts in this file, on each of which you start the same command; see"
+              + " docs/bench-hosts.md.")
+  @Nullable Path hostsFile;
+
+  @Option(
+      names = "--host",
+      paramLabel = "NAME",
+      description = "The entry of the hosts file that is this host.")
+  @Nullable String host;
+
+  @Option(
+      names = "--issue-certificates",
+      description =
+          "Only creates the certificates of the hosts file, in the directory tls beside it.")
+  boolean issuesCertificates;
+
   @Mixin ReportOption report;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (withoutBackup && comparesWithoutBackup) {
       throw new UsageException("--compare-no-backup needs a run with backup; omit --no-backup");
+    }
+    if (hostsFile == null
+        ? host != null || issuesCertificates
+        : (host != null) == issuesCertificates) {
+      throw new UsageException(
+          "use --hosts FILE together with either --host NAME or --issue-certificates");
     }
     Bench bench =
         new Bench(
@@ -95,7 +122,16 @@ final class BenchCommand implements Callable<Integer>, BenchListener {
                 comparesWithoutBackup,
                 isStrict,
                 !withoutRestores),
+            hostsFile == null ? Placement.LOCAL : Placement.read(hostsFile, host),
             this);
+    if (issuesCertificates) {
+      bench.issueCertificates();
+      report.printProgress(
+          "Copy "
+              + hostsFile
+              + " and the directory tls beside it, without authority.pem, to every host");
+      return Main.EXIT_SUCCESS;
+    }
     if (reportFile != null) {
       requireWritable(reportFile);
     }

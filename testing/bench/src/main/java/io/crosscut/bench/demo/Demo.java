@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.admin.ClusterStatus;
 import io.crosscut.bench.fault.AppliedFault;
+import io.crosscut.bench.hosts.Placement;
 import io.crosscut.bench.run.Bench;
 import io.crosscut.bench.run.BenchListener;
 import io.crosscut.bench.run.BenchOptions;
@@ -49,6 +50,7 @@ public final class Demo implements BenchListener {
         new Bench(
                 readWorkload(),
                 new BenchOptions(scale, directory, null, true, false, false, true),
+                Placement.LOCAL,
                 this)
             .runWorkload();
     printResult(report);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.ScheduleClock;
+import io.crosscut.bench.hosts.ClockMapping;
 import io.crosscut.bench.run.BackgroundTasks.Task;
 import io.crosscut.bench.workload.FaultTarget.Kind;
 import io.crosscut.bench.workload.Schedule.Fault;
@@ -13,19 +14,66 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one fault of the schedule did. Thread-safe. */
 public final class AppliedFault {
+  /** When one host applied and undid a fault, and what that did to its disks. */
+  public record Timing(
+      int faultIndex,
+      long appliedNanos,
+      long undoneNanos,
+      @Nullable Integer diskChangeCount,
+      @Nullable Long diskNanos) {}
+
   private final Fault fault;
-  private final long appliedNanos = System.nanoTime();
+  private final int index;
+  private volatile long appliedNanos = System.nanoTime();
   private final Set<LocalNode> nodes = new LinkedHashSet<>();
   private volatile long undoneNanos = Long.MAX_VALUE;
   private @Nullable Integer diskChangeCount;
   private volatile @Nullable Long diskNanos;
 
-  AppliedFault(Fault fault) {
+  AppliedFault(Fault fault, int index) {
     this.fault = fault;
+    this.index = index;
+  }
+
+  /** Returns the index in the order of application, which is the same on every host. */
+  public int getIndex() {
+    return index;
+  }
+
+  public Timing getTiming(ClockMapping clock) {
+    Long nanos = diskNanos;
+    return new Timing(
+        index,
+        clock.toObserverNanos(appliedNanos),
+        clock.toObserverNanos(undoneNanos),
+        getDiskChangeCount(),
+        nanos == null ? null : clock.toObserverNanos(nanos));
+  }
+
+  /** Returns a copy that lasts from the first to the last of {@code timings}. */
+  public AppliedFault withTimings(List<Timing> timings) {
+    AppliedFault merged = new AppliedFault(fault, index);
+    merged.addNodes(listNodes());
+    merged.appliedNanos = timings.stream().mapToLong(Timing::appliedNanos).min().orElseThrow();
+    merged.undoneNanos = timings.stream().mapToLong(Timing::undoneNanos).max().orElseThrow();
+    timings.stream()
+        .flatMap(timing -> Stream.ofNullable(timing.diskChangeCount()))
+        .forEach(merged::addDiskChanges);
+    timings.stream()
+        .flatMap(timing -> Stream.ofNullable(timing.diskNanos()))
+        .min(Long::compare)
+        .ifPresent(merged::setDiskNanos);
+    return merged;
+  }
+
+  /** Starts the fault's time again, after a wait for another host's observation. */
+  void markApplied() {
+    appliedNanos = System.nanoTime();
   }
 
   public Fault getFault() {

@@ -150,6 +150,7 @@ final class DiskFaultActions {
   Task flipStoredBits(AppliedFault applied) throws FaultNotApplicableException, IOException {
     List<Path> directories =
         targets.selectNodes(applied).stream()
+            .filter(context.cluster()::isOwnNode)
             .flatMap(node -> Stream.ofNullable(node.dataDirectory()))
             .distinct()
             .toList();
@@ -158,7 +159,7 @@ final class DiskFaultActions {
       flippedCount +=
           BitFlipper.flipBits(directory, requireNonNullElse(applied.getFault().count(), 1), random);
     }
-    if (flippedCount == 0) {
+    if (flippedCount == 0 && applied.listNodes().stream().allMatch(context.cluster()::isOwnNode)) {
       throw new FaultNotApplicableException("the target stores no data");
     }
     applied.addDiskChanges(flippedCount);
@@ -173,12 +174,13 @@ final class DiskFaultActions {
     List<String> sources = applied.listNames(Role.STANDIN);
     rebootHosts(sources);
     applied.setDiskNanos(diskNanos);
-    if (sources.stream()
-        .anyMatch(
-            source ->
-                ServiceType.fromConfig(
-                        context.cluster().getConfig().getSource(source, StandinConfig.class))
-                    == ServiceType.QUEUE)) {
+    if (context.generator() != null
+        && sources.stream()
+            .anyMatch(
+                source ->
+                    ServiceType.fromConfig(
+                            context.cluster().getConfig().getSource(source, StandinConfig.class))
+                        == ServiceType.QUEUE)) {
       context.generator().restartConsumers();
     }
     Task restart =
@@ -221,7 +223,7 @@ final class DiskFaultActions {
       // Overlapping faults must not change one disk concurrently.
       synchronized (this) {
         for (LocalNode node : nodes) {
-          if (node.instance() == 0 && !node.isClient()) {
+          if (node.instance() == 0 && !node.isClient() && context.cluster().isOwnNode(node)) {
             try (DiskRollback disk =
                 new DiskRollback(
                     context.effects().getJournalDirectory(node.name()),

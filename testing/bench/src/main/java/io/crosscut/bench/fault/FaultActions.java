@@ -96,18 +96,19 @@ final class FaultActions {
     Fault fault = applied.getFault();
     List<LocalNode> firstNodes = targets.selectNodes(applied);
     double periodS = requireNonNull(fault.everyMs()) / 1000;
-    double endS = computeEndS(fault);
+    double endS = Math.min(computeEndS(fault), context.getLoadEndS());
+    Random faultRandom = new Random(random.nextLong());
     return () -> {
       try (BackgroundTasks pauses = new BackgroundTasks()) {
-        for (int index = 0;
-            fault.atS() + index * periodS < endS && context.isLoadRunning();
-            index++) {
-          double startS = fault.atS() + index * periodS;
-          clock.sleepUntil(startS);
-          List<LocalNode> nodes = index == 0 ? firstNodes : targets.redrawNodes(applied);
+        for (int index = 0; fault.atS() + index * periodS < endS; index++) {
+          clock.sleepUntil(fault.atS() + index * periodS);
+          List<LocalNode> nodes =
+              index == 0 ? firstNodes : targets.redrawNodes(applied, faultRandom);
+          double startS = clock.getElapsedS();
           double pauseMs =
               fault.pauseMs().getFirst()
-                  + random.nextDouble() * (fault.pauseMs().getLast() - fault.pauseMs().getFirst());
+                  + faultRandom.nextDouble()
+                      * (fault.pauseMs().getLast() - fault.pauseMs().getFirst());
           nodeFaults.pauseNodes(nodes);
           pauses.startTask(
               "pause",
@@ -158,8 +159,9 @@ final class FaultActions {
             ? fault.everyMs() / 1000
             : requireNonNullElse(fault.forS(), 0.0) / count;
     return () -> {
+      boolean isLoadRunning = true;
       for (int index = 0; index < count; index++) {
-        if (index > 0 && !context.isLoadRunning()) {
+        if (!isLoadRunning) {
           context
               .skipped()
               .addItem(
@@ -172,8 +174,18 @@ final class FaultActions {
         nodeFaults.killNodes(nodes);
         clock.sleepUntil(clock.getElapsedS() + requireNonNullElse(fault.downS(), DEFAULT_DOWN_S));
         nodeFaults.restartNodes(nodes);
-        // Another fault may keep the cluster from becoming healthy, which is no error.
-        ClusterReadiness.pollUntilReady(context.cluster(), nodes, REJOIN_TIMEOUT);
+        isLoadRunning =
+            context
+                .exchange()
+                .shareValue(
+                    "restarted-" + applied.getIndex(),
+                    Boolean.class,
+                    () -> {
+                      // Another fault may keep the cluster from becoming healthy, which is no
+                      // error.
+                      ClusterReadiness.pollUntilReady(context.cluster(), nodes, REJOIN_TIMEOUT);
+                      return context.isLoadRunning();
+                    });
       }
       applied.markUndone();
     };

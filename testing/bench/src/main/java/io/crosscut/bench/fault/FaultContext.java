@@ -3,6 +3,7 @@ package io.crosscut.bench.fault;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.ScheduleClock;
 import io.crosscut.bench.emulation.EffectTable;
+import io.crosscut.bench.hosts.HostExchange;
 import io.crosscut.bench.link.LinkClient;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.run.BackupObserver;
@@ -16,8 +17,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What faults act on. {@code observer} and {@code link} are null in a run without backup.
+ * What faults act on. Every host has one for the whole cluster, and runs the whole schedule; an
+ * operation on another host's process or disk does nothing here.
  *
+ * @param observer null without backup, and on all hosts but the observer
+ * @param link null without a link emulator on this host
+ * @param generator null on a host without load
  * @param streams all stream names, in the order that an index selects from
  */
 public record FaultContext(
@@ -29,8 +34,41 @@ public record FaultContext(
     @Nullable BackupObserver observer,
     @Nullable LinkClient link,
     List<String> streams,
-    LoadGenerator generator,
-    SkippedItems skipped) {
+    @Nullable LoadGenerator generator,
+    SkippedItems skipped,
+    HostExchange exchange) {
+  public FaultContext withClock(ScheduleClock newClock) {
+    return new FaultContext(
+        workload,
+        newClock,
+        cluster,
+        nodeFaults,
+        effects,
+        observer,
+        link,
+        streams,
+        generator,
+        skipped,
+        exchange);
+  }
+
+  public boolean hasBackup() {
+    return !cluster.getConfig().standbys().isEmpty();
+  }
+
+  /** Of another host's node, this host knows only the faults, and whether that host is lost. */
+  public boolean isRunning(LocalNode node) {
+    return cluster.isOwnNode(node)
+        ? cluster.findProcess(node).isPresent()
+        : !nodeFaults.isStopped(node)
+            && exchange.findLoss(exchange.getPlacement().getHost(node.name())).isEmpty();
+  }
+
+  /** Returns the scheduled end of load, which the loss of the region can bring forward. */
+  public double getLoadEndS() {
+    return Math.min(workload.durationS(), workload.getSchedule().findRegionLossS());
+  }
+
   /**
    * Returns, for each replica group, the names of the standbys that run, are not paused and hear a
    * peer.
@@ -38,7 +76,7 @@ public record FaultContext(
   public List<List<String>> listWorkingStandbys() {
     List<String> running =
         cluster.listNodes(Role.STANDBY).stream()
-            .filter(node -> nodeFaults.isUnaffected(node) && cluster.findProcess(node).isPresent())
+            .filter(node -> nodeFaults.isUnaffected(node) && isRunning(node))
             .map(LocalNode::name)
             .toList();
     return StandbyConfig.indexByGroup(cluster.getConfig().standbys()).values().stream()
@@ -58,7 +96,7 @@ public record FaultContext(
   }
 
   public boolean isLoadRunning() {
-    return System.nanoTime() < generator.getEndNanos();
+    return clock.getElapsedS() < getLoadEndS();
   }
 
   /** Returns the streams of those of {@code hosts} that have a stand-in. */

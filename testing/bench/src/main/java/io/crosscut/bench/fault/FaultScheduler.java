@@ -97,23 +97,26 @@ public final class FaultScheduler implements AutoCloseable {
   }
 
   private void applyFaults() throws IOException, InterruptedException {
-    for (Fault fault :
+    List<Fault> faults =
         context.workload().getSchedule().faults().stream()
             .sorted(Comparator.comparingDouble(Fault::atS))
-            .toList()) {
+            .toList();
+    for (int index = 0; index < faults.size(); index++) {
+      Fault fault = faults.get(index);
       nextFaultS = fault.atS();
       if (context.clock().getElapsedS() < fault.atS() - ACTIVITY_PERIOD_S) {
         context.clock().sleepUntil(fault.atS() - ACTIVITY_PERIOD_S);
         actions.resetWriteCounts();
       }
       context.clock().sleepUntil(fault.atS());
-      if (Objects.equals(fault.afterRejoin(), true) && !awaitRejoin()) {
+      if (Objects.equals(fault.afterRejoin(), true)
+          && !context.exchange().shareValue("rejoined", Boolean.class, this::awaitRejoin)) {
         context
             .skipped()
             .addItem(fault.formatLabel(), "the load ended while it waited for after_rejoin");
         continue;
       }
-      AppliedFault applied = new AppliedFault(fault);
+      AppliedFault applied = new AppliedFault(fault, index);
       try {
         tasks.startTask(fault.action().toString(), actions.applyFault(applied));
         appliedFaults.add(applied);

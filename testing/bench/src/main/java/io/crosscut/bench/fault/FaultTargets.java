@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.emulation.HostEffect;
+import io.crosscut.bench.hosts.HostExchange;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.run.BackupObserver;
 import io.crosscut.bench.workload.FaultTarget;
@@ -11,17 +12,27 @@ import io.crosscut.bench.workload.FaultTarget.Kind;
 import io.crosscut.bench.workload.Schedule;
 import io.crosscut.bench.workload.Schedule.Fault;
 import io.crosscut.platform.Role;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
-/** Selects the processes and hosts of each fault, and remembers them for {@code previous}. */
+/**
+ * Selects the processes and hosts of each fault, and remembers them for {@code previous}. All hosts
+ * select the same: they draw from the same seed, and share what a dynamic target depends on.
+ */
 final class FaultTargets {
   private static final FaultTarget LEADER = FaultTarget.parse("coordinator");
   private static final FaultTarget ALL_COORDINATORS = FaultTarget.parse("coordinator:all");
+
+  record Leader(@Nullable String name) {}
+
+  record WriteCounts(Map<String, Long> countsByStream) {}
 
   private final LocalCluster cluster;
   private final FaultContext context;
@@ -39,19 +50,20 @@ final class FaultTargets {
   List<LocalNode> selectNodes(AppliedFault applied) throws FaultNotApplicableException {
     List<LocalNode> nodes =
         resolveTargets(applied.getFault()).stream().flatMap(List::stream).distinct().toList();
+    applied.markApplied();
     applied.addNodes(nodes);
     return nodes;
   }
 
   /** Selects the target of a running fault again, which does not change {@code previous}. */
-  List<LocalNode> redrawNodes(AppliedFault applied) {
+  List<LocalNode> redrawNodes(AppliedFault applied, Random faultRandom) {
     Fault fault = applied.getFault();
     if (fault.parseTarget().kind() == Kind.PREVIOUS) {
       return applied.listNodes();
     }
     try {
       List<LocalNode> nodes =
-          createResolver()
+          createResolver("-" + applied.getIndex(), faultRandom)
               .resolveTargets(fault.parseTarget(), requireNonNullElse(fault.count(), 1))
               .stream()
               .flatMap(List::stream)
@@ -65,13 +77,57 @@ final class FaultTargets {
   }
 
   void resetWriteCounts() {
-    earlierWriteCounts = context.generator().getWriteCountsByStream();
+    earlierWriteCounts = countOwnWrites();
   }
 
-  private Map<String, Long> countRecentWrites() {
-    Map<String, Long> counts = new HashMap<>(context.generator().getWriteCountsByStream());
+  private Map<String, Long> countOwnWrites() {
+    return context.generator() == null ? Map.of() : context.generator().getWriteCountsByStream();
+  }
+
+  private WriteCounts countRecentWrites() {
+    Map<String, Long> counts = new HashMap<>(countOwnWrites());
     earlierWriteCounts.forEach((stream, count) -> counts.merge(stream, -count, Long::sum));
-    return counts;
+    return new WriteCounts(counts);
+  }
+
+  private WriteCounts shareWriteCounts(String key) throws IOException, InterruptedException {
+    HostExchange exchange = context.exchange();
+    Map<String, Long> total = new HashMap<>();
+    for (WriteCounts counts :
+        exchange
+            .gatherValues(
+                key,
+                exchange.getPlacement().listLoadHosts(),
+                WriteCounts.class,
+                this::countRecentWrites)
+            .values()) {
+      counts.countsByStream().forEach((stream, count) -> total.merge(stream, count, Long::sum));
+    }
+    return exchange.shareValue(key, WriteCounts.class, () -> new WriteCounts(total));
+  }
+
+  private Leader shareLeader(String key) throws IOException, InterruptedException {
+    return context
+        .exchange()
+        .shareValue(
+            key,
+            Leader.class,
+            () ->
+                new Leader(
+                    Optional.ofNullable(context.observer())
+                        .flatMap(BackupObserver::findLeader)
+                        .orElse(null)));
+  }
+
+  private static <T> T awaitObservation(HostExchange.Producer<T> observation) {
+    try {
+      return observation.produceValue();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("the wait for an observation was interrupted", e);
+    }
   }
 
   /** An agent's spare shares its disk, and a service's disk is that of its host. */
@@ -102,7 +158,7 @@ final class FaultTargets {
       boolean meansAll = peer.equals(LEADER) && peer.equals(fault.parseTarget());
       (peer.kind() == Kind.PREVIOUS
               ? previousTargets
-              : createResolver().resolveTargets(meansAll ? ALL_COORDINATORS : peer, 1))
+              : createResolver("", random).resolveTargets(meansAll ? ALL_COORDINATORS : peer, 1))
           .forEach(nodes::addAll);
     }
     return fault.from().isEmpty() ? listAllHosts() : listHosts(nodes);
@@ -122,7 +178,7 @@ final class FaultTargets {
           fault.action() == Schedule.Action.FLIP_STORED_BITS
               ? 1
               : requireNonNullElse(fault.count(), 1);
-      List<List<LocalNode>> targets = createResolver().resolveTargets(target, count);
+      List<List<LocalNode>> targets = createResolver("", random).resolveTargets(target, count);
       previousTargets = targets;
       return targets;
     }
@@ -145,15 +201,18 @@ final class FaultTargets {
     return HostEffect.getHost(cluster.getConfig(), node.name());
   }
 
-  /** The configuration can change between faults. */
-  private TargetResolver createResolver() {
+  /**
+   * The configuration can change between faults. Each thread needs its own {@code keySuffix} and
+   * {@code drawRandom}, because the order of threads differs between hosts.
+   */
+  private TargetResolver createResolver(String keySuffix, Random drawRandom) {
     return new TargetResolver(
         cluster.getConfig(),
         context.streams(),
         context.workload().getTopology().getClientProcesses(),
         cluster::isSpare,
-        () -> Optional.ofNullable(context.observer()).flatMap(BackupObserver::findLeader),
-        this::countRecentWrites,
-        random);
+        () -> Optional.ofNullable(awaitObservation(() -> shareLeader("leader" + keySuffix)).name()),
+        () -> awaitObservation(() -> shareWriteCounts("write-counts" + keySuffix)).countsByStream(),
+        drawRandom);
   }
 }

@@ -34,7 +34,12 @@ public final class HostEmulation {
       throws IOException {
     EffectTable table = new EffectTable(cluster.getEmulationDirectory());
     if (workload.clocks() != null
-        || workload.getSchedule().faults().stream().anyMatch(HostEmulation::isEmulated)) {
+        || workload.getSchedule().faults().stream()
+            .anyMatch(
+                fault ->
+                    isEmulated(fault)
+                        || (fault.action() == Action.SET_LINK
+                            && cluster.getConfig().link() == null))) {
       cluster.enableEmulation();
     }
     prepareHosts(table, cluster.getConfig().listNodes(), workload);

@@ -66,7 +66,7 @@ final class HostFaultActions {
   /** Applies the {@code delay_ms} and the {@code mbit_s} that the fault has. */
   Task slowBackupTraffic(AppliedFault applied) throws FaultNotApplicableException, IOException {
     List<String> hosts = targets.selectHosts(applied);
-    if (context.observer() == null) {
+    if (!context.hasBackup()) {
       throw new FaultNotApplicableException("the cluster has no backup traffic");
     }
     Fault fault = applied.getFault();
@@ -117,12 +117,11 @@ final class HostFaultActions {
    */
   private List<Runnable> blockClientTraffic(HostEffect.Partition effect) {
     List<Runnable> undos = new ArrayList<>();
-    List<ClientProcess> clients = context.generator().getClientProcesses();
-    for (int index = 0; index < clients.size(); index++) {
-      ClientProcess client = clients.get(index);
+    for (int index = 0; index < context.workload().getTopology().getClientProcesses(); index++) {
+      ClientProcess client = context.nodeFaults().findClient(index).orElse(null);
       String name = LocalNode.createClient(index).name();
       boolean isSender = effect.host().equals(name);
-      if (isSender || effect.receivers().contains(name)) {
+      if (client != null && (isSender || effect.receivers().contains(name))) {
         ClientProcess.Direction direction =
             isSender ? ClientProcess.Direction.REQUESTS : ClientProcess.Direction.REPLIES;
         List<String> streams =

@@ -1,12 +1,18 @@
 package io.crosscut.bench.fault;
 
+import io.crosscut.admin.process.LocalNode;
+import io.crosscut.bench.emulation.HostEffect;
 import io.crosscut.bench.link.LinkRequest;
 import io.crosscut.bench.link.LinkSettings;
 import io.crosscut.bench.run.BackgroundTasks.Task;
+import io.crosscut.bench.run.SkippedItems;
 import io.crosscut.bench.workload.Schedule.Fault;
+import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.LinkConfig;
+import io.crosscut.protocol.config.NodeConfig;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -23,6 +29,12 @@ final class LinkFaultActions {
 
   Task changeLink(AppliedFault applied) throws FaultNotApplicableException, IOException {
     Fault fault = applied.getFault();
+    // A rate of 0 and total loss both mean that nothing crosses.
+    boolean takesDown =
+        Objects.equals(fault.mbitS(), 0.0) || Objects.equals(fault.lossPercent(), 100.0);
+    if (takesDown && context.hasBackup() && context.cluster().getConfig().link() == null) {
+      return partitionRegions(applied);
+    }
     requireLink();
     context
         .skipped()
@@ -31,9 +43,6 @@ final class LinkFaultActions {
             fault.mtu(),
             fault.reorderPercent(),
             key -> key + " of " + fault.formatLabel());
-    // A rate of 0 and total loss both mean that nothing crosses.
-    boolean takesDown =
-        Objects.equals(fault.mbitS(), 0.0) || Objects.equals(fault.lossPercent(), 100.0);
     Boolean up = (fault.mbitS() == null && fault.lossPercent() == null) ? null : !takesDown;
     addChange(
         applied,
@@ -65,7 +74,7 @@ final class LinkFaultActions {
     }
   }
 
-  /** Does nothing in a cluster without a link. */
+  /** Does nothing unless the link emulator runs on this host. */
   void sendRequest(LinkRequest request) throws IOException {
     if (context.link() != null) {
       context.link().sendRequest(request);
@@ -73,8 +82,25 @@ final class LinkFaultActions {
   }
 
   private void requireLink() throws FaultNotApplicableException {
-    if (context.link() == null) {
-      throw new FaultNotApplicableException("the cluster has no link");
+    if (context.cluster().getConfig().link() == null) {
+      throw new FaultNotApplicableException(
+          context.hasBackup() ? SkippedItems.NO_EMULATOR_REASON : "the cluster has no link");
     }
+  }
+
+  /** Without the link emulator, an outage is a partition between the hosts of the two regions. */
+  private Task partitionRegions(AppliedFault applied) throws IOException {
+    ClusterConfig config = context.cluster().getConfig();
+    List<HostEffect.Partition> effects =
+        HostFaultActions.createPartition(
+            context.cluster().listNodes().stream()
+                .filter(LocalNode::isInPrimaryRegion)
+                .map(node -> HostEffect.getHost(config, node.name()))
+                .distinct()
+                .toList(),
+            config.standbys().stream().map(NodeConfig::name).toList(),
+            false);
+    context.effects().addEffects(effects);
+    return applied.scheduleUndo(context.clock(), () -> context.effects().removeEffects(effects));
   }
 }

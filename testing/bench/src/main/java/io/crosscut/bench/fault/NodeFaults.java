@@ -6,6 +6,7 @@ import io.crosscut.bench.emulation.LimitedDisk;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.workload.check.Interval;
 import io.crosscut.bench.workload.generator.ClientProcess;
+import io.crosscut.bench.workload.generator.LoadGenerator;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
 import java.io.IOException;
@@ -14,7 +15,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops and pauses processes. Faults can overlap, so a node restarts or resumes only when the last
@@ -25,13 +28,13 @@ public final class NodeFaults {
   private final List<LocalNode> stoppedNodes = new ArrayList<>();
   private final List<LocalNode> pausedNodes = new ArrayList<>();
 
-  private final List<ClientProcess> clients;
+  private final @Nullable LoadGenerator generator;
   private final Map<String, Integer> groupsBySource = new HashMap<>();
   private final List<String> earlierCrashes = new ArrayList<>();
   private final List<Interval> quorumOutages = new ArrayList<>();
 
-  public NodeFaults(LocalCluster cluster, List<ClientProcess> clients) {
-    this.clients = clients;
+  public NodeFaults(LocalCluster cluster, @Nullable LoadGenerator generator) {
+    this.generator = generator;
     this.cluster = cluster;
     cluster
         .getConfig()
@@ -92,6 +95,15 @@ public final class NodeFaults {
     return List.copyOf(quorumOutages);
   }
 
+  synchronized boolean isStopped(LocalNode node) {
+    return stoppedNodes.contains(node);
+  }
+
+  /** Returns client {@code index}, if it runs on this host. */
+  Optional<ClientProcess> findClient(int index) {
+    return generator == null ? Optional.empty() : generator.findClientProcess(index);
+  }
+
   /** Returns whether no fault holds {@code node}. */
   public synchronized boolean isUnaffected(LocalNode node) {
     return !stoppedNodes.contains(node) && !pausedNodes.contains(node);
@@ -104,7 +116,9 @@ public final class NodeFaults {
   }
 
   private Stream<ClientProcess> selectClients(List<LocalNode> nodes) {
-    return nodes.stream().filter(LocalNode::isClient).map(node -> clients.get(node.instance()));
+    return nodes.stream()
+        .filter(LocalNode::isClient)
+        .flatMap(node -> findClient(node.instance()).stream());
   }
 
   /** Call it after stopping processes and before releasing them. */

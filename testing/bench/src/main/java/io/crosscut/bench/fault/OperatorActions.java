@@ -71,12 +71,14 @@ final class OperatorActions {
   }
 
   Task addGroup(AppliedFault applied) throws FaultNotApplicableException, IOException {
-    if (context.observer() == null) {
+    if (!context.hasBackup()) {
       throw new FaultNotApplicableException("the cluster has no backup");
     }
     List<LocalNode> nodes = context.cluster().addGroup();
     applied.addNodes(nodes);
-    context.observer().updateConfig(context.cluster().getConfig());
+    if (context.observer() != null) {
+      context.observer().updateConfig(context.cluster().getConfig());
+    }
     HostEmulation.prepareHosts(
         context.effects(),
         nodes.stream().map(node -> context.cluster().getConfig().getNode(node.name())).toList(),
@@ -105,7 +107,12 @@ final class OperatorActions {
       cluster.setGroup(source, group);
     }
     return () -> {
-      if (repeatAttempt(() -> advanceMoves(sources))) {
+      if (context
+          .exchange()
+          .shareValue(
+              "moved-" + applied.getIndex(),
+              Boolean.class,
+              () -> repeatAttempt(() -> advanceMoves(sources)))) {
         applied.markUndone();
       } else {
         context
@@ -156,7 +163,9 @@ final class OperatorActions {
     if (context.observer() != null) {
       var _ = TopologyClient.applyConfig(config, REQUEST_TIMEOUT);
     }
-    context.generator().addPartitions(ServiceDirectories.fromConfig(config), REQUEST_TIMEOUT);
+    if (context.generator() != null) {
+      context.generator().addPartitions(ServiceDirectories.fromConfig(config), REQUEST_TIMEOUT);
+    }
     return true;
   }
 

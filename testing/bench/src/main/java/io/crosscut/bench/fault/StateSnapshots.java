@@ -42,7 +42,7 @@ final class StateSnapshots {
     try {
       for (Map.Entry<Double, CompletableFuture<Long>> snapshot : endNanosByTimeS.entrySet()) {
         context.clock().sleepUntil(snapshot.getKey());
-        for (LocalNode standin : context.cluster().listNodes(Role.STANDIN)) {
+        for (LocalNode standin : context.cluster().listOwnNodes(Role.STANDIN)) {
           copyStore(getStateDirectory(standin), getSnapshotDirectory(standin, snapshot.getKey()));
         }
         snapshot.getValue().complete(System.nanoTime());

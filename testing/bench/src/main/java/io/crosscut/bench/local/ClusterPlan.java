@@ -2,15 +2,20 @@ package io.crosscut.bench.local;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.crosscut.bench.hosts.AddressAllocator;
+import io.crosscut.bench.hosts.HostsFile;
+import io.crosscut.bench.hosts.Placement;
+import io.crosscut.bench.link.LinkSettings;
 import io.crosscut.bench.workload.Workload;
 import io.crosscut.platform.Address;
-import io.crosscut.platform.system.PortReservation;
+import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.LinkConfig;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
-import io.crosscut.protocol.config.TestClusters;
+import io.crosscut.protocol.config.TlsConfig;
+import io.crosscut.protocol.tls.CertificateAuthority;
 import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,6 +45,7 @@ public record ClusterPlan(
     @Nullable Integer epochIntervalMs,
     GroupPlan groups) {
 
+  private static final String LINK_NAME = "link";
   private static final double DEFAULT_RTT_MS = 80;
   private static final double DEFAULT_MBIT_S = 4000;
 
@@ -88,6 +94,81 @@ public record ClusterPlan(
         GroupPlan.fromWorkload(workload));
   }
 
+  /**
+   * Returns the plan of {@code workload} on the hosts of {@code placement}. The standbys of the
+   * last {@code laterGroupCount} groups in a hosts file are left for {@code add_group}.
+   */
+  public static ClusterPlan fromWorkload(
+      Workload workload,
+      @Nullable Duration epochInterval,
+      Placement placement,
+      int laterGroupCount) {
+    ClusterPlan local = fromWorkload(workload, epochInterval);
+    HostsFile file = placement.file();
+    if (file == null) {
+      return local;
+    }
+    int groupCount = file.standbys().size() / ClusterConfig.GROUP_SIZE - laterGroupCount;
+    if (groupCount < local.groups.groupCount()) {
+      throw new UsageException(
+          "the hosts file has "
+              + file.standbys().size()
+              + " standbys; list "
+              + (local.groups.groupCount() + laterGroupCount) * ClusterConfig.GROUP_SIZE
+              + " for the workload's replica_groups and add_group faults");
+    }
+    return new ClusterPlan(
+        local.shardCount,
+        local.topics,
+        local.objectPartitionCount,
+        new HostCounts(
+            countSources("database", file.database(), local.listShards()),
+            countSources("queue", file.queue(), local.listPartitions()),
+            countSources("objects", file.objects(), local.listObjectPartitions())),
+        local.limits,
+        local.link,
+        local.epochIntervalMs,
+        new GroupPlan(groupCount, local.groups.bytesPerSByService()));
+  }
+
+  private static int countSources(String key, List<String> hosts, List<String> streams) {
+    if (hosts.isEmpty() != streams.isEmpty() || hosts.size() > streams.size()) {
+      throw new UsageException(
+          key
+              + " in the hosts file has "
+              + hosts.size()
+              + " entries; for the workload's "
+              + streams.size()
+              + " streams, list from "
+              + Math.min(1, streams.size())
+              + " to "
+              + streams.size());
+    }
+    return hosts.size();
+  }
+
+  /** Returns the workload's {@code [link]} with its defaults. */
+  public LinkSettings getLinkSettings() {
+    return LinkSettings.fromConfig(createLinkConfig(new Address("unused", 1)));
+  }
+
+  private LinkConfig createLinkConfig(Address controlAddress) {
+    return new LinkConfig(
+        LINK_NAME,
+        controlAddress,
+        requireNonNullElse(link.rttMs(), DEFAULT_RTT_MS),
+        link.jitterMs(),
+        requireNonNullElse(link.mbitS(), DEFAULT_MBIT_S));
+  }
+
+  /** Issues the certificates that the nodes on the hosts of {@code placement} share. */
+  public void issueCertificates(Placement placement) throws IOException {
+    placement.createClusterId();
+    try (AddressAllocator ports = new AddressAllocator(placement)) {
+      CertificateAuthority.issueMissing(createConfig(Path.of("/"), ports, true));
+    }
+  }
+
   /** Returns the names of all streams, service by service. */
   public List<String> listStreams() {
     return Stream.of(listShards(), listPartitions(), listObjectPartitions())
@@ -98,7 +179,7 @@ public record ClusterPlan(
   /**
    * Returns a configuration with its data under {@code directory}; stand-ins only without backup.
    */
-  ClusterConfig createConfig(Path directory, PortReservation ports, boolean withBackup)
+  ClusterConfig createConfig(Path directory, AddressAllocator ports, boolean withBackup)
       throws IOException {
     Path dataRoot = directory.resolve(LocalCluster.DATA_DIRECTORY);
     List<StandinConfig> standins = new ArrayList<>();
@@ -116,9 +197,9 @@ public record ClusterPlan(
         coordinators.add(
             new CoordinatorConfig(
                 coordinator,
-                ports.allocateAddress(),
+                ports.allocateAddress(coordinator),
                 dataRoot.resolve(coordinator),
-                ports.allocateAddress()));
+                ports.allocateAddress(coordinator)));
       }
       for (int group = 1; group <= groups.groupCount(); group++) {
         standbys.addAll(
@@ -137,18 +218,15 @@ public record ClusterPlan(
                 standin.name(),
                 dataRoot.resolve(agent),
                 groupsBySource.get(standin.name()),
-                allocateAddressPair(ports)));
+                allocateAddressPair(ports, agent)));
       }
-      linkConfig =
-          new LinkConfig(
-              "link",
-              ports.allocateAddress(),
-              requireNonNullElse(link.rttMs(), DEFAULT_RTT_MS),
-              link.jitterMs(),
-              requireNonNullElse(link.mbitS(), DEFAULT_MBIT_S));
+      if (ports.getPlacement().emulatesLink()) {
+        linkConfig = createLinkConfig(ports.allocateLoopbackAddress());
+      }
     }
+    Path tlsDirectory = ports.getPlacement().tlsDirectory();
     return new ClusterConfig(
-        TestClusters.createTestClusterId(),
+        ports.getPlacement().readClusterId(),
         null,
         epochIntervalMs,
         null,
@@ -159,7 +237,7 @@ public record ClusterPlan(
         standins,
         agents,
         linkConfig,
-        /* tls= */ null);
+        tlsDirectory == null ? null : new TlsConfig(tlsDirectory, null));
   }
 
   /**
@@ -167,7 +245,7 @@ public record ClusterPlan(
    * consecutively.
    */
   static List<StandbyConfig> createGroup(
-      int group, @Nullable Long diskLimitBytes, Path dataRoot, PortReservation ports)
+      int group, @Nullable Long diskLimitBytes, Path dataRoot, AddressAllocator ports)
       throws IOException {
     List<StandbyConfig> standbys = new ArrayList<>();
     for (int index = (group - 1) * ClusterConfig.GROUP_SIZE;
@@ -177,26 +255,29 @@ public record ClusterPlan(
       standbys.add(
           new StandbyConfig(
               name,
-              ports.allocateAddress(),
-              ports.allocateAddress(),
+              ports.allocateAddress(name),
+              ports.getPlacement().emulatesLink() ? ports.allocateAddress(LINK_NAME) : null,
               dataRoot.resolve(name),
               diskLimitBytes,
               group,
-              ports.allocateAddress(),
-              ports.allocateAddress()));
+              ports.allocateAddress(name),
+              ports.allocateAddress(name)));
     }
     return standbys;
   }
 
   /** An agent's spare listens on the port after the returned one. */
-  private static Address allocateAddressPair(PortReservation ports) throws IOException {
-    Address first = ports.allocateAddress();
-    return ports.allocateAddress().port() == first.port() + 1 ? first : allocateAddressPair(ports);
+  private static Address allocateAddressPair(AddressAllocator ports, String name)
+      throws IOException {
+    Address first = ports.allocateAddress(name);
+    return ports.allocateAddress(name).port() == first.port() + 1
+        ? first
+        : allocateAddressPair(ports, name);
   }
 
   /** Assigns {@code streams} to {@code hostCount} stand-ins, round robin. */
   private List<StandinConfig> createStandins(
-      String service, List<String> streams, int hostCount, Path dataRoot, PortReservation ports)
+      String service, List<String> streams, int hostCount, Path dataRoot, AddressAllocator ports)
       throws IOException {
     List<StandinConfig> standins = new ArrayList<>();
     for (int hostIndex = 0; hostIndex < hostCount; hostIndex++) {
@@ -209,12 +290,12 @@ public record ClusterPlan(
           new StandinConfig(
               name,
               service,
-              ports.allocateAddress(),
+              ports.allocateAddress(name),
               dataRoot.resolve(name),
               hostStreams,
               service.equals("queue") ? getLimit(Workload.TopologySpec::queueRetentionS) : null,
               roundBytes(getLimit(Workload.TopologySpec::backlogLimitBytes)),
-              ports.allocateAddress()));
+              ports.allocateAddress(name)));
     }
     return standins;
   }

@@ -4,9 +4,10 @@ import io.crosscut.admin.process.Launcher;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.admin.process.NodeSupervisor;
 import io.crosscut.agent.AgentWatchdog;
+import io.crosscut.bench.hosts.AddressAllocator;
+import io.crosscut.bench.hosts.Placement;
 import io.crosscut.cli.CliExtension;
 import io.crosscut.platform.Role;
-import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -25,19 +26,20 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * A test cluster on this machine, which can edit its configuration and give its nodes emulated
- * hosts. Thread-safe. Closing it releases its port reservation and stops nothing.
+ * A test cluster, which can edit its configuration and give its nodes emulated hosts. It lists all
+ * nodes, but runs only those that its {@link Placement} assigns to this machine. Thread-safe.
+ * Closing it releases its port reservation and stops nothing.
  */
 public final class LocalCluster extends NodeSupervisor implements Closeable {
   static final String DATA_DIRECTORY = "data";
 
-  private final PortReservation ports;
+  private final AddressAllocator ports;
   private boolean isEmulated;
   private boolean timesAccesses;
   private Path standinConfigFile;
   private boolean isBackupHidden;
 
-  private LocalCluster(Path directory, Launcher launcher, PortReservation ports)
+  private LocalCluster(Path directory, Launcher launcher, AddressAllocator ports)
       throws IOException {
     super(directory, launcher);
     this.ports = ports;
@@ -58,8 +60,19 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
       boolean withCertificates,
       Launcher launcher)
       throws IOException {
+    return create(directory, plan, withBackup, withCertificates, launcher, Placement.LOCAL);
+  }
+
+  static LocalCluster create(
+      Path directory,
+      ClusterPlan plan,
+      boolean withBackup,
+      boolean withCertificates,
+      Launcher launcher,
+      Placement placement)
+      throws IOException {
     Path absoluteDirectory = directory.toAbsolutePath().normalize();
-    PortReservation ports = new PortReservation();
+    AddressAllocator ports = new AddressAllocator(placement);
     try {
       Files.createDirectories(absoluteDirectory);
       ConfigFiles.write(
@@ -79,7 +92,17 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
   /** Reads the configuration in {@code directory} and finds its running nodes. */
   public static LocalCluster open(Path directory, Launcher launcher) throws IOException {
     return new LocalCluster(
-        directory.toAbsolutePath().normalize(), launcher, new PortReservation());
+        directory.toAbsolutePath().normalize(), launcher, new AddressAllocator(Placement.LOCAL));
+  }
+
+  @Override
+  public boolean isOwnNode(LocalNode node) {
+    return ports.getPlacement().isOwnNode(node.name());
+  }
+
+  /** Returns the nodes with {@code role} that run on this machine. */
+  public List<LocalNode> listOwnNodes(Role role) {
+    return listNodes(role).stream().filter(this::isOwnNode).toList();
   }
 
   /** Returns the directory of the emulated faults, which is deleted with the data. */
@@ -153,7 +176,9 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
             ports));
     ClusterConfig extended =
         deriveConfig(standbys, getConfig().listSources(StandinConfig.class), getConfig().agents());
-    CertificateAuthority.issueMissing(extended);
+    if (ports.getPlacement().tlsDirectory() == null) {
+      CertificateAuthority.issueMissing(extended);
+    }
     List<LocalNode> earlierNodes = listNodes();
     replaceConfig(extended);
     return listNodes().stream().filter(node -> !earlierNodes.contains(node)).toList();

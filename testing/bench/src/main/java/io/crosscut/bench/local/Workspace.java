@@ -1,6 +1,7 @@
 package io.crosscut.bench.local;
 
 import io.crosscut.admin.process.Launcher;
+import io.crosscut.bench.hosts.Placement;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,10 +41,21 @@ public final class Workspace implements Closeable {
     return launcher;
   }
 
-  public synchronized LocalCluster createCluster(ClusterPlan plan, boolean withBackup)
-      throws IOException {
+  public LocalCluster createCluster(ClusterPlan plan, boolean withBackup) throws IOException {
+    return createCluster(plan, withBackup, Placement.LOCAL);
+  }
+
+  public synchronized LocalCluster createCluster(
+      ClusterPlan plan, boolean withBackup, Placement placement) throws IOException {
     requireOpen();
-    return registerCluster(LocalCluster.create(directory, plan, withBackup, launcher));
+    boolean withCertificates = withBackup && placement.tlsDirectory() == null;
+    LocalCluster cluster =
+        registerCluster(
+            LocalCluster.create(
+                directory, plan, withBackup, withCertificates, launcher, placement));
+    // The runs of one hosts file share a cluster id, and one that was killed has left its blocks.
+    cluster.deleteControlBlocks();
+    return cluster;
   }
 
   /** Returns a new empty directory for one restore. */

@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupObserver implements AutoCloseable {
   private static final Duration STATUS_PERIOD = Duration.ofMillis(10);
-  private static final Duration EPOCH_POLL_PERIOD = Duration.ofMillis(4);
+
   private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofMillis(500);
   private static final Duration PROGRESS_PERIOD = Duration.ofMillis(250);
   private static final Duration LISTING_PERIOD = Duration.ofSeconds(1);
@@ -38,13 +40,12 @@ public final class BackupObserver implements AutoCloseable {
   private final List<Announcement> announcements = new ArrayList<>();
   private final List<AgeSample> ages = new ArrayList<>();
   private final CutLog cuts;
-  private final EpochEnds epochEnds;
+
   private final StatusLog statuses = new StatusLog();
   private volatile long savedEpoch;
   private volatile @Nullable ClusterStatus latestStatus;
 
-  public BackupObserver(ClusterConfig config) throws IOException {
-    epochEnds = new EpochEnds(config);
+  public BackupObserver(ClusterConfig config) {
     catalogs.add(new CatalogClient(config));
     cuts = new CutLog(catalogs::getLast, config.getRetention());
   }
@@ -62,7 +63,7 @@ public final class BackupObserver implements AutoCloseable {
   public void start() {
     tasks.startPeriodicTask("announcements", Duration.ZERO, this::awaitAnnouncement);
     tasks.startPeriodicTask("status", STATUS_PERIOD, this::pollStatus);
-    tasks.startPeriodicTask("epochs", EPOCH_POLL_PERIOD, epochEnds::pollBlocks);
+
     tasks.startPeriodicTask("cuts", LISTING_PERIOD, cuts::refreshCuts);
     tasks.startPeriodicTask("progress", PROGRESS_PERIOD, this::pollReports);
   }
@@ -122,7 +123,9 @@ public final class BackupObserver implements AutoCloseable {
    * Ends the observation and returns it. Without {@code hasQuorum}, the newest cuts need not be
    * listed.
    */
-  Observations stopObserving(List<Interval> quorumOutages, boolean hasQuorum) throws IOException {
+  Observations stopObserving(
+      NavigableMap<Long, Long> nanosByOpenEpoch, List<Interval> quorumOutages, boolean hasQuorum)
+      throws IOException {
     tasks.close();
     tasks.requireNoFailure();
     cuts.refreshCuts();
@@ -134,7 +137,13 @@ public final class BackupObserver implements AutoCloseable {
       return new Observations(
           List.copyOf(announcements),
           cuts.listCuts().stream()
-              .map(cut -> CutLog.toMarkers(cut, epochEnds.findEndNanos(cut.epoch())))
+              .map(
+                  cut ->
+                      CutLog.toMarkers(
+                          cut,
+                          Optional.ofNullable(nanosByOpenEpoch.higherEntry(cut.epoch()))
+                              .map(Map.Entry::getValue)
+                              .orElse(null)))
               .toList(),
           List.copyOf(ages),
           unlistedRanges,

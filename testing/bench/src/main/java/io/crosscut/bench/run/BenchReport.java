@@ -22,10 +22,12 @@ public record BenchReport(
     double scale,
     int coreCount,
     HostCounts sourceHosts,
+    List<Host> hosts,
     boolean passed,
     Rates offeredPerS,
     Rates achievedPerS,
     @Nullable Percentiles lossWindowMs,
+    double lossWindowErrorMs,
     @Nullable Percentiles reportedAgeMs,
     Percentiles writeLatencyMs,
     AccessTimes backupAccess,
@@ -52,6 +54,21 @@ public record BenchReport(
     List<Long> maxLossWindowMsBySecond,
     Map<String, List<Long>> rssBytesBySecond,
     Map<String, List<Long>> diskBytesBySecond) {
+  /**
+   * One host of the run. A lost host has no measurements.
+   *
+   * @param clockErrorMs the measured bound on the error of its times, on the observer's clock
+   * @param lostAtS when its last data arrived; null if it was not lost
+   */
+  public record Host(
+      String name,
+      List<String> nodes,
+      @Nullable Integer coreCount,
+      @Nullable Double cpuCores,
+      @Nullable Double stolenCpuShare,
+      @Nullable Double clockErrorMs,
+      @Nullable Double lostAtS) {}
+
   /** The time in which a standby was compacting, and the loss window during and outside it. */
   public record Compaction(
       double seconds, Percentiles lossWindowDuringMs, Percentiles lossWindowOutsideMs) {}

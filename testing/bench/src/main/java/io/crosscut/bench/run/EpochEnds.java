@@ -1,5 +1,6 @@
 package io.crosscut.bench.run;
 
+import io.crosscut.bench.hosts.ClockMapping;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig;
@@ -13,11 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
-/**
- * When the runner first saw, in any source's control block, that each epoch had ended. Thread-safe.
- */
+/** When this host first saw each epoch as the open one, in any control block. Thread-safe. */
 final class EpochEnds {
   private final List<ControlBlock> blocks = new ArrayList<>();
   private final NavigableMap<Long, Long> nanosByOpenEpoch = new TreeMap<>();
@@ -40,8 +38,13 @@ final class EpochEnds {
     nanosByOpenEpoch.putIfAbsent(openEpoch, System.nanoTime());
   }
 
-  synchronized @Nullable Long findEndNanos(long epoch) {
-    Map.Entry<Long, Long> later = nanosByOpenEpoch.higherEntry(epoch);
-    return later == null ? null : later.getValue();
+  synchronized Map<Long, Long> listOpenEpochs(ClockMapping clock) {
+    Map<Long, Long> converted = new TreeMap<>(nanosByOpenEpoch);
+    converted.replaceAll((_, nanos) -> clock.toObserverNanos(nanos));
+    return converted;
+  }
+
+  boolean hasBlocks() {
+    return !blocks.isEmpty();
   }
 }

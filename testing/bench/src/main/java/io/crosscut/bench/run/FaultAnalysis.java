@@ -8,19 +8,17 @@ import io.crosscut.bench.fault.AppliedFault;
 import io.crosscut.bench.run.BenchReport.FaultResult;
 import io.crosscut.bench.workload.Schedule;
 import io.crosscut.bench.workload.check.Interval;
-import io.crosscut.bench.workload.history.History;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig;
 import io.crosscut.standin.StandinConfig;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures each fault, and the requirements on those that no other fault overlaps. */
@@ -35,14 +33,17 @@ final class FaultAnalysis {
   private final RunRecord run;
   private final FreshnessAnalysis freshness;
   private final NavigableMap<Long, LinkAnalysis.EpochLoad> epochs;
+  private final Map<Integer, Long> returnNanosByFault;
   private final BackupObserver observer;
   private final ClusterConfig config;
 
   FaultAnalysis(
       RunRecord run,
       FreshnessAnalysis freshness,
-      NavigableMap<Long, LinkAnalysis.EpochLoad> epochs) {
+      NavigableMap<Long, LinkAnalysis.EpochLoad> epochs,
+      Map<Integer, Long> returnNanosByFault) {
     this.run = run;
+    this.returnNanosByFault = returnNanosByFault;
     this.freshness = freshness;
     this.epochs = epochs;
     observer = requireNonNull(run.context().observer());
@@ -151,7 +152,10 @@ final class FaultAnalysis {
   }
 
   private Requirement checkCatchUp(AppliedFault applied, Interval period) {
-    long returnNanos = Math.min(findReturnNanos(applied), period.toNanos());
+    long returnNanos =
+        Math.min(
+            returnNanosByFault.getOrDefault(applied.getIndex(), applied.getUndoneNanos()),
+            period.toNanos());
     double backlogS =
         run.link()
             .computeCatchUpS(
@@ -165,25 +169,20 @@ final class FaultAnalysis {
   }
 
   /** A restarted host has returned when its service acknowledges a write. */
-  private long findReturnNanos(AppliedFault applied) {
-    long undoneNanos = applied.getUndoneNanos();
-    Schedule.Action action = applied.getFault().action();
-    if (action != Schedule.Action.KILL && action != Schedule.Action.POWER_LOSS) {
-      return undoneNanos;
-    }
-    History history = run.history();
-    BitSet streams = new BitSet();
-    run.context()
-        .listStreams(applied.listNames(Role.STANDIN))
-        .forEach(stream -> streams.set(history.findStream(stream)));
-    return IntStream.range(0, history.getWriteCount())
-        .parallel()
+  static List<LoadAnalysis.Restart> listRestarts(RunRecord run) {
+    return run.faults().stream()
         .filter(
-            write -> history.isAcknowledged(write) && streams.get(history.getPositionStream(write)))
-        .mapToLong(history::getAcknowledgedNanos)
-        .filter(nanos -> nanos > undoneNanos)
-        .min()
-        .orElse(undoneNanos);
+            applied ->
+                Set.of(Schedule.Action.KILL, Schedule.Action.POWER_LOSS)
+                        .contains(applied.getFault().action())
+                    && blocksSourceHosts(applied))
+        .map(
+            applied ->
+                new LoadAnalysis.Restart(
+                    applied.getIndex(),
+                    run.context().listStreams(applied.listNames(Role.STANDIN)),
+                    applied.getUndoneNanos()))
+        .toList();
   }
 
   /**
@@ -212,13 +211,18 @@ final class FaultAnalysis {
             .stream()
             .mapToDouble(LinkAnalysis.EpochLoad::compressedBytes)
             .sum();
-    return List.of(
+    Requirement repair =
         Requirement.requireAtMost(
             "repair_s",
             repairedNanos == period.toNanos()
                 ? null
                 : (repairedNanos - afterUndo.fromNanos()) / 1e9,
-            afterUndo.getLengthNanos() / 1e9),
+            afterUndo.getLengthNanos() / 1e9);
+    if (!run.hasLinkEmulator()) {
+      return List.of(repair);
+    }
+    return List.of(
+        repair,
         Requirement.requireAtMost(
             "link_bytes_per_payload_byte",
             run.link().countBytes(period) / Math.max(1, payloadBytes),

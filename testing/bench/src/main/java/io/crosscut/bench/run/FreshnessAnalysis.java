@@ -1,9 +1,7 @@
 package io.crosscut.bench.run;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
 import io.crosscut.bench.ScheduleClock;
+import io.crosscut.bench.link.LinkSettings;
 import io.crosscut.bench.run.BenchReport.FreshnessLimits;
 import io.crosscut.bench.run.BenchReport.FreshnessResult;
 import io.crosscut.bench.workload.Schedule;
@@ -11,7 +9,6 @@ import io.crosscut.bench.workload.check.Interval;
 import io.crosscut.bench.workload.check.LossWindow;
 import io.crosscut.bench.workload.check.Percentiles;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.LinkConfig;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -34,12 +31,9 @@ final class FreshnessAnalysis {
     this.lossWindow = lossWindow;
     clock = run.context().clock();
     ClusterConfig config = run.context().cluster().getConfig();
-    LinkConfig link = requireNonNull(config.link());
+    LinkSettings link = run.link().getSettingsAt(Long.MIN_VALUE);
     normalLimitMs =
-        config.getEpochInterval().toMillis()
-            + link.rttMs()
-            + requireNonNullElse(link.jitterMs(), 0.0)
-            + NORMAL_MARGIN_MS;
+        config.getEpochInterval().toMillis() + link.rttMs() + link.jitterMs() + NORMAL_MARGIN_MS;
   }
 
   LossWindow.Summary measureRun() {

@@ -135,7 +135,7 @@ final class LinkAnalysis {
     }
   }
 
-  private LinkSettings getSettingsAt(long nanos) {
+  synchronized LinkSettings getSettingsAt(long nanos) {
     return getStatusAt(nanos).settings();
   }
 

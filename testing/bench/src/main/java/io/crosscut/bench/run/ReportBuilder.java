@@ -1,5 +1,7 @@
 package io.crosscut.bench.run;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.crosscut.admin.Cut;
 import io.crosscut.bench.fault.AppliedFault;
 import io.crosscut.bench.local.HostCounts;
@@ -10,8 +12,10 @@ import io.crosscut.bench.run.BenchReport.LinkFigures;
 import io.crosscut.bench.run.BenchReport.RestoreResult;
 import io.crosscut.bench.stall.AccessTimes;
 import io.crosscut.bench.workload.Schedule;
+import io.crosscut.bench.workload.check.AnnouncedCutsCheck;
 import io.crosscut.bench.workload.check.CheckedCounts;
 import io.crosscut.bench.workload.check.Checker;
+import io.crosscut.bench.workload.check.CutContentCheck;
 import io.crosscut.bench.workload.check.DataLoss;
 import io.crosscut.bench.workload.check.Interval;
 import io.crosscut.bench.workload.check.LossWindow;
@@ -25,14 +29,13 @@ import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.topology.HistoryBreak;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +72,10 @@ final class ReportBuilder {
   }
 
   BenchReport buildReport(BenchOptions options, HostCounts hosts, @Nullable RunRecord baseline)
-      throws IOException {
-    LoadReport load = run.context().generator().getReport();
-    ResourceSampler resources = run.resources();
+      throws IOException, InterruptedException {
+    run.hosts().addFindings(findings);
+    LoadReport load = run.hosts().mergeLoadReports();
+    ResourceUsage resources = run.resources();
     if (load.failedOperationCount() > 0) {
       findings.addError(
           "the services refused "
@@ -80,10 +84,13 @@ final class ReportBuilder {
               + load.firstFailure());
     }
     BackupObserver observer = run.context().observer();
-    AccessTimes accessTimes =
-        AccessTimes.readTotal(run.context().cluster().getAccessTimesDirectory());
+    AccessTimes accessTimes = run.hosts().mergeAccessTimes();
     BackupFigures backup =
         observer == null ? skipBackupChecks() : checkBackup(observer, accessTimes);
+    List<LatencyComparison> comparison =
+        baseline == null
+            ? List.of()
+            : LatencyComparison.compareRuns(run, backup.faults(), baseline);
     boolean meetsRequirements =
         Stream.concat(
                 backup.requirements().stream(),
@@ -98,18 +105,18 @@ final class ReportBuilder {
     return new BenchReport(
         run.context().workload().getName(),
         options.scale(),
-        Runtime.getRuntime().availableProcessors(),
+        resources.getCoreCount(),
         hosts,
+        run.hosts().describeHosts(fromNanos, toNanos),
         passed,
         load.offeredPerS(),
         load.achievedPerS(),
         backup.lossWindowMs(),
+        run.hosts().getLoadClockErrorNanos() / 1e6,
         backup.reportedAgeMs(),
         load.writeLatencyMs(),
         accessTimes,
-        baseline == null
-            ? List.of()
-            : LatencyComparison.compareRuns(run, backup.faults(), baseline),
+        comparison,
         backup.secondsAbove1s(),
         backup.bandwidthBound(),
         backup.link(),
@@ -138,7 +145,10 @@ final class ReportBuilder {
     Stream.concat(
             findings.getCounts().keySet().stream().map(check -> check + " check"),
             Stream.of("freshness", "restores"))
-        .forEach(what -> skipped.addItem(what, "--no-backup"));
+        .forEach(
+            what ->
+                skipped.addItem(
+                    what, run.context().hasBackup() ? "the observer was lost" : "--no-backup"));
     List<FaultResult> faults =
         run.faults().stream()
             .map(applied -> FaultResult.create(applied, null, null, List.of()))
@@ -148,32 +158,45 @@ final class ReportBuilder {
   }
 
   private BackupFigures checkBackup(BackupObserver observer, AccessTimes accessTimes)
-      throws IOException {
+      throws IOException, InterruptedException {
     Observations observations =
         observer.stopObserving(
-            run.context().nodeFaults().listQuorumOutages(), run.context().hasStandbyQuorum());
+            run.hosts().mergeOpenEpochs(),
+            run.hosts().mergeQuorumOutages(),
+            run.context().hasStandbyQuorum());
     List<Cut> cuts = observer.getCuts().listCuts();
     checkCutsAreUnchanged(observer);
     checkEpochRecords(observer.getCuts().listConflictingEpochs());
-    CompletableFuture<Void> stallCheck =
-        CompletableFuture.runAsync(() -> checkWriteStalls(accessTimes));
-    Checker checker =
-        new Checker(run.context().workload(), run.history(), listDataLosses(observer));
-    CompletableFuture<List<RestoreResult>> restoreCheck =
-        CompletableFuture.supplyAsync(
-            () ->
-                run.completedRestores().parallelStream()
-                    .map(completed -> checkRestore(checker, completed))
-                    .toList());
-    Checker.AnnouncedCutsResult announced = checker.checkAnnouncedCuts(observations);
+    AnnouncedCutsCheck cutsCheck = new AnnouncedCutsCheck(observations);
+    List<LoadAnalysis.Result> loads = checkHistories(observer, cutsCheck.getCuts());
+    AnnouncedCutsCheck.Result announced =
+        cutsCheck.checkCuts(
+            loads.stream().map(LoadAnalysis.Result::cuts).toList(),
+            Math.round(
+                requireNonNullElse(run.context().workload().getLink().rttMs(), 0.0) / 2 * 1e6),
+            run.hosts().getLoadClockErrorNanos());
     findings.addViolations(announced.violations());
     addCheckedCounts(announced.checked());
     if (observations.cuts().isEmpty()) {
       findings.addError("no cut was saved, so nothing could be checked");
     }
-    List<RestoreResult> restores = restoreCheck.join();
-    stallCheck.join();
+    List<RestoreResult> restores = new ArrayList<>();
+    for (int index = 0; index < run.completedRestores().size(); index++) {
+      int restoreIndex = index;
+      loads.stream()
+          .map(load -> load.restores().get(restoreIndex))
+          .reduce(Checker.RestoredCutResult::merge)
+          .ifPresent(
+              result ->
+                  restores.add(checkRestore(run.completedRestores().get(restoreIndex), result)));
+    }
+    checkWriteStalls(accessTimes, loads);
     checkDigests(restores);
+    Map<Integer, Long> returnNanosByFault = new HashMap<>();
+    loads.forEach(
+        load ->
+            load.returnNanosByFault()
+                .forEach((fault, nanos) -> returnNanosByFault.merge(fault, nanos, Math::min)));
 
     FreshnessAnalysis freshness = new FreshnessAnalysis(run, announced.lossWindow());
     LossWindow.Summary summary = freshness.measureRun();
@@ -204,8 +227,10 @@ final class ReportBuilder {
         summarizeAges(observations.ages()),
         summary.secondsAbove1s(),
         new BandwidthBound(boundMs),
-        link,
-        run.faults().stream().map(new FaultAnalysis(run, freshness, epochs)::measureFault).toList(),
+        run.hasLinkEmulator() ? link : null,
+        run.faults().stream()
+            .map(new FaultAnalysis(run, freshness, epochs, returnNanosByFault)::measureFault)
+            .toList(),
         requirements.listRequirements(),
         compaction,
         run.context().workload().getSchedule().freshness().stream()
@@ -213,6 +238,53 @@ final class ReportBuilder {
             .toList(),
         restores,
         freshness.listMaximaBySecond());
+  }
+
+  /** Returns the result of each load host. One that is lost meanwhile is an error. */
+  private List<LoadAnalysis.Result> checkHistories(
+      BackupObserver observer, CutContentCheck.Cuts cuts) throws IOException, InterruptedException {
+    List<Interval> outages = new ArrayList<>();
+    List<Interval> serviceFaults = new ArrayList<>();
+    for (AppliedFault applied : run.faults()) {
+      if (applied.affectsService()) {
+        serviceFaults.add(applied.getInterval());
+      } else if (applied.getAppliedNanos() < toNanos) {
+        outages.add(applied.getInterval());
+      }
+    }
+    List<Interval> saturatedOutages =
+        outages.stream()
+            .filter(
+                outage ->
+                    run.resources()
+                        .isSaturated(outage.fromNanos(), Math.min(outage.toNanos(), toNanos)))
+            .toList();
+    if (!saturatedOutages.isEmpty()) {
+      skipped.addItem(
+          "write_stall check of waits below " + WriteStallCheck.MAX_WAIT_WHEN_SATURATED_MS + " ms",
+          "the CPUs were saturated during some faults");
+    }
+    Map<String, LoadAnalysis.Result> resultsByHost =
+        run.load()
+            .checkHistories(
+                new LoadAnalysis.Facts(
+                    new Interval(fromNanos, toNanos),
+                    cuts,
+                    listDataLosses(observer),
+                    run.completedRestores().stream()
+                        .map(ScheduledRestores.CompletedRestore::content)
+                        .toList(),
+                    outages,
+                    saturatedOutages,
+                    serviceFaults,
+                    FaultAnalysis.listRestarts(run)));
+    for (String host : run.context().exchange().getPlacement().listLoadHosts()) {
+      if (!resultsByHost.containsKey(host)) {
+        findings.addError(
+            "the writes of the lost host " + host + " are in no check and not in the loss window");
+      }
+    }
+    return List.copyOf(resultsByHost.values());
   }
 
   private void checkEpochRecords(List<Long> epochs) {
@@ -230,6 +302,12 @@ final class ReportBuilder {
       Interval lostTime = applied.findLostTime().orElse(null);
       if (lostTime == null) {
         continue;
+      }
+      if (lostTime.fromNanos() != Long.MIN_VALUE) {
+        // The times of a load host are compared with those of the disk's host.
+        lostTime =
+            new Interval(
+                lostTime.fromNanos() - 2 * run.hosts().getClockErrorNanos(), lostTime.toNanos());
       }
       long savedEpoch = observer.getSavedEpochAt(applied.getAppliedNanos());
       for (String source : applied.listNames(Role.STANDIN)) {
@@ -249,14 +327,12 @@ final class ReportBuilder {
     return losses;
   }
 
-  private synchronized void addCheckedCounts(CheckedCounts counts) {
+  private void addCheckedCounts(CheckedCounts counts) {
     checked = checked.add(counts);
   }
 
   private RestoreResult checkRestore(
-      Checker checker, ScheduledRestores.CompletedRestore completed) {
-    Checker.RestoredCutResult result =
-        checker.checkRestoredCut(completed.content(), completed.markers(), toNanos);
+      ScheduledRestores.CompletedRestore completed, Checker.RestoredCutResult result) {
     findings.addViolations(result.violations());
     // The cut itself is already counted among the announced ones.
     addCheckedCounts(
@@ -323,7 +399,7 @@ final class ReportBuilder {
     }
   }
 
-  private void checkWriteStalls(AccessTimes accessTimes) {
+  private void checkWriteStalls(AccessTimes accessTimes, List<LoadAnalysis.Result> loads) {
     findings.addViolations(
         Findings.WRITE_STALL,
         accessTimes.stallCount(),
@@ -331,30 +407,12 @@ final class ReportBuilder {
     if (accessTimes.accessCount() == 0) {
       skipped.addItem("write_stall check", "no stand-in reported its control-block accesses");
     }
-    List<Interval> outages = new ArrayList<>();
-    List<Interval> sourceFaults = new ArrayList<>();
-    for (AppliedFault applied : run.faults()) {
-      if (applied.affectsService()) {
-        sourceFaults.add(new Interval(applied.getAppliedNanos(), applied.getUndoneNanos()));
-      } else if (applied.getAppliedNanos() < toNanos) {
-        outages.add(new Interval(applied.getAppliedNanos(), applied.getUndoneNanos()));
-      }
-    }
-    Predicate<Interval> isSaturated =
-        outage ->
-            run.resources().isSaturated(outage.fromNanos(), Math.min(outage.toNanos(), toNanos));
-    if (outages.stream().anyMatch(isSaturated)) {
-      skipped.addItem(
-          "write_stall check of waits below " + WriteStallCheck.MAX_WAIT_WHEN_SATURATED_MS + " ms",
-          "the CPUs were saturated during some faults");
-    }
-    WriteStallCheck.Result result =
-        WriteStallCheck.checkWrites(
-            run.history(), new Interval(fromNanos, toNanos), outages, isSaturated, sourceFaults);
+    long stalledWriteCount =
+        loads.stream().mapToLong(load -> load.stalls().stalledWriteCount()).sum();
     findings.addViolations(
         Findings.WRITE_STALL,
-        result.stalledWriteCount(),
-        result.stalledWriteCount()
+        stalledWriteCount,
+        stalledWriteCount
             + " writes were more than 5 ms slower than normal while a part of the backup was"
             + " stopped");
   }

@@ -49,6 +49,14 @@ public final class ReportFormatter {
               formatPercentiles(report.lossWindowMs())
                   + String.format(Locale.ROOT, "; %.1f s above 1 s", report.secondsAbove1s())));
     }
+    if (report.hosts().size() > 1) {
+      text.append(
+          formatRow(
+              "Clock error",
+              String.format(
+                  Locale.ROOT, "at most %.1f ms in the loss window", report.lossWindowErrorMs())));
+      report.hosts().forEach(host -> text.append(formatRow("Host", formatHost(host))));
+    }
     if (report.reportedAgeMs() != null) {
       text.append(formatRow("Reported age", formatPercentiles(report.reportedAgeMs())));
     }
@@ -69,6 +77,22 @@ public final class ReportFormatter {
             formatByKey(
                 report.diskBytesBySecond(),
                 series -> Long.toString(Collections.max(series) / 1_000_000))));
+  }
+
+  private static String formatHost(BenchReport.Host host) {
+    return host.name()
+        + (host.nodes().isEmpty() ? "" : " " + host.nodes())
+        + (host.cpuCores() == null || host.stolenCpuShare() == null
+            ? ": no measurements"
+            : String.format(
+                Locale.ROOT,
+                ": %.1f of %d cores busy, %.0f%% stolen",
+                host.cpuCores(),
+                host.coreCount(),
+                100 * host.stolenCpuShare()))
+        + (host.lostAtS() == null
+            ? ""
+            : String.format(Locale.ROOT, "; lost at %.1f s", host.lostAtS()));
   }
 
   private static void appendEvents(StringBuilder text, BenchReport report) {

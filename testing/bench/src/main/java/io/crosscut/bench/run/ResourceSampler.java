@@ -5,19 +5,23 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.admin.process.ProcessInspector;
+import io.crosscut.bench.hosts.ClockMapping;
 import io.crosscut.bench.local.Directories;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.platform.Role;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Samples the CPU time, memory and disk use of a cluster's processes, by role. */
+/** Samples the CPU time, memory and disk use of this host's processes, by role. */
 final class ResourceSampler {
   static final List<Role> ROLES_WITH_DATA =
       List.of(Role.AGENT, Role.COORDINATOR, Role.STANDBY, Role.STANDIN);
@@ -25,7 +29,46 @@ final class ResourceSampler {
   /** The pseudo-role of the process that generates the load and checks it. */
   private static final String RUNNER = "runner";
 
-  private static final double SATURATED_CPU_SHARE = 0.75;
+  private static final int STEAL_COLUMN = 7;
+
+  /**
+   * The samples of one host.
+   *
+   * @param stolenCpuShare the share of its CPU time that a hypervisor withheld
+   */
+  record Samples(
+      int coreCount,
+      double stolenCpuShare,
+      NavigableMap<Long, Map<String, Long>> cpuNanosByTime,
+      Map<String, Long> peakRssBytes,
+      Map<String, List<Long>> rssBytesBySecond,
+      Map<String, List<Long>> diskBytesBySecond) {
+    /** Returns the mean cores by role between the first and the last sample in the interval. */
+    Map<String, Double> computeCpuCores(long fromNanos, long toNanos) {
+      NavigableMap<Long, Map<String, Long>> interval =
+          cpuNanosByTime.subMap(fromNanos, true, Math.max(fromNanos, toNanos), true);
+      NavigableMap<Long, Map<String, Long>> samples =
+          interval.size() >= 2 ? interval : cpuNanosByTime;
+      double elapsedNanos = Math.max(1, samples.lastKey() - samples.firstKey());
+      Map<String, Double> cores = new TreeMap<>();
+      samples
+          .lastEntry()
+          .getValue()
+          .forEach(
+              (role, cpuNanos) ->
+                  cores.put(
+                      role,
+                      (cpuNanos - samples.firstEntry().getValue().getOrDefault(role, 0L))
+                          / elapsedNanos));
+      return cores;
+    }
+
+    double computeTotalCores(long fromNanos, long toNanos) {
+      return computeCpuCores(fromNanos, toNanos).values().stream()
+          .mapToDouble(Double::doubleValue)
+          .sum();
+    }
+  }
 
   private final LocalCluster cluster;
 
@@ -37,7 +80,10 @@ final class ResourceSampler {
   private final Map<String, List<Long>> rssBytesBySecond = new TreeMap<>();
   private final Map<String, List<Long>> diskBytesBySecond = new TreeMap<>();
 
-  ResourceSampler(LocalCluster cluster) {
+  private final long[] initialCpuTicks = readCpuTicks();
+  private double stolenCpuShare;
+
+  ResourceSampler(LocalCluster cluster) throws IOException {
     this.cluster = cluster;
     for (Role role : List.of(Role.AGENT, Role.COORDINATOR, Role.STANDBY, Role.STANDIN, Role.LINK)) {
       totalCpuNanos.put(role.toString(), 0L);
@@ -63,7 +109,7 @@ final class ResourceSampler {
     for (Role role : ROLES_WITH_DATA) {
       long rssBytes = 0;
       long diskBytes = 0;
-      for (LocalNode node : cluster.listNodes(role)) {
+      for (LocalNode node : cluster.listOwnNodes(role)) {
         rssBytes =
             Math.max(
                 rssBytes, cluster.findProcess(node).map(ProcessInspector::readRssBytes).orElse(0L));
@@ -75,45 +121,33 @@ final class ResourceSampler {
     }
   }
 
-  synchronized Map<String, List<Long>> listRssBytesBySecond() {
-    return rssBytesBySecond;
+  /** Measures the stolen CPU time from the creation of this sampler until now. */
+  synchronized void sampleStolenTime() throws IOException {
+    long[] ticks = readCpuTicks();
+    Arrays.setAll(ticks, column -> ticks[column] - initialCpuTicks[column]);
+    stolenCpuShare = (double) ticks[STEAL_COLUMN] / Math.max(1, Arrays.stream(ticks).sum());
   }
 
-  synchronized Map<String, List<Long>> listDiskBytesBySecond() {
-    return diskBytesBySecond;
+  synchronized Samples getSamples(ClockMapping clock) {
+    NavigableMap<Long, Map<String, Long>> converted = new TreeMap<>();
+    cpuNanosByTime.forEach(
+        (nanos, cpuNanos) -> converted.put(clock.toObserverNanos(nanos), cpuNanos));
+    return new Samples(
+        Runtime.getRuntime().availableProcessors(),
+        stolenCpuShare,
+        converted,
+        peakRssBytes,
+        rssBytesBySecond,
+        diskBytesBySecond);
   }
 
-  /** Returns the mean cores between the first and the last sample within the interval. */
-  synchronized Map<String, Double> computeCpuCores(long fromNanos, long toNanos) {
-    NavigableMap<Long, Map<String, Long>> interval =
-        cpuNanosByTime.subMap(fromNanos, true, toNanos, true);
-    NavigableMap<Long, Map<String, Long>> samples =
-        interval.size() >= 2 ? interval : cpuNanosByTime;
-    double elapsedNanos = Math.max(1, samples.lastKey() - samples.firstKey());
-    Map<String, Double> cores = new TreeMap<>();
-    samples
-        .lastEntry()
-        .getValue()
-        .forEach(
-            (role, cpuNanos) ->
-                cores.put(
-                    role,
-                    (cpuNanos - samples.firstEntry().getValue().getOrDefault(role, 0L))
-                        / elapsedNanos));
-    return cores;
-  }
-
-  /** Returns whether the run's own processes left almost no CPU idle during the interval. */
-  boolean isSaturated(long fromNanos, long toNanos) {
-    double usedCores =
-        computeCpuCores(fromNanos, toNanos).values().stream()
-            .mapToDouble(Double::doubleValue)
-            .sum();
-    return usedCores > SATURATED_CPU_SHARE * Runtime.getRuntime().availableProcessors();
-  }
-
-  synchronized Map<String, Long> getPeakRssBytes() {
-    return new TreeMap<>(peakRssBytes);
+  /** Returns the columns of the first line of /proc/stat, up to that of the stolen time. */
+  private static long[] readCpuTicks() throws IOException {
+    return Arrays.stream(Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +", -1))
+        .skip(1)
+        .limit(STEAL_COLUMN + 1)
+        .mapToLong(Long::parseLong)
+        .toArray();
   }
 
   private void sampleProcess(String role, ProcessHandle process) {

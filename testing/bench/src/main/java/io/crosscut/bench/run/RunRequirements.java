@@ -48,7 +48,7 @@ final class RunRequirements {
       return;
     }
     double exemptBytes =
-        run.context().generator().getUnfinishedUploadBytes()
+        run.hosts().getUnfinishedUploadBytes()
             + faults.stream()
                 .mapToDouble(
                     reset ->
@@ -57,14 +57,16 @@ final class RunRequirements {
                 .sum();
     double payloadBytes = (double) Math.max(1, link.compressedPayloadBytes());
     long worstMs = Collections.max(windowMsBySecond);
-    requirements.add(
-        Requirement.requireAtLeast(
-            "utilization_while_behind", link.utilizationWhileBehind(), 0.95));
-    requirements.add(
-        Requirement.requireAtMost(
-            "link_bytes_per_payload_byte",
-            link.bytes() / payloadBytes,
-            1 + FaultAnalysis.MAX_LINK_OVERHEAD + exemptBytes / payloadBytes));
+    if (run.hasLinkEmulator()) {
+      requirements.add(
+          Requirement.requireAtLeast(
+              "utilization_while_behind", link.utilizationWhileBehind(), 0.95));
+      requirements.add(
+          Requirement.requireAtMost(
+              "link_bytes_per_payload_byte",
+              link.bytes() / payloadBytes,
+              1 + FaultAnalysis.MAX_LINK_OVERHEAD + exemptBytes / payloadBytes));
+    }
     requirements.add(
         Requirement.requireAtMost(
             "max_loss_window_ms",

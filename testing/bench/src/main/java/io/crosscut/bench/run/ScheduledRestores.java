@@ -11,10 +11,6 @@ import io.crosscut.bench.local.Directories;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.local.Workspace;
 import io.crosscut.bench.workload.Schedule;
-import io.crosscut.bench.workload.check.Observations.CutMarkers;
-import io.crosscut.bench.workload.check.RestoredCut;
-import io.crosscut.bench.workload.check.RestoredCutReader;
-import io.crosscut.bench.workload.history.History;
 import io.crosscut.platform.Role;
 import io.crosscut.standin.ServiceDirectories;
 import java.io.IOException;
@@ -49,14 +45,13 @@ final class ScheduledRestores {
       boolean wasKilled,
       long outputBytes,
       RestoreCommandRunner.Summary summary,
-      RestoredCut content,
-      @Nullable CutMarkers markers) {}
+      LoadAnalysis.Restore content) {}
 
   private final FaultContext context;
   private final BackupObserver observer;
   private final FaultScheduler faults;
   private final Workspace workspace;
-  private final History history;
+  private final RestoredContents contents;
   private final Findings findings;
   private final BenchListener listener;
   private final RestoreCommandRunner command;
@@ -67,13 +62,14 @@ final class ScheduledRestores {
       FaultContext context,
       FaultScheduler faults,
       Workspace workspace,
+      RestoredContents contents,
       Findings findings,
       BenchListener listener) {
     this.context = context;
     this.observer = requireNonNull(context.observer());
     this.workspace = workspace;
     this.faults = faults;
-    history = context.generator().getHistory();
+    this.contents = contents;
     this.findings = findings;
     this.listener = listener;
     command = new RestoreCommandRunner(workspace.getLauncher(), context.cluster().getConfigFile());
@@ -127,8 +123,7 @@ final class ScheduledRestores {
       return;
     }
     boolean savesCuts =
-        context.cluster().listNodes(Role.AGENT).stream()
-            .anyMatch(agent -> context.cluster().findProcess(agent).isPresent());
+        context.cluster().listNodes(Role.AGENT).stream().anyMatch(context::isRunning);
     long epoch = observer.getSavedEpoch() + (savesCuts ? UNSAVED_EPOCH_MARGIN : 1);
     Path directory = workspace.createRestoreDirectory();
     Path outputDirectory = directory.resolve("output");
@@ -315,9 +310,8 @@ final class ScheduledRestores {
       LocalCluster restored = workspace.openRestoredCluster(outputDirectory);
       try {
         ClusterReadiness.startAndAwait(restored);
-        RestoredCut content =
-            RestoredCutReader.readCut(
-                history,
+        int attemptIndex =
+            contents.distributeCut(
                 epoch,
                 ServiceDirectories.fromConfig(restored.getConfig()),
                 restore.isResumeConsumers());
@@ -328,8 +322,8 @@ final class ScheduledRestores {
                 wasKilled,
                 outputBytes,
                 summary,
-                content,
-                observer.getCuts().findMarkers(epoch).orElse(null)));
+                new LoadAnalysis.Restore(
+                    attemptIndex, epoch, observer.getCuts().findMarkers(epoch).orElse(null))));
       } catch (IOException e) {
         findings.addViolation(
             Findings.DURABILITY,

@@ -1,7 +1,11 @@
 package io.crosscut.bench.run;
 
+import io.crosscut.bench.hosts.Placement;
+import io.crosscut.bench.local.ClusterPlan;
+import io.crosscut.bench.workload.ChainSpec;
 import io.crosscut.bench.workload.Schedule;
 import io.crosscut.bench.workload.Workload;
+import io.crosscut.bench.workload.generator.LoadShare;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class SkippedItems {
   /** An entry of the report's {@code skipped}. */
   public record Item(String what, String reason) {}
+
+  public static final String NO_EMULATOR_REASON =
+      "the hosts use their own network; shape it there, or set emulate_link in the hosts file";
 
   private static final String NO_PACKETS_REASON =
       "the link emulator relays TCP streams, so it has no packets";
@@ -40,10 +47,14 @@ public final class SkippedItems {
     }
   }
 
-  /** Adds the settings of {@code workload} that no local run applies. */
-  void addUnsupportedSettings(Workload workload, int streamCount) {
-    addPacketSettings(
-        workload.getLink().lossPercent(), workload.getLink().mtu(), null, key -> "link." + key);
+  /** Adds the settings of {@code workload} that a run of {@code plan} does not apply. */
+  void addUnsupportedSettings(Workload workload, ClusterPlan plan, Placement placement) {
+    if (placement.emulatesLink()) {
+      addPacketSettings(
+          workload.getLink().lossPercent(), workload.getLink().mtu(), null, key -> "link." + key);
+    } else {
+      addItem("link", NO_EMULATOR_REASON);
+    }
     if (Objects.equals(workload.getTopology().sourceReplicas(), 3)) {
       addItem("topology.source_replicas", "each stand-in has one replica");
     }
@@ -68,8 +79,19 @@ public final class SkippedItems {
             "it has no limit");
       }
     }
-    if (streamCount < workload.getTopology().getMinSourceHosts()) {
-      addItem("topology.min_source_hosts", "there are only " + streamCount + " streams");
+    if (plan.hosts().getTotal() < workload.getTopology().getMinSourceHosts()) {
+      addItem(
+          "topology.min_source_hosts",
+          placement.file() == null
+              ? "there are only " + plan.listStreams().size() + " streams"
+              : "the hosts file lists only " + plan.hosts().getTotal() + " sources");
+    }
+    for (ChainSpec chain : workload.chains()) {
+      if (placement.listLoadHosts().size() > 1 && LoadShare.usesConsumedTopic(workload, chain)) {
+        addItem(
+            "division of chain " + chain.name() + " among the load hosts",
+            "the chains of a consumed topic run on the first load host");
+      }
     }
   }
 

@@ -35,7 +35,7 @@ public record AccessTimes(
     return total;
   }
 
-  AccessTimes addTimes(AccessTimes other) {
+  public AccessTimes addTimes(AccessTimes other) {
     return new AccessTimes(
         accessCount + other.accessCount,
         Math.max(maxElapsedMs, other.maxElapsedMs),

@@ -260,7 +260,7 @@ public record Workload(
       return requireNonNullElse(zipf, 0.0);
     }
 
-    KeySpaceSpec scale(double factor) {
+    public KeySpaceSpec scale(double factor) {
       long minCount = Math.min(count, hot.size() + 1L);
       return new KeySpaceSpec(
           Math.max(minCount, Math.round(count * factor)), zipf, hot, reshuffleAtS);

@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.admin.process.Launcher;
+import io.crosscut.bench.hosts.AddressAllocator;
+import io.crosscut.bench.hosts.Placement;
 import io.crosscut.bench.workload.Workload;
 import io.crosscut.connector.Connectors;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.UsageException;
-import io.crosscut.platform.system.PortReservation;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
@@ -97,7 +98,7 @@ class ClusterPlanTest {
             PEAK.getLink(),
             null,
             new GroupPlan(2, GroupPlan.fromWorkload(PEAK).bytesPerSByService()));
-    try (PortReservation ports = new PortReservation()) {
+    try (AddressAllocator ports = new AddressAllocator(Placement.LOCAL)) {
       ClusterConfig config = plan.createConfig(Path.of("cluster"), ports, true);
       assertThat(config.agents())
           .as("36, 60 and 80 MB/s")

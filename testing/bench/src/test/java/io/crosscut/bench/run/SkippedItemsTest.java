@@ -2,6 +2,8 @@ package io.crosscut.bench.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.bench.hosts.Placement;
+import io.crosscut.bench.local.ClusterPlan;
 import io.crosscut.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +50,9 @@ class SkippedItemsTest {
 
   private static List<String> listSkipped(Path workloadFile) {
     SkippedItems skipped = new SkippedItems();
-    skipped.addUnsupportedSettings(Workload.read(workloadFile), Integer.MAX_VALUE);
+    Workload workload = Workload.read(workloadFile);
+    skipped.addUnsupportedSettings(
+        workload, ClusterPlan.fromWorkload(workload, null), Placement.LOCAL);
     return skipped.listItems().stream().map(SkippedItems.Item::what).toList();
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.bench.workload.check.CheckedCounts;
 import io.crosscut.bench.workload.check.Checker;
+import io.crosscut.bench.workload.check.CutContentCheck;
 import io.crosscut.bench.workload.check.Observations;
 import io.crosscut.bench.workload.check.RestoredCut;
 import io.crosscut.bench.workload.check.RestoredCutReader;
@@ -177,10 +178,8 @@ class LoadGeneratorTest {
         .as("600000 bytes at 400000 bytes per second")
         .isGreaterThan(1490);
 
-    Checker.AnnouncedCutsResult announced =
-        new Checker(workload, history)
-            .checkAnnouncedCuts(
-                new Observations(List.of(), cuts, List.of(), List.of(), List.of(), List.of()));
+    CutContentCheck.Result announced =
+        new Checker(workload, history).checkCutContents(new CutContentCheck.Cuts(cuts, List.of()));
     assertThat(announced.violations().getExamples()).isEmpty();
     assertThat(announced.checked().dependencies()).isPositive();
   }

@@ -78,6 +78,11 @@ public class NodeSupervisor {
     return nodes.stream().filter(node -> config.findSource(node.name()).isPresent()).toList();
   }
 
+  /** Returns whether {@code node} runs on this machine. Others are never started here. */
+  public boolean isOwnNode(LocalNode node) {
+    return true;
+  }
+
   /** Returns the process of {@code node}, if it runs. */
   public final Optional<ProcessHandle> findProcess(LocalNode node) {
     return Optional.ofNullable(processes.get(node)).filter(ProcessInspector::isRunning);
@@ -87,7 +92,7 @@ public class NodeSupervisor {
   public final synchronized void startNodes(List<LocalNode> selectedNodes) throws IOException {
     Files.createDirectories(directory.resolve(LOG_DIRECTORY));
     for (LocalNode node : selectedNodes) {
-      if (findProcess(node).isEmpty()) {
+      if (isOwnNode(node) && findProcess(node).isEmpty()) {
         Path logFile = getLogFile(node);
         logStartOffsets.put(node, Files.exists(logFile) ? Files.size(logFile) : 0);
         Process child =

@@ -14,28 +14,35 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 
-/** Checks every announced cut from its marker positions, and derives the loss window. */
-final class AnnouncedCutsCheck {
+/**
+ * Checks the order, the reported ages and the expiry of the announced cuts, and derives the loss
+ * window from what a {@link CutContentCheck} of each history has found.
+ */
+public final class AnnouncedCutsCheck {
   /** Covers the time from the opening of an epoch to the first acknowledgement that shows it. */
   private static final long EXPIRY_MARGIN_NANOS = SECONDS.toNanos(1);
 
-  private final History history;
-  private final HistoryIndex index;
+  /**
+   * The result for all announced cuts.
+   *
+   * @param endNanosByEpoch the latest time at which each cut's epoch can have ended
+   */
+  public record Result(
+      Violations violations,
+      CheckedCounts checked,
+      LossWindow lossWindow,
+      NavigableMap<Long, Long> endNanosByEpoch) {}
+
   private final Observations observations;
   private final Violations violations = new Violations();
   private final List<CutMarkers> cuts;
 
-  AnnouncedCutsCheck(
-      HistoryIndex index, Observations observations, UnaryOperator<CutMarkers> markerAdapter) {
-    history = index.getHistory();
-    this.index = index;
+  public AnnouncedCutsCheck(Observations observations) {
     this.observations = observations;
     NavigableMap<Long, CutMarkers> cutsByEpoch = new TreeMap<>();
     for (CutMarkers cut : observations.cuts()) {
-      if (cutsByEpoch.putIfAbsent(cut.epoch(), markerAdapter.apply(cut)) != null) {
+      if (cutsByEpoch.putIfAbsent(cut.epoch(), cut) != null) {
         violations.addViolation(
             ViolationType.EPOCH_DUPLICATED,
             () -> "epoch " + cut.epoch() + " is listed more than once");
@@ -44,36 +51,49 @@ final class AnnouncedCutsCheck {
     cuts = List.copyOf(cutsByEpoch.values());
   }
 
-  Checker.AnnouncedCutsResult checkCuts(long oneWayDelayNanos) {
+  /** Returns the input of each history's {@link CutContentCheck}. */
+  public CutContentCheck.Cuts getCuts() {
+    return new CutContentCheck.Cuts(
+        cuts,
+        observations.quorumOutages().stream()
+            .map(
+                outage ->
+                    new CutContentCheck.QuorumOutage(
+                        outage,
+                        observations.announcements().stream()
+                            .filter(announcement -> announcement.observedNanos() < outage.toNanos())
+                            .mapToLong(Announcement::epoch)
+                            .max()
+                            .orElse(0)))
+            .toList());
+  }
+
+  /**
+   * Checks the cuts, given the {@code contents} of all histories.
+   *
+   * @param clockErrorNanos the bound on the error of their acknowledgement times
+   */
+  public Result checkCuts(
+      List<CutContentCheck.Result> contents, long oneWayDelayNanos, long clockErrorNanos) {
     List<Announcement> announcements = checkAnnouncementOrder();
     checkCutOrder(announcements);
-    index.getStreams().parallelStream().forEach(stream -> checkPositionOrder(stream.byPosition()));
-    int[] firstCuts = findFirstCuts();
-    long[] epochs = cuts.stream().mapToLong(CutMarkers::epoch).toArray();
-    CheckedCounts checked =
-        new ClosureCheck(history, index, epochs, write -> firstCuts[write], _ -> true, violations)
-            .checkSteps();
-
-    // Element i is the oldest acknowledgement that the first i cuts lack.
+    CheckedCounts checked = new CheckedCounts(cuts.size(), 0, 0);
     long[] oldestMissingNanos = new long[cuts.size() + 1];
     Arrays.fill(oldestMissingNanos, History.NEVER);
-    for (int write = 0; write < firstCuts.length; write++) {
-      if (firstCuts[write] != ClosureCheck.UNKNOWN) {
-        oldestMissingNanos[firstCuts[write]] =
-            Math.min(oldestMissingNanos[firstCuts[write]], history.getAcknowledgedNanos(write));
-      }
+    for (CutContentCheck.Result content : contents) {
+      violations.addAll(content.violations());
+      checked =
+          checked.add(
+              new CheckedCounts(0, content.checked().writes(), content.checked().dependencies()));
+      Arrays.setAll(
+          oldestMissingNanos,
+          cut -> Math.min(oldestMissingNanos[cut], content.oldestMissingNanos().get(cut)));
     }
-    for (int cut = cuts.size() - 1; cut >= 0; cut--) {
-      oldestMissingNanos[cut] = Math.min(oldestMissingNanos[cut], oldestMissingNanos[cut + 1]);
-    }
-    checkAges(oldestMissingNanos);
-    observations
-        .quorumOutages()
-        .forEach(outage -> checkQuorumOutage(outage, announcements, firstCuts));
+    checkAges(oldestMissingNanos, clockErrorNanos);
     NavigableMap<Long, Long> endNanosByEpoch =
         estimateEpochEnds(announcements, oldestMissingNanos, oneWayDelayNanos);
     checkExpiries(endNanosByEpoch);
-    return new Checker.AnnouncedCutsResult(
+    return new Result(
         violations,
         checked,
         buildLossWindow(announcements, oldestMissingNanos, oneWayDelayNanos),
@@ -115,34 +135,6 @@ final class AnnouncedCutsCheck {
     }
   }
 
-  private void checkQuorumOutage(
-      Interval outage, List<Announcement> announcements, int[] firstCuts) {
-    long savedEpoch =
-        announcements.stream()
-            .filter(announcement -> announcement.observedNanos() < outage.toNanos())
-            .mapToLong(Announcement::epoch)
-            .max()
-            .orElse(0);
-    int cutCount = countCutsUpTo(savedEpoch);
-    IntStream.range(0, firstCuts.length)
-        .filter(
-            write ->
-                firstCuts[write] != ClosureCheck.UNKNOWN
-                    && firstCuts[write] < cutCount
-                    && outage.contains(history.getIssuedNanos(write)))
-        .findFirst()
-        .ifPresent(
-            write ->
-                violations.addViolation(
-                    ViolationType.SAVED_WITHOUT_QUORUM,
-                    () ->
-                        "cut "
-                            + savedEpoch
-                            + " was announced with "
-                            + history.formatWrite(write)
-                            + " while two standbys were down"));
-  }
-
   /** Returns the announcements that raised the saved epoch. */
   private List<Announcement> checkAnnouncementOrder() {
     List<Announcement> advances = new ArrayList<>();
@@ -167,25 +159,6 @@ final class AnnouncedCutsCheck {
       CutMarkers earlier = cuts.get(cut - 1);
       CutMarkers later = cuts.get(cut);
       checkEpochsAreInGaps(earlier.epoch() + 1, later.epoch() - 1);
-      earlier.positions().entrySet().stream()
-          .filter(
-              marker ->
-                  later.positions().getOrDefault(marker.getKey(), Long.MIN_VALUE)
-                      < marker.getValue())
-          .findFirst()
-          .ifPresent(
-              marker ->
-                  violations.addViolation(
-                      ViolationType.CUT_SHRANK,
-                      () ->
-                          "cut "
-                              + later.epoch()
-                              + " does not reach position "
-                              + marker.getValue()
-                              + " of "
-                              + marker.getKey()
-                              + " in cut "
-                              + earlier.epoch()));
     }
     if (!announcements.isEmpty()) {
       long firstEpoch = announcements.getFirst().epoch();
@@ -218,60 +191,8 @@ final class AnnouncedCutsCheck {
     }
   }
 
-  /**
-   * Compares the service's positions, which define the order within a stream, with the clients'
-   * clock.
-   */
-  private void checkPositionOrder(int[] byPosition) {
-    long earliestLaterNanos = History.NEVER;
-    for (int rank = byPosition.length - 1; rank >= 0; rank--) {
-      int write = byPosition[rank];
-      boolean isTied =
-          rank + 1 < byPosition.length
-              && history.getPosition(byPosition[rank + 1]) == history.getPosition(write);
-      if (!isTied && earliestLaterNanos < history.getIssuedNanos(write)) {
-        violations.addViolation(
-            ViolationType.POSITION_OUT_OF_ORDER,
-            () ->
-                history.formatWrite(write)
-                    + " was issued after the acknowledgement of a higher position");
-      }
-      earliestLaterNanos = Math.min(earliestLaterNanos, history.getAcknowledgedNanos(write));
-    }
-  }
-
-  private int[] findFirstCuts() {
-    List<long[]> markersByStream =
-        history.getStreamNames().stream()
-            .map(
-                stream -> {
-                  long[] positions =
-                      cuts.stream()
-                          .mapToLong(cut -> cut.positions().getOrDefault(stream, Long.MIN_VALUE))
-                          .toArray();
-                  // A marker that moved back is already counted; bisection needs an ascending
-                  // sequence.
-                  for (int cut = 1; cut < positions.length; cut++) {
-                    positions[cut] = Math.max(positions[cut], positions[cut - 1]);
-                  }
-                  return positions;
-                })
-            .toList();
-    int[] firstCuts = new int[history.getWriteCount()];
-    Arrays.parallelSetAll(
-        firstCuts,
-        write -> {
-          if (!history.isAcknowledged(write)) {
-            return ClosureCheck.UNKNOWN;
-          }
-          long[] markers = markersByStream.get(history.getPositionStream(write));
-          long position = history.getPosition(write);
-          return HistoryIndex.findFirstIndex(0, markers.length, cut -> markers[cut] >= position);
-        });
-    return firstCuts;
-  }
-
-  private void checkAges(long[] oldestMissingNanos) {
+  /** An age is understated only if it is below the window by more than {@code clockErrorNanos}. */
+  private void checkAges(long[] oldestMissingNanos, long clockErrorNanos) {
     for (AgeSample sample : observations.ages()) {
       int cutCount = countCutsUpTo(sample.epoch());
       // The content of an epoch that was not listed is unknown.
@@ -279,7 +200,7 @@ final class AnnouncedCutsCheck {
           && cuts.get(cutCount - 1).epoch() == sample.epoch()
           && oldestMissingNanos[cutCount] < sample.requestedNanos()) {
         double windowMs = (sample.requestedNanos() - oldestMissingNanos[cutCount]) / 1e6;
-        if (sample.ageMs() < windowMs) {
+        if (sample.ageMs() < windowMs - clockErrorNanos / 1e6) {
           violations.addViolation(
               ViolationType.AGE_UNDERSTATED,
               () ->

@@ -1,7 +1,5 @@
 package io.crosscut.bench.workload.check;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.crosscut.bench.workload.Workload;
 import io.crosscut.bench.workload.check.Observations.CutMarkers;
 import io.crosscut.bench.workload.history.History;
@@ -18,16 +16,6 @@ import org.jspecify.annotations.Nullable;
  * return. It shares no logic with the backup path and uses none of its timestamps.
  */
 public final class Checker {
-  /**
-   * The result for all announced cuts.
-   *
-   * @param endNanosByEpoch the latest time at which each cut's epoch can have ended
-   */
-  public record AnnouncedCutsResult(
-      Violations violations,
-      CheckedCounts checked,
-      LossWindow lossWindow,
-      NavigableMap<Long, Long> endNanosByEpoch) {}
 
   /**
    * The result for one restored cut.
@@ -46,6 +34,21 @@ public final class Checker {
       double lossMs) {
     public long getDanglingReferenceCount() {
       return violations.getCount(ViolationType.DANGLING_REFERENCE);
+    }
+
+    /** Returns the result for this history and that of {@code other}, in the same cut. */
+    public RestoredCutResult merge(RestoredCutResult other) {
+      Violations merged = new Violations();
+      merged.addAll(violations);
+      merged.addAll(other.violations);
+      return new RestoredCutResult(
+          epoch,
+          merged,
+          checked.add(other.checked),
+          recordCount,
+          payloadBytes,
+          lostWriteCount + other.lostWriteCount,
+          Math.max(lossMs, other.lossMs));
     }
   }
 
@@ -72,11 +75,9 @@ public final class Checker {
     }
   }
 
-  /** Checks ordering, closure and reported ages for every cut, and derives the loss window. */
-  public AnnouncedCutsResult checkAnnouncedCuts(Observations observations) {
-    double oneWayDelayMs = requireNonNullElse(workload.getLink().rttMs(), 0.0) / 2;
-    return new AnnouncedCutsCheck(markerIndex, observations, breaks::adaptMarkers)
-        .checkCuts(Math.round(oneWayDelayMs * 1e6));
+  /** Checks ordering and closure for every announced cut. */
+  public CutContentCheck.Result checkCutContents(CutContentCheck.Cuts cuts) {
+    return new CutContentCheck(markerIndex, cuts, breaks::adaptMarkers).checkCuts();
   }
 
   /**

@@ -10,6 +10,11 @@ public record Interval(long fromNanos, long toNanos) {
     return fromNanos < other.toNanos && other.fromNanos < toNanos;
   }
 
+  /** Returns the common part, which is empty unless the intervals overlap. */
+  public Interval intersect(Interval other) {
+    return new Interval(Math.max(fromNanos, other.fromNanos), Math.min(toNanos, other.toNanos));
+  }
+
   public long getLengthNanos() {
     return Math.max(0, toNanos - fromNanos);
   }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,9 +18,36 @@ public final class RestoredCut {
   private final Map<String, StreamContent> streams = new ConcurrentHashMap<>();
   private final Violations violations = new Violations();
 
-  RestoredCut(History history, long epoch) {
+  public RestoredCut(History history, long epoch) {
     this.history = history;
     this.epoch = epoch;
+  }
+
+  /** The batches of one stream must arrive in order, on one thread at a time. */
+  public void addBatch(RecordBatch batch) {
+    StreamContent content = getStream(batch.stream());
+    for (ByteBuffer records = ByteBuffer.wrap(batch.records()); records.hasRemaining(); ) {
+      content.addRecord(RestoredRecord.readFrom(records));
+    }
+    RecordBatch.StreamSummary summary = batch.summary();
+    if (summary != null) {
+      content.recordCount = summary.recordCount();
+      content.payloadBytes = summary.payloadBytes();
+      content.startOffset = summary.startOffset();
+      content.endOffset = summary.endOffset();
+      summary
+          .committedOffsetsByGroup()
+          .forEach(
+              (group, offset) ->
+                  content.committedOffsetsByGroupHash.put(
+                      Payloads.hashKey(group), offset.longValue()));
+      summary
+          .skippedMessages()
+          .forEach(
+              description ->
+                  violations.addViolation(
+                      ViolationType.SKIPPED_MESSAGE, () -> "in cut " + epoch + ", " + description));
+    }
   }
 
   public long getEpoch() {
@@ -61,56 +89,44 @@ public final class RestoredCut {
       stream = history.findStream(name);
     }
 
-    void addMessage(long offset, String key, byte[] payload) {
-      addRecord(key, payload);
-      if (offsets.size() < writes.size()) {
-        offsets.add(offset);
-      }
-    }
-
-    void addRecord(String key, byte[] payload) {
-      addRecord(key, payload, Payloads.computeChecksum(payload), payload.length);
-    }
-
-    /** Adds a record of {@code byteCount} bytes whose payload starts with {@code header}. */
-    void addRecord(String key, byte[] header, int checksum, long byteCount) {
-      recordCount++;
-      payloadBytes += byteCount;
-      Payloads.Identity identity = Payloads.readIdentity(header);
-      if (identity != null && identity.runId() != history.getRunId()) {
-        return;
-      }
-      if (identity == null
-          || identity.writeId() < 0
-          || identity.writeId() >= history.getWriteCount()
-          || history.getStream((int) identity.writeId()) < 0) {
+    private void addRecord(RestoredRecord record) {
+      int write = record.write();
+      if (write < 0 || write >= history.getWriteCount() || history.getStream(write) < 0) {
         violations.addViolation(
             ViolationType.INVENTED_RECORD,
-            () -> formatRecord(key) + " stems from no completed write");
+            () -> formatRecord(record) + " stems from no completed write");
         return;
       }
-      int write = (int) identity.writeId();
       if (history.getStream(write) != stream
-          || history.getKeyHash(write) != Payloads.hashKey(key)) {
+          || (int) history.getKeyHash(write) != record.keyHash()) {
         violations.addViolation(
             ViolationType.WRONG_BYTES,
             () ->
-                formatRecord(key)
+                formatRecord(record)
                     + " has the payload of write "
                     + write
                     + ", which went to another key or stream");
         return;
       }
-      if (history.getChecksum(write) != checksum) {
+      if (history.getChecksum(write) != record.checksum()) {
         violations.addViolation(
             ViolationType.WRONG_BYTES,
-            () -> formatRecord(key) + " differs from the payload of write " + write);
+            () -> formatRecord(record) + " differs from the payload of write " + write);
       }
       writes.add(write);
+      if (record.offset() >= 0) {
+        offsets.add(record.offset());
+      }
     }
 
-    private String formatRecord(String key) {
-      return "in cut " + epoch + ", key '" + key + "' of " + name;
+    private String formatRecord(RestoredRecord record) {
+      return "in cut "
+          + epoch
+          + ", the record of "
+          + name
+          + (record.offset() < 0
+              ? " with the key hash " + Integer.toHexString(record.keyHash())
+              : " at offset " + record.offset());
     }
   }
 }

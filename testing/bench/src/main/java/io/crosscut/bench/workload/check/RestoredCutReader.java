@@ -2,9 +2,9 @@ package io.crosscut.bench.workload.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.bench.workload.ChainSpec;
 import io.crosscut.bench.workload.history.History;
 import io.crosscut.bench.workload.history.PayloadDigest;
-import io.crosscut.bench.workload.history.Payloads;
 import io.crosscut.standinclient.MessageBatch;
 import io.crosscut.standinclient.ObjectInfo;
 import io.crosscut.standinclient.ObjectStoreClient;
@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -50,25 +51,48 @@ public final class RestoredCutReader {
       Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16);
 
   private final StandinClient client;
-  private final History history;
-  private final RestoredCut cut;
+  private final List<ChainSpec.Consume> consumers;
+  private final Function<String, RecordBatcher> batcherFactory;
 
-  private RestoredCutReader(StandinClient client, History history, RestoredCut cut) {
+  private RestoredCutReader(
+      StandinClient client,
+      List<ChainSpec.Consume> consumers,
+      Function<String, RecordBatcher> batcherFactory) {
     this.client = client;
-    this.history = history;
-    this.cut = cut;
+    this.consumers = consumers;
+    this.batcherFactory = batcherFactory;
   }
 
-  /**
-   * Reads the cut {@code epoch} from the services in {@code directory} and changes nothing in them.
-   * The generator that records {@code history} may still be running.
-   *
-   * @param resumeConsumers whether to also consume from each group's restored offsets
-   */
+  /** Returns what {@link #readRecords} finds of {@code history}, as the cut {@code epoch}. */
   public static RestoredCut readCut(
       History history, long epoch, ServiceDirectory directory, boolean resumeConsumers)
       throws IOException, InterruptedException {
     RestoredCut cut = new RestoredCut(history, epoch);
+    readRecords(
+        directory,
+        history.getConsumerStarts().stream()
+            .map(start -> new ChainSpec.Consume(start.topic(), start.group()))
+            .distinct()
+            .toList(),
+        resumeConsumers,
+        List.of(history.getRunId()),
+        (batch, _) -> cut.addBatch(batch));
+    return cut;
+  }
+
+  /**
+   * Reads all records of the services in {@code directory} and changes nothing in them.
+   *
+   * @param resumeConsumers whether to also consume from each group's restored offsets
+   * @param sink receives each batch with the index in {@code runIds} of the history that wrote it
+   */
+  public static void readRecords(
+      ServiceDirectory directory,
+      List<ChainSpec.Consume> consumers,
+      boolean resumeConsumers,
+      List<Integer> runIds,
+      ObjIntConsumer<RecordBatch> sink)
+      throws IOException, InterruptedException {
     List<Consumer<RestoredCutReader>> tasks = new ArrayList<>();
     IntStream.range(0, directory.getObjectStreams().size())
         .forEach(partition -> tasks.add(reader -> reader.readObjects(partition)));
@@ -87,12 +111,15 @@ public final class RestoredCutReader {
         Stream.generate(() -> new StandinClient(directory)).limit(THREAD_COUNT).toList();
     try (ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT)) {
       try {
-        ExecutorCompletionService<RestoredCut> completions =
-            new ExecutorCompletionService<>(threads);
+        ExecutorCompletionService<Boolean> completions = new ExecutorCompletionService<>(threads);
         for (StandinClient client : clients) {
           Future<?> _ =
               completions.submit(
-                  () -> new RestoredCutReader(client, history, cut).runTasks(remainingTasks), cut);
+                  () ->
+                      new RestoredCutReader(
+                              client, consumers, stream -> new RecordBatcher(stream, runIds, sink))
+                          .runTasks(remainingTasks),
+                  true);
         }
         for (int finishedCount = 0; finishedCount < THREAD_COUNT; finishedCount++) {
           completions.take().get();
@@ -102,9 +129,8 @@ public final class RestoredCutReader {
       }
     } catch (ExecutionException e) {
       throw new IOException(
-          "cannot read back cut " + epoch + ": " + requireNonNull(e.getCause()).getMessage(), e);
+          "cannot read the records back: " + requireNonNull(e.getCause()).getMessage(), e);
     }
-    return cut;
   }
 
   private void runTasks(Queue<Consumer<RestoredCutReader>> tasks) {
@@ -114,15 +140,16 @@ public final class RestoredCutReader {
   }
 
   private void readRows(int shard) {
-    RestoredCut.StreamContent content = cut.getStream(client.getDatabase().getStream(shard));
+    RecordBatcher content = batcherFactory.apply(client.getDatabase().getStream(shard));
     readPages(
         startKey -> client.getDatabase().scan(shard, startKey, PAGE_ENTRIES),
-        row -> content.addRecord(row.key(), row.value()));
+        row -> content.addRecord(row.key(), row.value(), -1));
+    content.finishStream();
   }
 
   private void readObjects(int partition) {
     ObjectStoreClient objects = client.getObjectStore();
-    RestoredCut.StreamContent content = cut.getStream(objects.getStream(partition));
+    RecordBatcher content = batcherFactory.apply(objects.getStream(partition));
     Deque<Map.Entry<ObjectInfo, CompletableFuture<Optional<byte[]>>>> pending = new ArrayDeque<>();
     AtomicLong pendingBytes = new AtomicLong();
     LongConsumer awaitPendingAbove =
@@ -130,7 +157,7 @@ public final class RestoredCutReader {
           while (pendingBytes.get() > maxBytes) {
             Map.Entry<ObjectInfo, CompletableFuture<Optional<byte[]>>> read = pending.remove();
             pendingBytes.addAndGet(-read.getKey().size() - REQUEST_OVERHEAD_BYTES);
-            content.addRecord(read.getKey().key(), read.getValue().join().orElse(new byte[0]));
+            content.addRecord(read.getKey().key(), read.getValue().join().orElse(new byte[0]), -1);
           }
         };
     readPages(
@@ -140,7 +167,7 @@ public final class RestoredCutReader {
             PayloadDigest digest = new PayloadDigest();
             objects.download(partition, object.key(), digest).join();
             content.addRecord(
-                object.key(), digest.getHeader(), digest.getChecksum(), digest.getByteCount());
+                object.key(), digest.getHeader(), digest.getChecksum(), digest.getByteCount(), -1);
           } else {
             pending.add(Map.entry(object, objects.get(partition, object.key())));
             pendingBytes.addAndGet(object.size() + REQUEST_OVERHEAD_BYTES);
@@ -148,6 +175,7 @@ public final class RestoredCutReader {
           }
         });
     awaitPendingAbove.accept(0);
+    content.finishStream();
   }
 
   /** Requests each page before it processes the previous one. */
@@ -162,14 +190,13 @@ public final class RestoredCutReader {
   }
 
   private void readPartition(String topic, int partition, boolean resumeConsumers) {
-    RestoredCut.StreamContent content =
-        cut.getStream(client.getQueue().getStream(topic, partition));
+    RecordBatcher content = batcherFactory.apply(client.getQueue().getStream(topic, partition));
     MessageBatch firstBatch =
         readMessages(
             topic,
             partition,
             0,
-            message -> content.addMessage(message.offset(), message.key(), message.value()));
+            message -> content.addRecord(message.key(), message.value(), message.offset()));
     content.endOffset = firstBatch.endOffset();
     // Read last, because retention may remove messages while they are being read.
     content.startOffset =
@@ -178,19 +205,18 @@ public final class RestoredCutReader {
             .consume(topic, partition, content.endOffset, 1, Duration.ZERO)
             .join()
             .startOffset();
-    for (History.ConsumerStart consumer : history.getConsumerStarts()) {
-      if (consumer.topic().equals(topic) && consumer.partition() == partition) {
+    for (ChainSpec.Consume consumer : consumers) {
+      if (consumer.topic().equals(topic)) {
         OptionalLong offset =
             client.getQueue().fetchOffset(topic, partition, consumer.group()).join();
         offset.ifPresent(
-            committed ->
-                content.committedOffsetsByGroupHash.put(
-                    Payloads.hashKey(consumer.group()), committed));
+            committed -> content.committedOffsetsByGroup.put(consumer.group(), committed));
         if (resumeConsumers) {
-          resumeConsumer(consumer, offset.orElse(0), content);
+          resumeConsumer(consumer, partition, offset.orElse(0), content);
         }
       }
     }
+    content.finishStream();
   }
 
   /**
@@ -198,43 +224,34 @@ public final class RestoredCutReader {
    * there on.
    */
   private void resumeConsumer(
-      History.ConsumerStart consumer, long offset, RestoredCut.StreamContent content) {
+      ChainSpec.Consume consumer, int partition, long offset, RecordBatcher content) {
     LongArrayList received = new LongArrayList();
     if (offset <= content.endOffset) {
-      readMessages(
-          consumer.topic(),
-          consumer.partition(),
-          offset,
-          message -> received.add(message.offset()));
+      readMessages(consumer.topic(), partition, offset, message -> received.add(message.offset()));
     }
     long retainedOffset =
         client
             .getQueue()
-            .consume(consumer.topic(), consumer.partition(), content.endOffset, 1, Duration.ZERO)
+            .consume(consumer.topic(), partition, content.endOffset, 1, Duration.ZERO)
             .join()
             .startOffset();
     long expectedCount = content.endOffset - Math.max(offset, retainedOffset);
     long receivedCount =
         received.longStream().filter(receivedOffset -> receivedOffset >= retainedOffset).count();
     if (receivedCount != expectedCount) {
-      cut.getViolations()
-          .addViolation(
-              ViolationType.SKIPPED_MESSAGE,
-              () ->
-                  "in cut "
-                      + cut.getEpoch()
-                      + ", group "
-                      + consumer.group()
-                      + " resumes partition "
-                      + consumer.partition()
-                      + " of "
-                      + consumer.topic()
-                      + " at offset "
-                      + offset
-                      + " and receives "
-                      + receivedCount
-                      + " messages up to the end at "
-                      + content.endOffset);
+      content.skippedMessages.add(
+          "group "
+              + consumer.group()
+              + " resumes partition "
+              + partition
+              + " of "
+              + consumer.topic()
+              + " at offset "
+              + offset
+              + " and receives "
+              + receivedCount
+              + " messages up to the end at "
+              + content.endOffset);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.crosscut.bench.workload.check;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -12,6 +14,22 @@ public final class Violations {
 
   private final Map<ViolationType, Long> counts = new EnumMap<>(ViolationType.class);
   private final Map<ViolationType, List<String>> examples = new EnumMap<>(ViolationType.class);
+
+  /** The form in which violations travel between hosts. */
+  record Encoding(Map<ViolationType, Long> counts, Map<ViolationType, List<String>> examples) {}
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static Violations decode(Encoding encoding) {
+    Violations violations = new Violations();
+    violations.counts.putAll(encoding.counts());
+    violations.examples.putAll(encoding.examples());
+    return violations;
+  }
+
+  @JsonValue
+  synchronized Encoding encode() {
+    return new Encoding(counts, examples);
+  }
 
   synchronized void addViolation(ViolationType type, Supplier<String> description) {
     if (counts.merge(type, 1L, Long::sum) <= MAX_EXAMPLES_PER_TYPE) {

@@ -1,5 +1,6 @@
 package io.crosscut.bench.workload.generator;
 
+import io.crosscut.bench.workload.Workload;
 import io.crosscut.bench.workload.generator.ClientProcess.Incarnation;
 import java.util.Comparator;
 import java.util.List;
@@ -23,15 +24,18 @@ final class ArrivalScheduler implements Runnable {
 
   private static final class ChainArrivals {
     final ChainPlan plan;
+    final boolean isDivided;
     final ArrivalProcess process;
     final SplittableRandom random;
     double nextTimeS;
     long sequence;
+    long startedCount;
 
-    ChainArrivals(ChainPlan plan, double durationS, SplittableRandom random) {
+    ChainArrivals(ChainPlan plan, Workload workload, SplittableRandom random) {
+      isDivided = !LoadShare.usesConsumedTopic(workload, plan.spec());
       this.plan = plan;
       this.random = random;
-      process = new ArrivalProcess(plan.spec(), durationS, random.split());
+      process = new ArrivalProcess(plan.spec(), workload.durationS(), random.split());
       nextTimeS = process.drawTimeS();
     }
   }
@@ -43,8 +47,7 @@ final class ArrivalScheduler implements Runnable {
       SplittableRandom random) {
     this.context = context;
     this.workers = workers;
-    plans.forEach(
-        plan -> chains.add(new ChainArrivals(plan, context.workload.durationS(), random.split())));
+    plans.forEach(plan -> chains.add(new ChainArrivals(plan, context.workload, random.split())));
   }
 
   /** Returns the time of the next instance; {@code duration_s} if there is none. */
@@ -61,12 +64,25 @@ final class ArrivalScheduler implements Runnable {
     }
   }
 
+  private boolean isOwnInstance(ChainArrivals chain) {
+    return context.share.contains(chain.isDivided ? chain.plan.index() + chain.sequence : 0);
+  }
+
   private void startInstances() {
     long instanceCount = 0;
     while (!chains.isEmpty()
         && Double.isFinite(chains.element().nextTimeS)
         && !context.termination.isDone()) {
       scheduledUntilS = chains.element().nextTimeS;
+      if (!isOwnInstance(chains.element())) {
+        ChainArrivals chain = chains.remove();
+        // The draws of this host's instances must not depend on the number of hosts.
+        var _ = chain.random.split();
+        chain.sequence++;
+        chain.nextTimeS = chain.process.drawTimeS();
+        chains.add(chain);
+        continue;
+      }
       long scheduledNanos = context.getStartNanos() + Math.round(chains.element().nextTimeS * 1e9);
       long delayNanos = scheduledNanos - System.nanoTime();
       if (delayNanos > 0) {
@@ -75,7 +91,7 @@ final class ArrivalScheduler implements Runnable {
       }
       ChainArrivals chain = chains.remove();
       LoadWorker worker = workers.get((int) (instanceCount++ % workers.size()));
-      Incarnation client = context.clients.selectClient(chain.plan.index() + chain.sequence);
+      Incarnation client = context.clients.selectClient(chain.plan.index() + chain.startedCount++);
       StepResult origin =
           StepResult.createEmpty(
               new Progress(client, Recorder.NO_DEPENDENCIES, scheduledNanos, false));

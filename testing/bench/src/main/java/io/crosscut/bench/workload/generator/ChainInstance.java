@@ -244,7 +244,7 @@ final class ChainInstance {
                     + (index == 0 || step.getOperation().isOnQueue() ? "" : ":" + index);
             case OF -> results[step.keySlot()].selectRecord(index).key();
             case REF_OF -> results[step.keySlot()].selectRecord(index).referencedKey();
-            case EACH_SHARD -> index + ":each_shard";
+            case EACH_SHARD -> index + ":each_shard" + context.share.getKeySuffix();
           };
       if (key != null) {
         // A transfer inserts new rows on the shards of its keys.

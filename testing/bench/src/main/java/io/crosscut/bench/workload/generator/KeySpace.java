@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Draws the keys of one entry of {@code [keys]}. It is immutable. */
 final class KeySpace {
   private final String keyPrefix;
+  private final String keySuffix;
   private final int keyCount;
   private final double[] hotShares;
   private final @Nullable SharedStateDiscreteSampler zipfSampler;
@@ -23,7 +24,8 @@ final class KeySpace {
   private final NavigableMap<Double, Integer> rotations =
       new TreeMap<>(Map.of(Double.NEGATIVE_INFINITY, 0));
 
-  KeySpace(String name, Workload.KeySpaceSpec spec, SplittableRandom random) {
+  KeySpace(String name, String keySuffix, Workload.KeySpaceSpec spec, SplittableRandom random) {
+    this.keySuffix = keySuffix;
     keyPrefix = name + "-";
     keyCount = Math.toIntExact(spec.count());
     hotShares = spec.hot().stream().mapToDouble(share -> share).toArray();
@@ -46,7 +48,7 @@ final class KeySpace {
   }
 
   String getKey(int index) {
-    return keyPrefix + index;
+    return keyPrefix + index + keySuffix;
   }
 
   String drawKey(SplittableRandom random, double timeS) {

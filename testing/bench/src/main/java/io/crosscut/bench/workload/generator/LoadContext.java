@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** What all parts of one generator share. Thread-safe. */
 final class LoadContext {
@@ -15,6 +16,7 @@ final class LoadContext {
       Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 8);
 
   final Workload workload;
+  final LoadShare share;
   final Clients clients;
   final Recorder recorder;
   final AtomicLong unfinishedUploadBytes = new AtomicLong();
@@ -32,16 +34,39 @@ final class LoadContext {
   private volatile long warmUpNanos;
   private volatile long endNanos = Long.MAX_VALUE;
 
-  LoadContext(Workload workload, Clients clients, Recorder recorder, SplittableRandom random) {
+  LoadContext(
+      Workload workload,
+      LoadShare share,
+      Clients clients,
+      Recorder recorder,
+      SplittableRandom random) {
+    this.share = share;
     this.workload = workload;
     this.clients = clients;
     this.recorder = recorder;
     newKeyPrefix = Integer.toHexString(recorder.getRunId()) + "-";
     new TreeMap<>(workload.keys())
-        .forEach((name, spec) -> keySpaces.put(name, new KeySpace(name, spec, random.split())));
+        .forEach(
+            (name, spec) ->
+                keySpaces.put(
+                    name,
+                    new KeySpace(
+                        name,
+                        share.getKeySuffix(),
+                        divideInitialKeys(name, spec),
+                        random.split())));
     new TreeMap<>(workload.data())
         .forEach((name, spec) -> payloadSources.put(name, new PayloadSource(spec, random.split())));
     clients.getStreamNames().forEach(recorder::addStream);
+  }
+
+  /** Each host loads its own keys, and together they load as many as the workload says. */
+  private Workload.KeySpaceSpec divideInitialKeys(String name, Workload.KeySpaceSpec spec) {
+    boolean isLoaded =
+        Stream.concat(
+                workload.getInitial().rows().stream(), workload.getInitial().objects().stream())
+            .anyMatch(initial -> initial.key().equals(name));
+    return isLoaded ? spec.scale(1.0 / share.count()) : spec;
   }
 
   long getWarmUpNanos() {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -59,14 +60,19 @@ public final class LoadGenerator implements Closeable {
   private volatile long stopNanos = Long.MAX_VALUE;
 
   private LoadGenerator(
-      Workload workload, ServiceDirectory directory, int runId, @Nullable History history) {
+      Workload workload,
+      LoadShare share,
+      ServiceDirectory directory,
+      int runId,
+      @Nullable History history) {
     this.directory = directory;
     this.history = history;
     random = new SplittableRandom(workload.getSeed());
-    int clientCount = workload.getTopology().getClientProcesses();
+    int clientCount = share.countElements(workload.getTopology().getClientProcesses());
     context =
         new LoadContext(
             workload,
+            share,
             new Clients(directory, clientCount),
             new Recorder(runId, history),
             random.split());
@@ -91,7 +97,7 @@ public final class LoadGenerator implements Closeable {
     for (ChainPlan chain : chains) {
       ChainSpec.Consume source = chain.spec().consume();
       int partitionCount =
-          source == null
+          source == null || !context.share.contains(0)
               ? 0
               : context
                   .clients
@@ -113,13 +119,18 @@ public final class LoadGenerator implements Closeable {
    * directory} lacks a service or topic that the workload uses.
    */
   public static LoadGenerator createWithHistory(Workload workload, ServiceDirectory directory) {
+    return createWithHistory(workload, LoadShare.WHOLE, directory);
+  }
+
+  public static LoadGenerator createWithHistory(
+      Workload workload, LoadShare share, ServiceDirectory directory) {
     int runId = createRunId();
-    return new LoadGenerator(workload, directory, runId, new History(runId));
+    return new LoadGenerator(workload, share, directory, runId, new History(runId));
   }
 
   /** Like {@link #createWithHistory}, but the generator's memory does not grow with the run. */
   public static LoadGenerator createWithoutHistory(Workload workload, ServiceDirectory directory) {
-    return new LoadGenerator(workload, directory, createRunId(), null);
+    return new LoadGenerator(workload, LoadShare.WHOLE, directory, createRunId(), null);
   }
 
   /**
@@ -160,10 +171,15 @@ public final class LoadGenerator implements Closeable {
 
   /** Acts like {@link #start()}; the report leaves out the first {@code warmUp}. */
   public long start(Duration warmUp) {
+    return start(System.nanoTime(), warmUp);
+  }
+
+  /** Acts like {@link #start(Duration)}, with {@code startNanos} as time zero. */
+  public long start(long startNanos, Duration warmUp) {
     if (!isPrepared || context.getStartNanos() != Long.MAX_VALUE) {
       throw new IllegalStateException("start() must be called once, after prepare()");
     }
-    context.startLoad(System.nanoTime(), warmUp);
+    context.startLoad(startNanos, warmUp);
     arrivalThread.start();
     consumers.forEach(PartitionConsumer::start);
     return context.getStartNanos();
@@ -208,6 +224,13 @@ public final class LoadGenerator implements Closeable {
       throw new IllegalStateException("the generator was created without a history");
     }
     return history;
+  }
+
+  /** Returns client {@code index} of the workload's {@code client_processes}, if it runs here. */
+  public Optional<ClientProcess> findClientProcess(int index) {
+    return context.share.contains(index)
+        ? Optional.of(getClientProcesses().get(index / context.share.count()))
+        : Optional.empty();
   }
 
   public List<ClientProcess> getClientProcesses() {
@@ -260,7 +283,7 @@ public final class LoadGenerator implements Closeable {
   }
 
   public LoadCounters getCounters() {
-    LoadCounters[] total = {new LoadCounters(0, 0, 0, 0, 0)};
+    LoadCounters[] total = {LoadCounters.NONE};
     workers.forEach(
         worker ->
             worker.readStatistics(statistics -> total[0] = statistics.addCountersTo(total[0])));
@@ -300,9 +323,13 @@ public final class LoadGenerator implements Closeable {
 
   /** Returns the report of the load so far. */
   public LoadReport getReport() {
+    return getSummary().report();
+  }
+
+  public LoadSummary getSummary() {
     LoadStatistics total = new LoadStatistics(context);
     workers.forEach(worker -> worker.readStatistics(total::addAll));
-    return total.createReport(
+    return total.createSummary(
         Math.max(0, Math.min(System.nanoTime(), getEndNanos()) - context.getStartNanos()));
   }
 

@@ -1,6 +1,7 @@
 package io.crosscut.bench.workload.generator;
 
 import io.crosscut.bench.workload.Operation;
+import io.crosscut.bench.workload.check.LatencyHistogram;
 import io.crosscut.bench.workload.check.Percentiles;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -156,8 +157,8 @@ final class LoadStatistics {
             + chainLatencyMicros.stream().mapToLong(Histogram::getTotalCount).sum());
   }
 
-  /** Returns the report of a load that lasted {@code loadNanos}. */
-  LoadReport createReport(long loadNanos) {
+  /** Returns the summary of a load that lasted {@code loadNanos}. */
+  LoadSummary createSummary(long loadNanos) {
     boolean isShort = loadNanos <= context.getWarmUpNanos();
     Phase phase = isShort ? warmUp : measured;
     double seconds = Math.max(1, isShort ? loadNanos : loadNanos - context.getWarmUpNanos()) / 1e9;
@@ -172,14 +173,19 @@ final class LoadStatistics {
                         droppedCounts[chain],
                         Percentiles.fromMicros(chainLatencyMicros.get(chain))))
             .toList();
-    return new LoadReport(
-        seconds,
-        phase.offered().divideBy(seconds),
-        phase.achieved().divideBy(seconds),
-        Percentiles.fromMicros(phase.writeLatencyMicros()),
-        chains,
-        failedOperationCount,
-        firstFailure);
+    LoadReport report =
+        new LoadReport(
+            seconds,
+            phase.offered().divideBy(seconds),
+            phase.achieved().divideBy(seconds),
+            Percentiles.fromMicros(phase.writeLatencyMicros()),
+            chains,
+            failedOperationCount,
+            firstFailure);
+    return new LoadSummary(
+        report,
+        LatencyHistogram.encode(phase.writeLatencyMicros()),
+        chainLatencyMicros.stream().map(LatencyHistogram::encode).toList());
   }
 
   /** Without a history, memory must not grow with the run. */

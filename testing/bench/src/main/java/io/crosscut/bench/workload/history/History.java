@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The clients' own record of one run, at 40 bytes for each write. A <em>step</em> is one execution
@@ -44,7 +45,7 @@ public final class History {
   public record ConsumerStart(String topic, String group, int partition, int stream, long offset) {}
 
   private final int runId;
-  private final long originNanos;
+  private long originNanos;
   private final LongTable writes;
   private final LongTable steps;
   private final LongTable dependencies;
@@ -163,6 +164,26 @@ public final class History {
   public void acknowledgeWrite(int write, long position, long nanos) {
     writes.setCell(write, WRITE_POSITION, position);
     writes.setCell(write, WRITE_ACKNOWLEDGED, nanos - originNanos);
+  }
+
+  /** Moves all times of the finished history to another clock. {@code mapping} is increasing. */
+  public void convertTimes(LongUnaryOperator mapping) {
+    long newOriginNanos = mapping.applyAsLong(originNanos) - 1;
+    for (int write = 0; write < getWriteCount(); write++) {
+      if (isAcknowledged(write)) {
+        writes.setCell(
+            write,
+            WRITE_ACKNOWLEDGED,
+            mapping.applyAsLong(getAcknowledgedNanos(write)) - newOriginNanos);
+      }
+    }
+    originNanos = newOriginNanos;
+    for (int step = 0; step < getStepCount(); step++) {
+      steps.setCell(step, STEP_ISSUED, mapping.applyAsLong(steps.getCell(step, STEP_ISSUED)));
+    }
+    for (int index = 0; index < absences.getRowCount(); index++) {
+      absences.setCell(index, 2, mapping.applyAsLong(absences.getCell(index, 2)));
+    }
   }
 
   public int getWriteCount() {

@@ -25,10 +25,12 @@ class AnnouncedCutsCheckTest {
   private final List<Observations.Expiry> expiries = new ArrayList<>();
   private final List<Interval> quorumOutages = new ArrayList<>();
 
-  private Checker.AnnouncedCutsResult checkCuts() {
-    return run.createChecker()
-        .checkAnnouncedCuts(
+  private AnnouncedCutsCheck.Result checkCuts() {
+    AnnouncedCutsCheck check =
+        new AnnouncedCutsCheck(
             new Observations(announcements, cuts, ages, gaps, expiries, quorumOutages));
+    return check.checkCuts(
+        List.of(run.createChecker().checkCutContents(check.getCuts())), 40 * MS, 0);
   }
 
   private Map<ViolationType, Long> countViolations() {
@@ -51,7 +53,7 @@ class AnnouncedCutsCheckTest {
   @Test
   void measuresSawtoothOfSteadyLoad() {
     runEpochs(30, true);
-    Checker.AnnouncedCutsResult result = checkCuts();
+    AnnouncedCutsCheck.Result result = checkCuts();
     assertThat(result.violations().getCounts()).isEmpty();
     assertThat(result.checked()).isEqualTo(new CheckedCounts(30, 1500, 0));
     LossWindow.Summary summary =

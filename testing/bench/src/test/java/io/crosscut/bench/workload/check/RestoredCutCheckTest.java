@@ -137,12 +137,11 @@ class RestoredCutCheckTest {
   void detectsDuplicatedAndShiftedMessages() {
     int message = run.publishMessage();
     RestoredCut duplicated = run.restoreWrites(1, message);
-    duplicated
-        .getStream(PARTITION)
-        .addMessage(1, "key", ScriptedRun.createPayload(RUN_ID, message));
+    ScriptedRun.addRecord(
+        duplicated, PARTITION, "key", ScriptedRun.createPayload(RUN_ID, message), 1);
     assertThat(run.checkCut(duplicated)).containsOnly(entry(ViolationType.DUPLICATED_RECORD, 1L));
     RestoredCut shifted = run.restoreWrites(1);
-    shifted.getStream(PARTITION).addMessage(1, "key", ScriptedRun.createPayload(RUN_ID, message));
+    ScriptedRun.addRecord(shifted, PARTITION, "key", ScriptedRun.createPayload(RUN_ID, message), 1);
     assertThat(run.checkCut(shifted)).containsOnly(entry(ViolationType.WRONG_BYTES, 1L));
   }
 
@@ -153,13 +152,14 @@ class RestoredCutCheckTest {
     byte[] damaged = ScriptedRun.createPayload(RUN_ID, row);
     damaged[30] ^= 1;
     RestoredCut cut = run.restoreWrites(1);
-    cut.getStream(SHARD).addRecord("row", damaged);
-    cut.getStream(SHARD).addRecord("misplaced", ScriptedRun.createPayload(RUN_ID, row));
-    cut.getStream(SHARD).addRecord("without header", new byte[40]);
-    cut.getStream(SHARD).addRecord("unknown id", ScriptedRun.createPayload(RUN_ID, 99));
-    cut.getStream(OBJECTS)
-        .addRecord("abandoned", ScriptedRun.createPayload(RUN_ID, abandonedUpload));
-    cut.getStream(SHARD).addRecord("earlier run", ScriptedRun.createPayload(RUN_ID + 1, row));
+    ScriptedRun.addRecord(cut, SHARD, "row", damaged, -1);
+    ScriptedRun.addRecord(cut, SHARD, "misplaced", ScriptedRun.createPayload(RUN_ID, row), -1);
+    ScriptedRun.addRecord(cut, SHARD, "without header", new byte[40], -1);
+    ScriptedRun.addRecord(cut, SHARD, "unknown id", ScriptedRun.createPayload(RUN_ID, 99), -1);
+    ScriptedRun.addRecord(
+        cut, OBJECTS, "abandoned", ScriptedRun.createPayload(RUN_ID, abandonedUpload), -1);
+    ScriptedRun.addRecord(
+        cut, SHARD, "earlier run", ScriptedRun.createPayload(RUN_ID + 1, row), -1);
     assertThat(run.checkCut(cut))
         .containsOnly(
             entry(ViolationType.WRONG_BYTES, 2L), entry(ViolationType.INVENTED_RECORD, 3L));

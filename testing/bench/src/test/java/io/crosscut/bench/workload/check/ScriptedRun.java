@@ -170,20 +170,34 @@ final class ScriptedRun {
   RestoredCut restoreWrites(long epoch, int... writes) {
     RestoredCut cut = new RestoredCut(history, epoch);
     for (int write : writes) {
-      RestoredCut.StreamContent content = cut.getStream(getStreamName(write));
+      String stream = getStreamName(write);
+      RestoredCut.StreamContent content = cut.getStream(stream);
       switch (history.getOperation(write)) {
         case QUEUE_PUBLISH -> {
-          content.addMessage(
-              history.getOffset(write), keys.get(write), createPayload(RUN_ID, write));
+          addRecord(
+              cut, stream, keys.get(write), createPayload(RUN_ID, write), history.getOffset(write));
           content.endOffset = history.getOffset(write) + 1;
         }
         case QUEUE_COMMIT_OFFSET ->
             content.committedOffsetsByGroupHash.put(
                 history.getKeyHash(write), history.getOffset(write));
-        default -> content.addRecord(keys.get(write), createPayload(RUN_ID, write));
+        default -> addRecord(cut, stream, keys.get(write), createPayload(RUN_ID, write), -1);
       }
     }
     return cut;
+  }
+
+  /** Adds one record to {@code cut}, and keeps the offsets that the test has set. */
+  static void addRecord(RestoredCut cut, String stream, String key, byte[] payload, long offset) {
+    RecordBatcher batcher =
+        new RecordBatcher(
+            stream,
+            List.of(RUN_ID),
+            (batch, _) -> cut.addBatch(new RecordBatch(stream, batch.records(), null)));
+    batcher.addRecord(key, payload, offset);
+    batcher.finishStream();
+    cut.getStream(stream).recordCount++;
+    cut.getStream(stream).payloadBytes += payload.length;
   }
 
   Map<ViolationType, Long> checkCut(RestoredCut cut) {

@@ -104,7 +104,7 @@ class SamplingTest {
   @Test
   void drawsHotAndZipfKeysAndReshuffles() {
     KeySpace space =
-        new KeySpace("k", new KeySpaceSpec(102, 1.0, List.of(0.3, 0.2), List.of(5.0)), random);
+        new KeySpace("k", "", new KeySpaceSpec(102, 1.0, List.of(0.3, 0.2), List.of(5.0)), random);
     Map<String, Long> counts = countKeys(space, 4.9);
     assertThat(counts).hasSize(102);
     assertThat(counts.get("k-0")).isCloseTo(30_000L, withinPercentage(3));

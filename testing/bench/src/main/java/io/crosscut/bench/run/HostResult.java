@@ -1,0 +1,35 @@
+package io.crosscut.bench.run;
+
+import io.crosscut.bench.fault.AppliedFault;
+import io.crosscut.bench.stall.AccessTimes;
+import io.crosscut.bench.workload.check.Interval;
+import io.crosscut.bench.workload.generator.LoadSummary;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one host has measured of its own processes. Times are on the observer's clock.
+ *
+ * @param faults those that hit this host, or no host in particular
+ * @param quorumOutages when this host had applied faults that hold two standbys of a group
+ * @param nanosByOpenEpoch when each epoch was first seen in a control block
+ * @param load null on a host without load
+ */
+record HostResult(
+    long clockErrorNanos,
+    List<AppliedFault.Timing> faults,
+    List<Interval> quorumOutages,
+    Map<Long, Long> nanosByOpenEpoch,
+    ResourceSampler.Samples resources,
+    AccessTimes accessTimes,
+    List<String> crashes,
+    List<ReplacedAgent> replacedAgents,
+    List<SkippedItems.Item> skipped,
+    @Nullable Load load) {
+  /** An agent process that ended by SIGKILL, although the runner had not sent it. */
+  record ReplacedAgent(String name, long nanos) {}
+
+  /** The totals of one load generator. */
+  record Load(LoadSummary summary, long endNanos, long unfinishedUploadBytes) {}
+}
