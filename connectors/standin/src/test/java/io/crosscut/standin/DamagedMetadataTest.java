@@ -1,4 +1,5 @@
 package io.crosscut.standin;
+import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,6 +59,19 @@ final class DamagedMetadataTest {
 
     assertThat(standin.log.getServedStreamCount()).isPositive().isEqualTo(streamCount);
     standin.source.verifyMarker(marker);
+  }
+
+  @Test
+  void logWithRecordsNeedsNoConfirmationAfterTheLossOfBothAdmissionFiles() throws Exception {
+    SimulatedStandin standin = new SimulatedStandin(1);
+    standin.writeAndTrim(1);
+    deleteFiles(standin, "admission admission.copy");
+    standin.rebootHost();
+
+    standin.source.admitStreams(2, 1);
+    standin.log.serveStreams(2, true);
+
+    assertThat(standin.log.getServedStreamCount()).isEqualTo(2);
   }
 
   private static void deleteFiles(SimulatedStandin standin, String fileNames) throws IOException {
