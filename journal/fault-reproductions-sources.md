@@ -67,6 +67,9 @@ after the loss of all four files, `reseed` and `acknowledge`.
    - `topology apply` prints that the topology "already has every stream" when it reassigns agents.
    - A clone's break has a negative `generation` in JSON, and `restore --from` prints its warning twice.
 
+Items 4 and 5 now need the loss of [a file and its copy](log-damage.md#small-files). The messages of item 6 are corrected, except that the restorable
+span still counts a skip of up to 10,000 epochs, each of which is a saved cut.
+
 ## Not run
 
 Real reboots and virtual machines; clones with another host name; several replica groups; the payments example itself; a follower during the

@@ -45,6 +45,19 @@ possible without damage in a group that a source has just moved to.
 Catalog nodes first intersected the reports only on their own 250 ms timers. `DamageScenarioTest` then saw one node report a loss while the
 leader, which had the same reports, moved the floor past the last intact cut. A report of missing cuts is now combined on arrival.
 
+## A copy in the other group
+
+A move copies a source's unexpired history, and readers ask every group of its assignments. But only the responsible group's reports counted,
+so a cut that the old group had lost was refused while the new one had it. The old group normally repairs itself from the new one, so
+`DamageScenarioTest` needs a partition between them.
+
+Waiting for that repair was rejected, because it fails when the old group is full or cut off. Letting the reader try a lost cut anyway would leave
+status and expiry with the wrong answer. Each node therefore also reports the cuts of other groups that it can reproduce, which changes only
+with the floor, and one such copy ends the loss. The target of an unfinished move does not count: readers do not ask it, and an abort deletes its copy.
+
+The reports now also go to a node's peers. A standby outside group 1 had not known that its group's cuts were lost, and its health
+endpoint showed `repairing` until they expired.
+
 ## What remains
 
 A hold on a lost cut has no base, so the standbys keep the log from there on, which one seed found. Deleting it automatically was rejected:

@@ -13,16 +13,11 @@ Fix these before any restructuring or speed work. [fault-tests.md](fault-tests.m
 | 2 | A client's evidence of a rollback is not used if it never contacts that server again, if the log at that position is deleted, or after a later break | The same journal entry. It also has no simulator scenario or mutant |
 | 3 | An image takes writes while its source is down, and stops. Cuts that depend on them are saved before `ReportCopy` commits, so a promotion just then is unflagged | Have standbys keep the report, so that a promotion sees it ([test-changes.md](test-changes.md)) |
 | 4 | A service that loses `epoch-key` while its agent is down makes others refuse its honest tokens, and accepts forged ones | [fault-reproductions-sources.md](fault-reproductions-sources.md) |
-| 5 | A deleted `identity` stops a backup node. A stand-in without `admission` waits for its agent (by reading), and without `history` too it needs `reseed` | The same |
 | 6 | Coordinators that lose their log accept the promise of a copy that is not yet refused. The seeds exclude that schedule | [one-writer.md](one-writer.md) |
-| 7 | After a power loss, damage of several bits in the newest writes still passes for a torn tail | [log-damage.md](log-damage.md) |
-| 8 | After a move, a cut that is lost in the old group is refused although the new group has a copy | [lost-cuts.md](lost-cuts.md) |
 | 9 | **Seed 820634** (f21b572c) does not converge: an agent stays `RESUMING` after damage to all copies, a move and a reseed | Not diagnosed |
-| 10 | Seeds 807702 and 851357 (f21b572c): `LogImage.damageFrame` flips a bit beyond the end of a file | Not diagnosed. Check that the file may be that short before changing the injector |
-| 11 | A standby is briefly `full` between finishing a larger base and deleting its deltas. A cursor that is reopened after a trim may take a missing blob for a dropped backlog | [tight-disks.md](tight-disks.md); the second is by reading |
-| 12 | Misleading text: five messages in [fault-reproductions-sources.md](fault-reproductions-sources.md); a standby outside group 1 reports `repairing` for lost cuts; a reseed after a skipped epoch has the cause `OPERATOR_REQUEST` | |
+| 12 | The break of a copy has a negative `generation` in JSON | Give `HistoryBreak` a field for the report's epoch |
 
-Without a test: the launcher's retry of the start-up training, and `EpochFeed.isRebuilding`. The reviewer's own changes to the checkers, and
+The reviewer's own changes to the checkers, and
 the later changes to `WaitTest`, `IdleConnectionsTest`, `TightDiskScenarioTest` and the P1 checker (f21b572c), have no second reader. The [outside check](outside-check.md) predates all of these fixes.
 
 ## Limits and unexplained results

@@ -77,6 +77,10 @@ as after a disk loss, and `retainFrom` then lowered that position below the trim
 object. The trimmer's release of shipped blobs was a wrong guess. `retainFrom` now only raises the position, as it does for the service;
 only a cursor or a snapshot lowers it.
 
+The position also outlived its cursor. After a trim had ended a session, the next one could resume at a retained marker, and still took every
+missing blob for a dropped backlog. A new cursor now replaces a trimmed position. Judging each blob by its own commit would be exact, but changes
+the connector API. Without that, an older session of a move that still reads a trimmed blob reseeds with the cause `DAMAGED_DATA`.
+
 ## The log and the state store
 
 A log block that fails its checksum is reported as a divergence, as before: the service cannot replay it either. One read had no check.

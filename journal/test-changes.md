@@ -169,11 +169,21 @@ They have had no second reader.
 
 This change has had no second reader. The case failed 7 of 10 seeds, because random clients set the sizes. In five, the live data and the
 backlog exceeded the 4.5 MB at which a standby is full, and the backlog cannot expire on arrival. The other two met a
-[brief `full` during a deletion](tight-disks.md#what-remains).
+[brief `full` during a deletion](tight-disks.md#a-base-that-has-grown).
 
 It now writes 48 keys at a fixed rate, and starts an outage of 26 s instead of 35 s when 150 cuts are stored. The limit and the check for
 `full` are the same. It also requires that the cuts expire during the outage, because without the backlog estimate a compaction can still
 finish before the whole backlog arrives: the check for `full` alone caught 3 of 6 seeds. It passes 40 of 40 seeds, and fails 10 of 10 without the estimate.
+
+### Changes with the storage fixes
+
+They have had no second reader.
+
+- `expiresCutsWhenOnlyTwoStandbysAreFull` failed in 1 of 9 runs over three seeds, with a window of 2.8 s: its random clients wrote more in 30 s of retention than the small
+  disks could store. It now writes at a fixed rate, with 6 MB instead of 5.5. The limit of 2 s is the same. Without a peer's request for the floor, the window is 8 and 14 s.
+- The simulated disk tears [consecutive direct appends as one write](log-damage.md#wider-damage-after-a-power-loss).
+- `LogImage` [ignores temporary files](log-damage.md#the-injectors-unfinished-segment).
+- The tests that need a lost `identity` or `history` also delete its copy: `AuditTest`, `FileFuzzTest`, `SmallFileDamageTest`, `DamagedMetadataTest`.
 
 ### The deletion of a damaged frame
 

@@ -29,10 +29,16 @@ the data would have fitted. The simulator had small *limits* but never a small *
 Retention counts from a cut's announcement, so a backlog cannot expire until `retention_s` after it arrives. Counting from the cut's end
 would let a backlog of any size pass through a small disk. But a cut could then vanish as soon as it is listed, which breaks the documented promise.
 
-## What remains
+## A base that has grown
 
-A new base counts as data once it is complete, and the deltas that it replaces count until they are deleted. If the live data has grown,
-a standby near the threshold is `full` in between. Two simulated runs showed that; each ended at the first report, so the duration is not measured.
+A new base counted as data once it was complete, and the deltas that it replaces counted until they were deleted. With 1.5 MB of new keys and
+a limit of 3.5 MB, a standby was `full` in between.
+
+| Option | Verdict |
+|---|---|
+| Count all expired deltas against the reserve | Not built. A standby would then fill the space that the other sources' bases still need |
+| Derive the growth from the stored bases | The old base can be deleted long before the log, which waits for every source |
+| **Remember each new base's input size until the deletion ends** | Chosen. A restart loses it, and can still show a brief `full` |
 
 ## Real processes
 
