@@ -109,7 +109,7 @@ public final class CausalContext {
   /** Returns whether {@link #replaceProofs} is urgent to keep this context's tokens complete. */
   public boolean needsFewerProofs() {
     synchronized (proofs) {
-      return hasExportedToken && proofs.getProofCount() > getMaxProofCount() / 4;
+      return hasExportedToken && proofs.getProofCount() > getMaxProofCount() * 3 / 4;
     }
   }
 

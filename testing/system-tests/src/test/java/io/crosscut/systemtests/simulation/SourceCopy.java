@@ -144,6 +144,10 @@ final class SourceCopy {
     return service;
   }
 
+  boolean hasAgent() {
+    return agentProcess != null;
+  }
+
   boolean hasOwnWrites() {
     return service != null
         && history.getLineage().breakCount > 0

@@ -35,6 +35,11 @@ final class SourceCopyFaults {
     }
     String name = source.name + "-image-" + ++copyCount;
     SourceCopy copy = SourceCopy.bootClone(system, source, disk, name);
+    if (copyCount == 1 && system.simulation.getRandom().nextInt(3) == 0) {
+      // Without an agent, only the clients know of the image's writes.
+      source.receivesEvidence = true;
+      return superviseCopy(source, copy, true);
+    }
     boolean keepsHostName = system.simulation.getRandom().nextBoolean();
     copy.startAgent(keepsHostName ? system.getPrimary().getHost(source).getName() : name);
     // Two copies at one location share a break, so only the first is certain to be reported.
@@ -94,17 +99,18 @@ final class SourceCopyFaults {
         probeStartNanos = nowNanos;
         probeEpoch = findProbeEpoch();
       }
+      boolean isIneligible = copy.isRefused() || !copy.hasAgent();
       boolean isPromoted = !system.getPrimary().sources.contains(source);
       boolean awaitsReport = copy.hasOwnWrites() && countReports() == earlierReportCount;
       if (isPromoted
-          || (copy.isRefused()
+          || (isIneligible
               ? ended && !awaitsReport
               : ended || nowNanos - reachableSinceNanos > MAX_UNREACHABLE_NANOS)) {
         copy.stop();
         running = null;
       } else {
         copy.updateConfig();
-        copy.setReceivesRequests(takesRequests && !ended && copy.isRefused());
+        copy.setReceivesRequests(takesRequests && !ended && isIneligible);
         system.simulation.schedule(POLL_INTERVAL_NANOS, this::pollCopy);
       }
     }
