@@ -9,8 +9,8 @@ package io.crosscut.client;
  *     backup lacks was revealed with a later epoch
  * @param mac authenticates the preceding fields, so that a service can accept the proof as evidence
  *     of lost writes; 0 if the service had no key
- * @param connectionId a random value for the connection that carried the reply. Two copies of a
- *     process cannot both continue a connection, so its replies are of one history
+ * @param connectionId a random value for the connection that carried the reply. The proofs with one
+ *     value are of one history
  */
 public record WriteProof(
     String source,

@@ -11,13 +11,19 @@ import org.jspecify.annotations.Nullable;
 final class ReplyObserver {
   private static final SecureRandom CONNECTION_IDS = new SecureRandom();
 
-  private final long connectionId = CONNECTION_IDS.nextLong();
+  private long connectionId = CONNECTION_IDS.nextLong();
 
   /** Stays null with a server of release 1.0.0. */
   private @Nullable WriteProof proof;
 
   /** Keeps a {@link ProofFrame} for the replies that follow it, and returns its source. */
   String observeProof(Reply frame) {
+    long previousFingerprint = frame.fields().readLong();
+    if (proof != null && proof.fingerprint() != previousFingerprint) {
+      // A memory snapshot has answered a request again, and TCP has discarded that reply as a
+      // retransmission. The stream now continues with another history.
+      connectionId = CONNECTION_IDS.nextLong();
+    }
     proof = ProofFrame.readProof(frame.fields(), connectionId);
     return proof.source();
   }

@@ -108,7 +108,10 @@ final class ClientEvidenceTest {
     WriteProof lost = CausalToken.parse(lostToken).proofs().getLast();
     byte[] history = Files.readAllBytes(dataDirectory.resolve("history"));
     restoreDisk(image);
-    writeRow(cluster.createClient(), "at-a-higher-position");
+    // The copied history changes the run id of this write, so its client must not present it.
+    try (StandinClient other = cluster.createClient()) {
+      writeRow(other, "at-a-higher-position");
+    }
     cluster.stopServer(NAME);
     // As after a snapshot with memory, the lost run now covers the other write.
     Files.write(dataDirectory.resolve("history"), history);

@@ -64,6 +64,9 @@ final class ClientConnection {
   /** The position of the last {@link ProofFrame}; -1 before the first. Guarded by this. */
   private long provenPosition = -1;
 
+  /** The fingerprint of the last {@link ProofFrame}. Guarded by this. */
+  private long provenFingerprint;
+
   ClientConnection(
       ServerContext server, FrameChannel socket, Handshake handshake, Runnable backlogListener) {
     this.backlogListener = backlogListener;
@@ -245,8 +248,10 @@ final class ClientConnection {
   private synchronized void queueProofIfChanged() {
     WriteProof proof = server.log().readProof();
     if (proof.position() != provenPosition) {
-      queueReplies(List.of(ProofFrame.startFrame(server.evidence().signProof(proof))));
+      queueReplies(
+          List.of(ProofFrame.startFrame(provenFingerprint, server.evidence().signProof(proof))));
       provenPosition = proof.position();
+      provenFingerprint = proof.fingerprint();
     }
   }
 
