@@ -1,5 +1,5 @@
 rule_files:
-  - ../../../../packaging/prometheus/alerts.yml
+  - ../../../../../packaging/prometheus/alerts.yml
 
 evaluation_interval: 1m
 
