@@ -1,5 +1,4 @@
 package io.crosscut.standin;
-import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import io.crosscut.standinclient.DatabaseClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +39,13 @@ final class DamagedMetadataTest {
       assertThat(database.get(0, "kept").get()).isPresent();
       database.put(0, "new", new byte[] {2}).get();
       assertThat(Files.readAllBytes(file)).isNotEqualTo(damagedContent);
+
+      cluster.stopServer(NAME);
+      Files.delete(file);
+      cluster.startServers(NAME);
+
+      assertThat(database.get(0, "new").get()).isPresent();
+      assertThat(file).exists();
     }
   }
 

@@ -2,7 +2,6 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.platform.Disk;
 import io.crosscut.platform.storage.RecordLog;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to the files of a backup node neither stops it nor makes it forget a saved cut. */
 final class FileDamageScenarioTest extends Scenario {
@@ -42,7 +40,7 @@ final class FileDamageScenarioTest extends Scenario {
     "standby-0, group",
     "standby-0, identity"
   })
-  void nodeRebuildsADamagedSmallFile(String name, String fileName) {
+  void nodeRebuildsADamagedOrDeletedSmallFile(String name, String fileName) throws IOException {
     SimulatedNode node = system.getNode(name);
     Path file = getDataDirectory(name).resolve(fileName);
     // The magic, the version, and the checksum with the first byte of the content.
@@ -53,23 +51,12 @@ final class FileDamageScenarioTest extends Scenario {
       simulation.runFor(FAULT_DURATION);
       awaitFreshCut();
     }
-    assertThat(getHistory(getSource(0)).generations()).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"agent-0", "coordinator-0", "standby-0"})
-  void nodeStartsWithoutItsIdentityFile(String name) throws IOException {
-    SimulatedNode node = system.getNode(name);
-    Disk disk = node.host.getDisk().openDirectly();
-    Path file = getDataDirectory(name).resolve("identity");
     node.getProcess().kill();
-    disk.delete(file);
-
+    node.host.getDisk().openDirectly().delete(file);
     node.startIfStopped();
     simulation.runFor(FAULT_DURATION);
-
     awaitFreshCut();
-    assertThat(disk.exists(file)).isTrue();
+    assertThat(getHistory(getSource(0)).generations()).hasSize(1);
   }
 
   /** Standby 2 never saw the damaged entries, so only standby 0 can know that it has lost them. */
