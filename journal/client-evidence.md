@@ -14,11 +14,12 @@ The options were reasoned about; only those in bold were built.
 
 | Question | Options | Verdict |
 |---|---|---|
-| Who gets the proof | The standbys, through `wait`; **the service, in a handshake** | Few clients wait. Requests do not grow, and 1.0.0 ignores the end of a handshake |
-| Why believe it | **A MAC from the epoch key, the cluster, the timeline and the source** | No application can invent one, and it is void in a drill or after a promotion. One SHA-256 for each commit, and 25 bytes in a proof frame |
-| What it causes | `diverged`; **the break of a copy's writes** | The client may have talked to a refused clone. That break flags, holds the last closed cut, and makes `wait` distrust run ids in its span |
-| When it is checked | In the handshake; **on a background thread** | The first makes the client's writes wait for a read and an fsync |
-| How often it is sent | Once; **in every handshake, for the client's last eight connections** | The service can crash, or be rolled back again, before it has stored the proof. Uploads have connections of their own |
+| Who gets the proof | The standbys, through `wait`; the service, in a handshake; **the service, in a request of its own once a second** | Few clients wait. A handshake (127b7089) needs the application to use that server again, and had no imported proof. Other requests do not grow |
+| Why believe it | **A MAC from the epoch key, the cluster, the timeline and the source** | No application can invent one, and it is void in a drill or after a promotion. One SHA-256 for each commit, and about 16 bytes for each proof of a token |
+| What it causes | `diverged`; **the break of a copy's writes** | The client may have talked to a refused clone. That break flags, and holds the last closed cut |
+| When it is checked | In the handshake; **as a read** | The first makes the client's writes wait for a read and an fsync |
+| How often it is sent | Once; **until the log contains it** | The service can crash, or be rolled back again, before it has stored the proof |
+| Which operation | A new one; **`OPEN_STREAM` of the empty name** | Release 1.0.0 closes the connection for an unknown operation, and the client would resend it for ever |
 
 Only the writer reports. Clients also present healthy proofs to an old image, which lacks them all. A proof names only synced records, so
 a crash or a power loss leaves no evidence.
@@ -44,15 +45,46 @@ after that epoch, so it needs no state. A break that spans the proof is renewed,
 A wrong guess: comparing the report with the *proof's* epoch needs no positions. But a clone's clock can stand still, and its writes after an
 `acknowledge` would then go unflagged.
 
-After a rollback that the backup notices, every client presents evidence. The agent ignores proofs from before the reseed that follows a break, as it
-ignores the tails of earlier generations. An automatic reseed accepts no loss.
+## A deleted log
+
+A service deletes a segment seconds after its cut is saved. The run id then judged a proof, and a snapshot with memory passed.
+
+| Option | Verdict |
+|---|---|
+| Keep the log longer | An hour is 54 GB at 15 MB/s |
+| Collect fingerprints on the commit thread | A crash loses the newest, which are those that clients hold |
+| Read a segment before its deletion | It has left the page cache by then |
+| **The trimmer reads each block's header and trailer, in steps of 1 MiB, and stores them before it raises the trim position** | No change to the commit thread. 18 bytes a block, and at most 4 million blocks |
+
+A proof that is older is neither replaced nor evidence. A wait for it still needs its fingerprint on the standbys.
+
+## A later break
+
+After a rollback that the backup notices, every client presents evidence, mostly of writes that the backup has. The agent used to ignore
+all proofs from before the reseed, and so also those of an earlier, unnoticed loss.
+
+| Option | Verdict |
+|---|---|
+| Always move the break's start to the proof's saved epoch | Flags the closed cuts that have the lost writes, which are what the operator needs, and adds a hold to nearly every rollback |
+| Do so only beyond a margin of some seconds | An old token from a queue still does that, and a loss within the margin is missed |
+| Compare run ids | Misses a snapshot with memory |
+| **Ask the standbys whether the break's last closed cut has the proof, as a wait does** | Exact, and needs no stored state. Agents already send requests on that connection |
+
+An automatic reseed accepts no loss.
+
+## Tests
+
+With evidence in every simulated run, nine scenario cases failed; those that were read had a second, earlier break, because an image's `saved-epoch` is up to
+5 s old. It would also hide a failure of the agents' own detection. So proofs keep their MACs only from the first image without an agent on.
+
+`ClientEvidenceTest` makes a memory snapshot by editing `history`, and fails without the stored fingerprints. `ClientEvidenceScenarioTest` fails
+without the question to the standbys. The mutants are `rule-12-client-evidence-flags-from-its-epoch` and `rule-19-service-vouches-for-any-proof`.
 
 ## What remains
 
-- A process's token whose lost proof was [merged](../docs/client.md#scopes) after a memory snapshot is still confirmed, but with `flagged` set until the
-  acknowledgement. Its other proofs match by fingerprint, so no run id is consulted. Refusing it needs the merged epochs in the token.
-- After a memory snapshot, a proof whose log segment is deleted is judged by its run id, and passes.
-- A client reconnects only for its next request to that server, and presents no imported proof.
-- Evidence that first arrives after a later break of the same source does not move that break's start.
-- The simulator has no client connections, so only `ClientEvidenceTest`, `LostWritesReportsTest` and `WaitTest` cover this. They make a
-  memory snapshot by editing `history`. The cost at the peak load was not measured.
+No protocol can flag a loss whose last proof is gone: the execution in which the client's request never arrived leaves every node in the same state.
+These could be closed:
+
+- A token that only a wait sees. The standby would have to pass the proof and its MAC to the service.
+- A proof whose fingerprint the service, or after a later break the standbys, no longer have.
+- Two rollbacks, the second before any cut of the first one's proof epoch is saved. The proof does not say which unsaved markers it follows.

@@ -9,8 +9,8 @@ Fix these before any restructuring or speed work. [fault-tests.md](fault-tests.m
 
 | | Fault | Next step |
 |---|---|---|
-| 1 | **A wait can confirm a lost write:** a process-wide token whose proof was merged, after a snapshot *with memory* that no backup node noticed. A scope is exact | Carry the epochs of the merged proofs in the token, and refuse it if a break lies among them ([client-evidence.md](client-evidence.md), [write-proofs.md](write-proofs.md)) |
-| 2 | A client's evidence of a rollback is not used if it never contacts that server again, if the log at that position is deleted, or after a later break | The same journal entry. It also has no simulator scenario or mutant |
+| 1 | A clone with memory that takes over a client's TCP stream, with replies of equal length, is named by the other copy's proof until its next commit (by reasoning) | Put the fingerprint in every reply ([write-proofs.md](write-proofs.md#a-wrong-guess-about-tcp)) |
+| 2 | A wait refuses these lost writes, but no cut is flagged: a token that only a wait sees, a proof whose fingerprint has expired, and two rollbacks before the proof's epoch is saved | [client-evidence.md](client-evidence.md#what-remains) |
 | 3 | An image takes writes while its source is down, and stops. Cuts that depend on them are saved before `ReportCopy` commits, so a promotion just then is unflagged | Have standbys keep the report, so that a promotion sees it ([test-changes.md](test-changes.md)) |
 | 4 | A service that loses `epoch-key` while its agent is down makes others refuse its honest tokens, and accepts forged ones | [fault-reproductions-sources.md](fault-reproductions-sources.md) |
 | 6 | Coordinators that lose their log accept the promise of a copy that is not yet refused. The seeds exclude that schedule | [one-writer.md](one-writer.md) |

@@ -189,3 +189,12 @@ They have had no second reader.
 
 This change has had no second reader. The check for two durable copies took it for a second loss:
 see [Expiry can delete a damaged frame](log-damage.md#expiry-can-delete-a-damaged-frame).
+
+### Proofs without runs
+
+These changes follow [write-proofs.md](write-proofs.md#the-first-design-which-confirmed-lost-writes), and have had no second reader.
+
+- `TokenChecker` lets any token be unproven once a base can exist; before, only an exact one. It no longer excuses a break or a crash loop.
+- `TokenRulesTest`, `ProofCheckerTest` and `CausalContextTest` lose the cases in which a run confirmed or replaced a proof. `rule-19-wait-trusts-run-id` now compares half a fingerprint.
+- `WaitTest` closes the clients that saw the lost write, to keep a phase without evidence. The evidence then comes from an idle importer.
+- `ClientEvidenceTest` presents proofs through a client, because the handshake has none.

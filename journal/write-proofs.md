@@ -12,7 +12,7 @@ Two library faults had the same effect. `importToken` dropped a token of an ende
 
 ## What names a write
 
-A proof is `(source, run id, position, fingerprint, epoch, connection id)`: the end of the log, read after the reply's data. The
+A proof is `(source, position, fingerprint, connection id)`, with the fields of [client-evidence.md](client-evidence.md): the end of the log, read after the reply's data. The
 fingerprint is the one that a marker there would have.
 
 | Choice | Options | Verdict |
@@ -38,19 +38,42 @@ This was the hard part. A context must keep a proof unless another implies it, a
 | Mark a full context as unprovable | Right, but the mark spreads with tokens. One restart too many would stop all payouts of a program that follows the 1.0.0 docs |
 
 No bounded summary is both always right and always provable: any one of n proofs from n connections can be the only lost one, and no two
-of them can be compared without the log. So there are two kinds of context.
+of them can be compared without the log.
 
-- A **scope** serves one unit of work. It merges only within a connection, needs each fingerprint, and becomes unprovable past 512 proofs.
-- The **process's context** keeps about 48 proofs. Beyond its share, a source's oldest proof goes if a later one is of the same run, or of
-  a run that the service says continued it. The standby compares fingerprints where it has them, and runs otherwise.
+### The first design, which confirmed lost writes
 
-What remains is stated in [docs/client.md](../docs/client.md#scopes): a process's context, a memory snapshot, and a proof that was merged or
-has lost its fingerprint. Near a *reported* loss, a run proves nothing.
+A scope merged only within a connection. The process's context kept about 48 proofs, dropped an older one for a later one of the same run, and a standby
+accepted the run in place of a compacted fingerprint (127b7089). A snapshot with memory keeps the run, so both steps were wrong: after
+48 further connections the token no longer named the lost write, and was still complete.
 
-Scopes are needed anyway. A process's context that has seen a lost write names it for good, and so does every importer. Before, such tokens
-were confirmed as `flagged` after the reseeding. Dropping a lost proof automatically would be the fault of `importToken` again.
+| Option | Verdict |
+|---|---|
+| Carry the epochs of merged proofs, and refuse if a break lies among them | Wrong: the break needs a client's evidence, which can arrive after the wait or never |
+| Delete the merging, and do nothing else | Right and smallest. But a program that follows the 1.0.0 docs stops paying out after 512 uploads, or when one idle proof is compacted |
+| Let the backup attest an interval without a rollback | It cannot while the agent is down |
+| The server keeps the last position of each connection | A snapshot answers its pending requests again, so it raises that position itself |
+| The server sends every commit to every client, which compares locally | 1,000 commits a second for each of 2,048 connections |
+| One sum of fingerprints in the token | The positions must still be listed, and sums of overlapping sets cannot be united |
+| **The client presents its proofs once a second, and replaces those that the log contains** | One request for each client and server, not one for each import. The same request is the [evidence](client-evidence.md) |
 
-A wrong guess: a run alone was first accepted after a reseeding. A memory snapshot continues its run past the lost positions, so the proof got its epoch.
+That deleted runs from tokens, proof frames, manifests and the source interface, and the verdict `IN_RUN`. Every token is now exact or incomplete.
+
+The price is the case that no summary can serve: a process that imports the proofs of over 128 connections between two checks exports
+incomplete tokens. The limit is a header of 8 KiB, because a longer token would fail the requests of a program that never waits. Checks
+every 25 ms start at 96 proofs. A first threshold of 32 would have run them throughout `peak.toml`, whose 8 clients and 12 sources keep 96. A process's token
+in a gap is now `UNPROVEN`, as a scope's was; the next one is provable.
+
+Scopes are needed anyway. A process's context that has seen a lost write names it for good, and so does every importer.
+Dropping a lost proof automatically would be the fault of `importToken` again.
+
+### A wrong guess about TCP
+
+Two copies of a process *can* continue one stream. A snapshot has a pending read; the host answers it and is rolled back; the snapshot
+answers again with as many bytes, which the client's TCP discards as a retransmission. The next proof would replace the lost one. So each proof frame
+repeats its predecessor's fingerprint, and a mismatch starts a new connection id. This is reasoned, and tested only on frames.
+
+One case is left: a *clone* takes over a stream in that way, and the copy that it took it from is the one backed up. Until the clone's next commit, its
+replies follow the other copy's proof. Only a fingerprint in every reply would close it.
 
 ## Batches
 
@@ -77,8 +100,7 @@ On `cffb1d6`, the steps of `WaitTest` ended with the row absent and `SavedCut[ep
 `TokenChecker` now asks the simulated standbys, and also checks that nothing is refused without a loss. That part failed twice.
 
 - An innocent proof without a fingerprint was called lost because a clone had been reported near it. It is now unproven.
-- A crash loop of over 64 runs pushed a proof's run out of the index, in 17 of 12,800 seeds. A client now learns 4,096 runs when it connects, and merges such a
-  proof. One that does not reconnect until the fingerprint has expired stays unproven: listing every run would add up to 50 KB to each delta.
+- A crash loop of over 64 runs pushed a proof's run out of the index, in 17 of 12,800 seeds. That ended with the runs.
 
 ## The switchover and `stranded`
 
