@@ -43,6 +43,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <protobuf.version>4.36.2</protobuf.version>
     <!-- Only the client libraries are published. -->
     <maven.deploy.skip>true</maven.deploy.skip>
     <!-- ArrayRecordComponent: messages carry payloads as arrays and are never compared or hashed. -->
@@ -93,6 +94,11 @@
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <version>1.6.0-1</version>
+      </dependency>
+      <dependency>
+        <groupId>com.google.protobuf</groupId>
+        <artifactId>protobuf-java</artifactId>
+        <version>${protobuf.version}</version>
       </dependency>
       <dependency>
         <groupId>com.tngtech.archunit</groupId>
@@ -213,11 +219,83 @@
             </java>
           </configuration>
         </plugin>
+        <plugin>
+          <!-- Compiles a module's schema files to the descriptor set that Schema reads, and to no Java. -->
+          <groupId>io.github.ascopes</groupId>
+          <artifactId>protobuf-maven-plugin</artifactId>
+          <!-- Later versions need Maven 3.9. -->
+          <version>3.10.3</version>
+          <configuration>
+            <protocVersion>${protobuf.version}</protocVersion>
+            <javaEnabled>false</javaEnabled>
+            <registerAsCompilationRoot>false</registerAsCompilationRoot>
+            <embedSourcesInClassOutputs>false</embedSourcesInClassOutputs>
+            <incrementalCompilation>false</incrementalCompilation>
+            <fatalWarnings>true</fatalWarnings>
+            <ignoreProjectDependencies>true</ignoreProjectDependencies>
+            <importDependencies>
+              <importDependency>
+                <groupId>com.google.protobuf</groupId>
+                <artifactId>protobuf-java</artifactId>
+                <version>${protobuf.version}</version>
+              </importDependency>
+            </importDependencies>
+            <importPaths>
+              <importPath>${project.basedir}/../../server/platform/src/main/proto</importPath>
+              <importPath>${project.basedir}/../../connectors/api/src/main/proto</importPath>
+              <importPath>${project.basedir}/../../server/protocol/src/main/proto</importPath>
+            </importPaths>
+          </configuration>
+        </plugin>
       </plugins>
     </pluginManagement>
   </build>
 
   <profiles>
+    <profile>
+      <id>schemas</id>
+      <activation><file><exists>src/main/proto</exists></file></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>io.github.ascopes</groupId>
+            <artifactId>protobuf-maven-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>schemas</id>
+                <goals><goal>generate</goal></goals>
+                <configuration>
+                  <sourceDirectories><sourceDirectory>src/main/proto</sourceDirectory></sourceDirectories>
+                  <outputDescriptorFile>${project.build.outputDirectory}/META-INF/crosscut-schema.binpb</outputDescriptorFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <id>test-schemas</id>
+      <activation><file><exists>src/test/proto</exists></file></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>io.github.ascopes</groupId>
+            <artifactId>protobuf-maven-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>test-schemas</id>
+                <goals><goal>generate-test</goal></goals>
+                <configuration>
+                  <sourceDirectories><sourceDirectory>src/test/proto</sourceDirectory></sourceDirectories>
+                  <outputDescriptorFile>${project.build.testOutputDirectory}/META-INF/crosscut-schema.binpb</outputDescriptorFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <profile>
       <!-- The formatter check and Error Prone on all code, and NullAway on the main sources. -->
       <id>checks</id>

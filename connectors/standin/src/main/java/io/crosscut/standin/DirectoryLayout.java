@@ -20,7 +20,7 @@ import java.util.Optional;
  * @param isRestored whether the state store has data that the log does not
  */
 record DirectoryLayout(String service, List<String> streams, boolean isRestored) {
-  private static final FileFormat FORMAT = new FileFormat("XLAY", 1);
+  private static final FileFormat FORMAT = new FileFormat("XLAY", 2, 1);
   private static final String FILE_NAME = "layout";
 
   static Optional<DirectoryLayout> read(Disk disk, Path directory) throws IOException {

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 
 /** Refuses a configuration under which clients would route an existing key to another stream. */
 final class RoutingGuard {
-  private static final FileFormat FORMAT = new FileFormat("XRTE", 1);
+  private static final FileFormat FORMAT = new FileFormat("XRTE", 2, 1);
   private static final String FILE_NAME = "routing";
 
   /** The hashed stream counts of the stream groups in one data directory. */

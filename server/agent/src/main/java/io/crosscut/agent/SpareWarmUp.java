@@ -8,7 +8,6 @@ import io.crosscut.platform.EventLoop;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.platform.codec.ByteWriter;
-import io.crosscut.platform.codec.Cbor;
 import io.crosscut.protocol.frame.DeltaEncoder;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.SequenceId;
@@ -74,7 +73,7 @@ public final class SpareWarmUp {
               new Request(0, new ReadDeltas(sequence, epoch, 1)),
               new Reply(0, new Deltas(List.of(new Delta(DeltaManifest.decode(manifest), 0)))),
               new EpochsOpened(List.of(nextEpoch)),
-              new TopologyUpdate(Cbor.decode(Cbor.encode(Topology.NONE), Topology.class)))) {
+              new TopologyUpdate(Topology.NONE))) {
         ByteBuf buffer =
             WireCodec.joinBodies(
                 List.of(BinaryCodec.encodeFields((ProtocolMessage) message, ProtocolMessage.class)),

@@ -6,11 +6,11 @@ import io.crosscut.platform.Connection;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.codec.BinaryCodec;
-import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.protocol.message.ConsensusProtocol.ConsensusEnvelope;
 import io.crosscut.protocol.session.Acceptor;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -97,7 +97,7 @@ final class PeerTransport {
       }
       try {
         listener.onEnvelope(peer, BinaryCodec.decode(content, Envelope.class));
-      } catch (CorruptDataException e) {
+      } catch (IOException e) {
         LOGGER.warn("closing the connection from {}: {}", peer, e.getMessage());
         connection.close();
       }

@@ -56,7 +56,7 @@ final class RaftStorage implements RaftStore, Closeable {
   record Checkpoint(Entry snapshot, Update update, long replayPosition) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftStorage.class);
-  private static final FileFormat CHECKPOINT_FORMAT = new FileFormat("XRFT", 3);
+  private static final FileFormat CHECKPOINT_FORMAT = new FileFormat("XRFT", 4, 3);
   private static final long SEGMENT_BYTES = 1 << 20;
 
   /** Keeps an update far below {@link RecordLog#MAX_ENTRY_BYTES}. */

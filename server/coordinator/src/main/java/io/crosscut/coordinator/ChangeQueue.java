@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.consensus.GroupMember;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.UsageException;
-import io.crosscut.platform.codec.Cbor;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.TopologyProtocol.ChangeDeferred;
 import io.crosscut.protocol.message.TopologyProtocol.ChangeRefused;
@@ -72,7 +72,9 @@ final class ChangeQueue {
     }
     long byteCount = 0;
     for (SourceHistory source : changed.sources()) {
-      byteCount += encodedSizes.computeIfAbsent(source, _ -> Cbor.encode(source).length);
+      byteCount +=
+          encodedSizes.computeIfAbsent(
+              source, _ -> BinaryCodec.encode(source, SourceHistory.class).length);
     }
     if (byteCount > MAX_TOPOLOGY_BYTES) {
       throw new UsageException(

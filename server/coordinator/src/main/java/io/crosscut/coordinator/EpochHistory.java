@@ -26,19 +26,21 @@ record EpochHistory(List<Block> blocks, List<EpochRecord> recentRecords) {
   /** With 100 ms epochs, slightly more than one hour. */
   static final int MAX_BLOCKS = 288;
 
-  /** The deflated CBOR array of the records up to {@code lastEpoch}. */
+  private record EpochRecords(List<EpochRecord> records) {}
+
+  /** The deflated {@link EpochRecords} up to {@code lastEpoch}. */
   record Block(long lastEpoch, byte[] content) {
     static Block compressRecords(List<EpochRecord> records) throws IOException {
       ByteArrayOutputStream content = new ByteArrayOutputStream();
       try (OutputStream output = new DeflaterOutputStream(content)) {
-        output.write(BinaryCodec.encode(records.toArray(EpochRecord[]::new), EpochRecord[].class));
+        output.write(BinaryCodec.encode(new EpochRecords(records), EpochRecords.class));
       }
       return new Block(records.getLast().epoch(), content.toByteArray());
     }
 
     List<EpochRecord> decompressRecords() {
       try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(content))) {
-        return List.of(BinaryCodec.decode(input.readAllBytes(), EpochRecord[].class));
+        return BinaryCodec.decode(input.readAllBytes(), EpochRecords.class).records();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

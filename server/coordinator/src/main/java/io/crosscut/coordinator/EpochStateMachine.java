@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.consensus.StateMachine;
 import io.crosscut.platform.codec.BinaryCodec;
-import io.crosscut.platform.codec.Cbor;
 import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
@@ -27,13 +26,11 @@ final class EpochStateMachine implements StateMachine<CoordinatorState> {
       @Nullable Topology topology,
       boolean discardsRecords) {}
 
-  /** Opens an epoch and changes the key in one step. Its encoding is a CBOR map. */
-  private record OpenEpochWithKey(byte[] openEpoch, EpochKey key) {}
+  /** An entry of the Raft log; {@code changedKey} is null if the key stays. */
+  private record EpochCommand(OpenEpoch openEpoch, @Nullable EpochKey changedKey) {}
 
-  /** Returns the entry for the Raft log; {@code changedKey} is null if the key stays. */
   static byte[] encodeCommand(OpenEpoch command, @Nullable EpochKey changedKey) {
-    byte[] encoded = BinaryCodec.encode(command, OpenEpoch.class);
-    return changedKey == null ? encoded : Cbor.encode(new OpenEpochWithKey(encoded, changedKey));
+    return BinaryCodec.encode(new EpochCommand(command, changedKey), EpochCommand.class);
   }
 
   @Override
@@ -43,17 +40,9 @@ final class EpochStateMachine implements StateMachine<CoordinatorState> {
 
   @Override
   public CoordinatorState applyCommand(CoordinatorState state, byte[] bytes) throws IOException {
-    // The positional encoding starts with the high byte of a length below 16 MiB.
-    if (bytes[0] == 0) {
-      return openEpoch(state, bytes, state.epochKey());
-    }
-    OpenEpochWithKey command = Cbor.decode(bytes, OpenEpochWithKey.class);
-    return openEpoch(state, command.openEpoch, command.key);
-  }
-
-  private static CoordinatorState openEpoch(
-      CoordinatorState state, byte[] bytes, @Nullable EpochKey key) throws IOException {
-    OpenEpoch command = BinaryCodec.decode(bytes, OpenEpoch.class);
+    EpochCommand entry = BinaryCodec.decode(bytes, EpochCommand.class);
+    OpenEpoch command = entry.openEpoch;
+    EpochKey key = entry.changedKey == null ? state.epochKey() : entry.changedKey;
     if (command.previousIncarnation != state.incarnation()
         || command.previousEpoch != state.getLastEpoch()
         || command.record.epoch() <= state.getLastEpoch()) {
@@ -69,11 +58,11 @@ final class EpochStateMachine implements StateMachine<CoordinatorState> {
 
   @Override
   public byte[] encodeState(CoordinatorState state) {
-    return Cbor.encode(state);
+    return BinaryCodec.encode(state, CoordinatorState.class);
   }
 
   @Override
   public CoordinatorState decodeState(byte[] snapshot) throws IOException {
-    return Cbor.decode(snapshot, CoordinatorState.class);
+    return BinaryCodec.decode(snapshot, CoordinatorState.class);
   }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.coordinator.EpochStateMachine.OpenEpoch;
-import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.message.ClockReading;
 import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.simulation.SimulatedClusters;
@@ -59,8 +58,8 @@ class EpochStateMachineTest {
       throws IOException {
     return stateMachine.applyCommand(
         state,
-        BinaryCodec.encode(
-            new OpenEpoch(0, previousEpoch, 0, createRecord(epoch), null, false), OpenEpoch.class));
+        EpochStateMachine.encodeCommand(
+            new OpenEpoch(0, previousEpoch, 0, createRecord(epoch), null, false), null));
   }
 
   private static EpochRecord createRecord(long epoch) {

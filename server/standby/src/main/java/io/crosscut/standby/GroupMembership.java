@@ -18,7 +18,9 @@ import org.slf4j.LoggerFactory;
  */
 final class GroupMembership {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupMembership.class);
-  private static final FileFormat FORMAT = new FileFormat("XGRP", 1);
+  private static final FileFormat FORMAT = new FileFormat("XGRP", 2, 1);
+
+  private record StoredGroup(int group) {}
 
   private GroupMembership() {}
 
@@ -27,12 +29,12 @@ final class GroupMembership {
     Path file = node.dataDirectory().resolve("group");
     Optional<Integer> stored = Optional.empty();
     try {
-      stored = AtomicFiles.readValue(disk, file, FORMAT, Integer.class);
+      stored = AtomicFiles.readValue(disk, file, FORMAT, StoredGroup.class).map(StoredGroup::group);
     } catch (CorruptDataException e) {
       LOGGER.error("{}; writing it again from the configuration", e.getMessage());
     }
     if (stored.isEmpty()) {
-      AtomicFiles.writeValue(disk, file, FORMAT, node.getGroup());
+      AtomicFiles.writeValue(disk, file, FORMAT, new StoredGroup(node.getGroup()));
     } else if (stored.get() != node.getGroup()) {
       throw new UsageException(
           "data_directory %s contains the data of group %d; set the group of '%s' back from %d to it"

@@ -8,13 +8,13 @@ import io.crosscut.platform.ConnectionHandler;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.PeerIdentity;
 import io.crosscut.platform.codec.BinaryCodec;
-import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.StoredFrames;
 import io.crosscut.protocol.message.ProtocolMessage;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
 import io.crosscut.protocol.message.ShippingProtocol.DirectFrame;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -175,7 +175,7 @@ final class SimulatedConnection implements Connection {
     try {
       return new Data(
           BinaryCodec.decode(bytes, ProtocolMessage.class), Integer.BYTES + bytes.length);
-    } catch (CorruptDataException e) {
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNullElseGet;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.MutationReader;
 import io.crosscut.platform.Futures;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.platform.codec.ByteWriter;
-import io.crosscut.platform.codec.Cbor;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.protocol.frame.BlobExtent;
@@ -193,7 +193,7 @@ final class DecodedBatch implements Closeable {
     SourceProgress progress =
         new SourceProgress(
             previous.sequence(), nextNumber, recordCount, chains.copyChains(), byteCount);
-    records.commitRecords(Cbor.encode(progress));
+    records.commitRecords(BinaryCodec.encode(progress, SourceProgress.class));
     if (digestLog != null) {
       addDigestEntries(digestLog, buffers.digestEntries.asByteBuffer());
     }

@@ -2,7 +2,7 @@ package io.crosscut.restore;
 
 import io.crosscut.admin.DeltaRange;
 import io.crosscut.connector.restore.SourceWriter;
-import io.crosscut.platform.codec.Cbor;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.frame.SequenceId;
 import java.io.IOException;
 import java.util.Optional;
@@ -21,7 +21,9 @@ record SourceProgress(
     SequenceId sequence, long nextNumber, long recordCount, long[] chains, long byteCount) {
   static Optional<SourceProgress> readFrom(SourceWriter writer) throws IOException {
     byte[] bytes = writer.readProgress();
-    return bytes == null ? Optional.empty() : Optional.of(Cbor.decode(bytes, SourceProgress.class));
+    return bytes == null
+        ? Optional.empty()
+        : Optional.of(BinaryCodec.decode(bytes, SourceProgress.class));
   }
 
   /** Returns whether applying the rest of {@code range} from here leads to its end. */

@@ -5,7 +5,7 @@ import io.crosscut.admin.DeltaReader;
 import io.crosscut.admin.RestorePlan.SourcePlan;
 import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.restore.SourceWriter;
-import io.crosscut.platform.codec.Cbor;
+import io.crosscut.platform.codec.BinaryCodec;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
@@ -70,7 +70,7 @@ public final class SourceRestorer {
     SourceProgress progress =
         new SourceProgress(range.sequence(), range.first(), 0, range.initialChains(), byteCount);
     try (SourceWriter.Batch batch = writer.createBatch()) {
-      batch.commitRecords(Cbor.encode(progress));
+      batch.commitRecords(BinaryCodec.encode(progress, SourceProgress.class));
     }
     writer.syncRecords();
     return progress;

@@ -10,7 +10,7 @@ import io.crosscut.connector.audit.StrandedWrite.Outcome;
 import io.crosscut.connector.audit.StrandedWrite.Transaction;
 import io.crosscut.connector.audit.StrandedWriteReader.TransactionCount;
 import io.crosscut.connector.source.SourceTopology;
-import io.crosscut.platform.codec.Cbor;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.standin.ServiceType;
 import java.io.Closeable;
@@ -105,7 +105,10 @@ final class TransactionIndex implements Closeable {
             evidence.rowStreams(),
             evidence.committedStreams());
     try {
-      database.put(writeOptions, transaction.id().getBytes(UTF_8), Cbor.encode(extended));
+      database.put(
+          writeOptions,
+          transaction.id().getBytes(UTF_8),
+          BinaryCodec.encode(extended, Evidence.class));
     } catch (RocksDBException e) {
       throw convertError(e);
     }
@@ -162,7 +165,7 @@ final class TransactionIndex implements Closeable {
     Map<List<Outcome>, Long> counts = new HashMap<>();
     try (RocksIterator iterator = database.newIterator()) {
       for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
-        Evidence evidence = Cbor.decode(iterator.value(), Evidence.class);
+        Evidence evidence = BinaryCodec.decode(iterator.value(), Evidence.class);
         if (!isUnaffected(evidence)) {
           counts.merge(
               List.of(getProductionOutcome(evidence), getPromotionOutcome(evidence)),
@@ -220,7 +223,7 @@ final class TransactionIndex implements Closeable {
       byte[] value = database.get(transaction.id().getBytes(UTF_8));
       return value == null
           ? new Evidence(new HashSet<>(), 0, false, new HashSet<>(), new HashSet<>())
-          : Cbor.decode(value, Evidence.class);
+          : BinaryCodec.decode(value, Evidence.class);
     } catch (RocksDBException e) {
       throw convertError(e);
     }

@@ -6,6 +6,7 @@ import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -18,7 +19,12 @@ import java.util.Set;
  * process, and the service then deletes the files.
  */
 public final class SnapshotPin implements Closeable {
-  private static final FileFormat FORMAT = new FileFormat("XPIN", 1);
+  private record PinPosition(long position) {}
+
+  /** It stays CBOR, because a service of release 1.0.0 keeps running beside an upgraded agent. */
+  private static final FileFormat FORMAT = new FileFormat("XPIN", 1, 1);
+
+  private static final byte CBOR_UINT64_PREFIX = 0x1B;
   private static final String PARENT_NAME = "snapshots";
   private static final String POSITION_FILE = "position";
   private static final String LOCK_SUFFIX = ".lock";
@@ -86,12 +92,16 @@ public final class SnapshotPin implements Closeable {
 
   /** Limits the protection to the blobs that are live at {@code position}. */
   public void writePosition(long position) throws IOException {
-    AtomicFiles.writeValue(disk, directory.resolve(POSITION_FILE), FORMAT, position);
+    byte[] body =
+        ByteBuffer.allocate(1 + Long.BYTES).put(CBOR_UINT64_PREFIX).putLong(position).array();
+    AtomicFiles.writeBody(disk, directory.resolve(POSITION_FILE), FORMAT, body);
   }
 
   private static Optional<Long> readPosition(Disk disk, Path directory) throws IOException {
     try {
-      return AtomicFiles.readValue(disk, directory.resolve(POSITION_FILE), FORMAT, Long.class);
+      return AtomicFiles.readValue(
+              disk, directory.resolve(POSITION_FILE), FORMAT, PinPosition.class)
+          .map(PinPosition::position);
     } catch (NoSuchFileException closedConcurrently) {
       return Optional.empty();
     }

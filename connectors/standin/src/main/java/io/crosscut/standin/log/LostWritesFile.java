@@ -3,7 +3,6 @@ package io.crosscut.standin.log;
 import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.LostWrites;
 import io.crosscut.platform.Disk;
-import io.crosscut.platform.codec.Cbor;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.platform.storage.AtomicFiles;
@@ -82,7 +81,14 @@ record LostWritesFile(List<Branch> branches) {
     if (branches.isEmpty()) {
       return 0;
     }
-    byte[] bytes = Cbor.encode(this);
-    return Hashes.computeHash(bytes, 0, bytes.length) | 1;
+    long hash = 0;
+    for (Branch branch : branches) {
+      // The agent can be of another release, so the hash must not depend on the encoding.
+      hash =
+          Hashes.extendChain(
+              hash, Hashes.extendChain(branch.writes.position(), branch.writes.fingerprint()));
+      hash = Hashes.extendChain(hash, branch.writes.lastClosedEpoch());
+    }
+    return hash | 1;
   }
 }

@@ -1,49 +1,57 @@
 package io.crosscut.platform.codec;
 
-import java.nio.ByteBuffer;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 
 /**
- * A positional binary encoding, derived from a type's declaration. It is for values that are
- * encoded many times a second; {@link Cbor} describes itself, and suits the others. Adding,
- * removing or reordering a record's components changes the format, and so does renaming a variant
- * of a sealed type or an enum constant. See journal/wire-codec.md.
- *
- * <p>A value is a 32-bit length, that many bytes of fields as {@link ValueCodecs} defines them, and
- * then the content of each byte array in order. A payload is therefore copied once in each
- * direction, into memory of its exact size.
+ * Encodes records as the Protocol Buffers messages that the {@code src/main/proto} directories
+ * define. docs/formats.md has the rules for changing one. The content of a byte array is copied
+ * once in each direction.
  */
 public final class BinaryCodec {
+  /** Only the part of a byte array that falls into this buffer is copied twice. */
+  private static final int MAX_STREAM_BUFFER_BYTES = 1024;
+
   private BinaryCodec() {}
 
   /** Encodes {@code value}. Only the same {@code type} decodes it. */
   public static <T> byte[] encode(T value, Class<T> type) {
-    ValueOutput output = encodeFields(value, type);
-    byte[] bytes = new byte[Math.toIntExact(output.getSize())];
-    output.copyTo(ByteBuffer.wrap(bytes));
-    return bytes;
+    return encodeFields(value, type).toByteArray();
   }
 
   /** Encodes {@code value} without copying its byte arrays, to which the result refers. */
-  public static <T> ValueOutput encodeFields(T value, Class<T> type) {
+  public static <T> ValueOutput encodeFields(T value, Class<? extends T> type) {
     ValueOutput output = new ValueOutput();
-    ValueCodecs.getCodec(type).writeValue(output, value);
+    MessageCodec.getCodec(type).prependFields(output, value);
     return output;
   }
 
-  /** Decodes {@code bytes}, which must contain exactly one value. */
-  public static <T> T decode(byte[] bytes, Class<T> type) throws CorruptDataException {
-    return decode(new ByteReader(bytes, 0, bytes.length), type);
+  /**
+   * Decodes {@code bytes}, which may also be what release 1.0.0 stored.
+   *
+   * @throws CorruptDataException if {@code bytes} is not a valid value
+   * @throws UnsupportedFormatException if the value needs a later release
+   */
+  public static <T> T decode(byte[] bytes, Class<T> type) throws IOException {
+    return decode(CodedInputStream.newInstance(Release1Converter.convertIfOld(bytes, type)), type);
   }
 
-  public static <T> T decode(ByteSource source, Class<T> type) throws CorruptDataException {
-    ValueCodec codec = ValueCodecs.getCodec(type);
-    ValueInput input = new ValueInput(source);
+  /** Decodes all of {@code input}, which must be in memory and know its available bytes. */
+  public static <T> T decode(InputStream input, Class<T> type) throws IOException {
+    int byteCount = input.available();
+    CodedInputStream codedInput =
+        CodedInputStream.newInstance(input, Math.clamp(byteCount, 16, MAX_STREAM_BUFFER_BYTES));
+    codedInput.pushLimit(byteCount);
+    return decode(codedInput, type);
+  }
+
+  private static <T> T decode(CodedInputStream input, Class<T> type) throws IOException {
     try {
-      T value = type.cast(codec.readValue(input));
-      input.requireEnd();
-      return value;
-    } catch (CorruptDataException | RuntimeException e) {
-      // A record's constructor refuses invalid components with an unchecked exception.
+      return type.cast(MessageCodec.getCodec(type).readFields(input, 0));
+    } catch (UnsupportedFormatException e) {
+      throw e;
+    } catch (IOException e) {
       throw new CorruptDataException(
           "cannot decode " + type.getSimpleName() + ": " + e.getMessage(), e);
     }

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Reads what {@link ByteWriter} writes, with bounds checks. */
-public final class ByteReader implements ByteSource {
+public final class ByteReader {
   private final byte[] bytes;
   private final int limit;
   private int offset;
@@ -19,7 +19,6 @@ public final class ByteReader implements ByteSource {
     return limit - offset;
   }
 
-  @Override
   public boolean hasRemaining() {
     return offset < limit;
   }
@@ -53,7 +52,6 @@ public final class ByteReader implements ByteSource {
     return (int) value;
   }
 
-  @Override
   public byte[] readBytes(int length) throws CorruptDataException {
     int start = skipBytes(length);
     return Arrays.copyOfRange(bytes, start, start + length);

@@ -1,68 +1,89 @@
 package io.crosscut.platform.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.protobuf.CodedOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 
-/** One value in {@link BinaryCodec}'s form. Its byte arrays must not change until it is copied. */
+/**
+ * One encoded value. Its byte arrays must not change until it is copied.
+ *
+ * <p>It is written from its end, so the length of a nested message is known when its prefix is
+ * written. {@link CodedOutputStream} would need a second traversal of the value for the lengths.
+ */
 public final class ValueOutput {
-  private final ByteWriter fields = new ByteWriter();
-  private final List<byte[]> payloads = new ArrayList<>();
+  /** A byte array that precedes the last {@code followingBytes} bytes of {@code buffer}. */
+  private record Payload(byte[] content, int followingBytes) {}
+
+  private final List<Payload> payloads = new ArrayList<>();
+  private byte[] buffer = new byte[128];
+  private int bufferedBytes;
   private long payloadBytes;
 
   ValueOutput() {}
 
   /** Returns the number of bytes that {@link #copyTo} writes. */
   public long getSize() {
-    return payloadBytes + Integer.BYTES + fields.getSize();
+    return payloadBytes + bufferedBytes;
   }
 
-  /** Writes the value at the position of the big-endian {@code target}, and advances it. */
+  /** Writes the value at the position of {@code target}, and advances it. */
   public void copyTo(ByteBuffer target) {
-    target.putInt(fields.getSize()).put(fields.getArray(), 0, fields.getSize());
-    for (byte[] payload : payloads) {
-      target.put(payload);
+    int remainingBytes = bufferedBytes;
+    for (int index = payloads.size() - 1; index >= 0; index--) {
+      Payload payload = payloads.get(index);
+      target.put(buffer, buffer.length - remainingBytes, remainingBytes - payload.followingBytes);
+      target.put(payload.content);
+      remainingBytes = payload.followingBytes;
+    }
+    target.put(buffer, buffer.length - remainingBytes, remainingBytes);
+  }
+
+  public byte[] toByteArray() {
+    byte[] bytes = new byte[Math.toIntExact(getSize())];
+    copyTo(ByteBuffer.wrap(bytes));
+    return bytes;
+  }
+
+  void prependKey(int tag, int wireType) {
+    prependVarint((long) tag << 3 | wireType);
+  }
+
+  void prependVarint(long value) {
+    int offset = reserveBytes(CodedOutputStream.computeUInt64SizeNoTag(value));
+    long rest = value;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      buffer[offset++] = (byte) (rest | 0x80);
+    }
+    buffer[offset] = (byte) rest;
+  }
+
+  void prependFixed64(long value) {
+    int offset = reserveBytes(Long.BYTES);
+    for (int index = 0; index < Long.BYTES; index++) {
+      buffer[offset + index] = (byte) (value >>> (Byte.SIZE * index));
     }
   }
 
-  public void writeBoolean(boolean value) {
-    fields.writeByte(value ? 1 : 0);
+  /** Prepends {@code content} with its length, and copies it only in {@link #copyTo}. */
+  void prependBytes(byte[] content) {
+    payloads.add(new Payload(content, bufferedBytes));
+    payloadBytes += content.length;
+    prependVarint(content.length);
   }
 
-  public void writeInt(int value) {
-    fields.writeVarLong(Integer.toUnsignedLong(value));
+  /** Prepends the length of what was prepended since {@link #getSize} was {@code previousSize}. */
+  void prependLengthSince(long previousSize) {
+    prependVarint(getSize() - previousSize);
   }
 
-  public void writeLong(long value) {
-    fields.writeVarLong(value);
-  }
-
-  public void writeDouble(double value) {
-    fields.writeLong(Double.doubleToLongBits(value));
-  }
-
-  void writeUuid(UUID value) {
-    fields.writeLong(value.getMostSignificantBits()).writeLong(value.getLeastSignificantBits());
-  }
-
-  void writeString(String value) {
-    byte[] bytes = value.getBytes(UTF_8);
-    fields.writeVarLong(bytes.length).writeBytes(bytes, 0, bytes.length);
-  }
-
-  void writeLongs(long[] values) {
-    writeInt(values.length);
-    for (long value : values) {
-      writeLong(value);
+  private int reserveBytes(int byteCount) {
+    if (bufferedBytes + byteCount > buffer.length) {
+      byte[] larger = new byte[Math.multiplyExact(buffer.length, 4)];
+      System.arraycopy(buffer, 0, larger, larger.length - buffer.length, buffer.length);
+      buffer = larger;
     }
-  }
-
-  void writePayload(byte[] payload) {
-    writeInt(payload.length);
-    payloads.add(payload);
-    payloadBytes += payload.length;
+    bufferedBytes += byteCount;
+    return buffer.length - bufferedBytes;
   }
 }

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.platform.codec.ByteWriter;
-import io.crosscut.platform.codec.Cbor;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.codec.Hashes;
+import io.crosscut.platform.codec.Release1Converter;
+import io.crosscut.platform.codec.UnsupportedFormatException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -40,10 +42,15 @@ public final class AtomicFiles {
     disk.syncDirectory(requireNonNull(path.toAbsolutePath().getParent()));
   }
 
-  /** Stores {@code value} as: format header, CRC32C, CBOR. */
+  /** Stores the record {@code value} as: format header, CRC32C, {@link BinaryCodec}'s form. */
   public static void writeValue(Disk disk, Path path, FileFormat format, Object value)
       throws IOException {
-    byte[] body = Cbor.encode(value);
+    writeBody(disk, path, format, BinaryCodec.encodeFields(value, value.getClass()).toByteArray());
+  }
+
+  /** Acts like {@link #writeValue} for an encoded value. */
+  public static void writeBody(Disk disk, Path path, FileFormat format, byte[] body)
+      throws IOException {
     ByteWriter content =
         new ByteWriter()
             .writeBytes(format.encodeHeader())
@@ -92,7 +99,7 @@ public final class AtomicFiles {
     ByteBuffer prefix = ByteBuffer.allocate(FileFormat.HEADER_BYTES + Integer.BYTES);
     byte[] body;
     try (DiskFile file = disk.openForReading(path)) {
-      if (file.getSize() <= prefix.capacity()) {
+      if (file.getSize() < prefix.capacity()) {
         throw new CorruptDataException(path + " is truncated");
       }
       file.read(prefix, 0);
@@ -102,7 +109,8 @@ public final class AtomicFiles {
     format.refuseOtherVersion(path, prefix);
     int syndrome =
         prefix.getInt(FileFormat.HEADER_BYTES) ^ Hashes.computeCrc32c(body, 0, body.length);
-    long headerErrors = prefix.getLong(0) ^ format.encodeHeader().getLong(0);
+    boolean isCbor = format.hasCborHeader(prefix);
+    long headerErrors = isCbor ? 0 : prefix.getLong(0) ^ format.encodeHeader().getLong(0);
     if (headerErrors != 0 || syndrome != 0) {
       boolean isCorrected =
           prefix.capacity() + body.length <= maxCorrectedBytes
@@ -115,7 +123,12 @@ public final class AtomicFiles {
       }
       LOGGER.warn("{} has one damaged byte, which its checksum corrects; check the disk", path);
     }
-    return Optional.of(Cbor.decode(body, type));
+    try {
+      return Optional.of(
+          BinaryCodec.decode(isCbor ? Release1Converter.convertCbor(body, type) : body, type));
+    } catch (UnsupportedFormatException e) {
+      throw new UnsupportedFormatException(path + ": " + e.getMessage());
+    }
   }
 
   private static boolean isWithinOneByte(long errors) {

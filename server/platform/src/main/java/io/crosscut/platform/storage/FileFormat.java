@@ -3,17 +3,26 @@ package io.crosscut.platform.storage;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.codec.UnsupportedFormatException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 
-/** The header that starts every stored file: four ASCII characters and a version number. */
-public record FileFormat(String magic, int version) {
+/**
+ * The header that starts every stored file: four ASCII characters and a version number.
+ *
+ * @param cborVersion the version in which release 1.0.0 wrote the file as CBOR, or 0
+ */
+public record FileFormat(String magic, int version, int cborVersion) {
   public static final int HEADER_BYTES = 8;
 
   private static final int MAGIC_BYTES = 4;
   private static final int MAX_VERSION = 15;
+
+  public FileFormat(String magic, int version) {
+    this(magic, version, 0);
+  }
 
   public ByteBuffer encodeHeader() {
     return ByteBuffer.allocate(HEADER_BYTES)
@@ -25,8 +34,8 @@ public record FileFormat(String magic, int version) {
   /**
    * Opens {@code path} and verifies that it has this format.
    *
-   * @throws CorruptDataException if the header is damaged. Another release's version is a plain
-   *     {@link IOException}, because recovery must never truncate or replace such a file
+   * @throws CorruptDataException if the header is damaged. Another release's version is an {@link
+   *     UnsupportedFormatException}
    */
   public DiskFile openForReading(Disk disk, Path path) throws IOException {
     DiskFile file = disk.openForReading(path);
@@ -45,14 +54,20 @@ public record FileFormat(String magic, int version) {
     }
   }
 
+  boolean hasCborHeader(ByteBuffer header) {
+    return cborVersion != 0
+        && header.getLong(0) == new FileFormat(magic, cborVersion).encodeHeader().getLong(0);
+  }
+
   /** A new version must differ from the released ones in two bits, or it reads as damage. */
   void refuseOtherVersion(Path path, ByteBuffer header) throws IOException {
     int storedVersion = header.getInt(MAGIC_BYTES);
     if (header.getInt(0) == encodeHeader().getInt(0)
         && storedVersion > 0
         && storedVersion <= MAX_VERSION
-        && Integer.bitCount(storedVersion ^ version) > 1) {
-      throw new IOException(
+        && Integer.bitCount(storedVersion ^ version) > 1
+        && (cborVersion == 0 || Integer.bitCount(storedVersion ^ cborVersion) > 1)) {
+      throw new UnsupportedFormatException(
           "%s is in format %s version %d of another release; this release reads version %d"
               .formatted(path, magic, storedVersion, version));
     }

@@ -1,12 +1,12 @@
 package io.crosscut.protocol.frame;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.crosscut.platform.codec.BinaryCodec;
-import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,41 +53,28 @@ public record DeltaManifest(
    */
   public record BaseEnd(@Nullable Delta delta) {}
 
-  /** The content of a manifest frame, after {@link #INDEXED_PREFIX}. */
-  record Indexed(DeltaManifest manifest, CommitIndex index) {}
+  /** The content of a manifest frame. A part of a base and a delta of 1.0.0 have no index. */
+  record ManifestContent(DeltaManifest manifest, @Nullable CommitIndex index) {}
 
-  /** A frame without it has only a manifest, which starts with a length that is not negative. */
-  private static final int INDEXED_PREFIX = -1;
-
-  public static DeltaManifest decode(Frame frame) throws CorruptDataException {
+  public static DeltaManifest decode(Frame frame) throws IOException {
     return decodeContent(frame).manifest();
   }
 
-  public static CommitIndex decodeIndex(Frame frame) throws CorruptDataException {
-    return decodeContent(frame).index();
+  public static CommitIndex decodeIndex(Frame frame) throws IOException {
+    return requireNonNullElse(decodeContent(frame).index(), CommitIndex.NONE);
   }
 
-  private static Indexed decodeContent(Frame frame) throws CorruptDataException {
-    byte[] content = Frames.decode(frame);
-    return content.length >= Integer.BYTES && ByteBuffer.wrap(content).getInt() == INDEXED_PREFIX
-        ? BinaryCodec.decode(
-            Arrays.copyOfRange(content, Integer.BYTES, content.length), Indexed.class)
-        : new Indexed(BinaryCodec.decode(content, DeltaManifest.class), CommitIndex.NONE);
+  private static ManifestContent decodeContent(Frame frame) throws IOException {
+    return BinaryCodec.decode(Frames.decode(frame), ManifestContent.class);
   }
 
   /** Returns a frame without an index, as a part of a base has. */
   public Frame toFrame(SequenceId sequence) {
-    byte[] content = BinaryCodec.encode(this, DeltaManifest.class);
-    return Frames.encode(sequence, getManifestSet(), 0, content, content.length);
+    return toIndexedFrame(sequence, null);
   }
 
-  Frame toIndexedFrame(SequenceId sequence, CommitIndex index) {
-    byte[] fields = BinaryCodec.encode(new Indexed(this, index), Indexed.class);
-    byte[] content =
-        ByteBuffer.allocate(Integer.BYTES + fields.length)
-            .putInt(INDEXED_PREFIX)
-            .put(fields)
-            .array();
+  Frame toIndexedFrame(SequenceId sequence, @Nullable CommitIndex index) {
+    byte[] content = BinaryCodec.encode(new ManifestContent(this, index), ManifestContent.class);
     return Frames.encode(sequence, getManifestSet(), 0, content, content.length);
   }
 

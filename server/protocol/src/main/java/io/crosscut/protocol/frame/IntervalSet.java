@@ -19,19 +19,17 @@ public final class IntervalSet {
   /** Strictly increasing: each range's first value, then the value after its last. */
   private final long[] bounds;
 
-  private IntervalSet(long[] bounds) {
-    this.bounds = bounds;
-  }
-
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  static IntervalSet fromBounds(long[] bounds) {
-    if (bounds.length % 2 != 0
-        || IntStream.range(1, bounds.length)
-            .anyMatch(index -> bounds[index - 1] >= bounds[index])) {
+  private IntervalSet(long[] bounds) {
+    boolean isValid = bounds.length % 2 == 0;
+    for (int index = 1; index < bounds.length; index++) {
+      isValid &= bounds[index - 1] < bounds[index];
+    }
+    if (!isValid) {
       throw new IllegalArgumentException(
           "bounds must be an even number of strictly increasing values");
     }
-    return new IntervalSet(bounds);
+    this.bounds = bounds;
   }
 
   @JsonValue

@@ -1,9 +1,15 @@
 package io.crosscut.protocol.marker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
-import io.crosscut.platform.codec.BinaryCodec;
+import io.crosscut.connector.source.Position;
+import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.Hashes;
+import io.crosscut.protocol.message.ClockReading;
 import io.crosscut.protocol.message.EpochRecord;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +54,43 @@ public record MarkerEntry(
     return marker.epoch();
   }
 
+  /**
+   * Hashes the bytes that release 1.0.0 stored for this entry. Nodes of different releases compare
+   * the result and checkpoints hold it, so it must never change, not even for a new component.
+   */
   public long computeHash() {
-    byte[] bytes = BinaryCodec.encode(this, MarkerEntry.class);
-    return Hashes.computeHash(bytes, 0, bytes.length);
+    ByteWriter output = new ByteWriter().writeInt(0);
+    output.writeVarLong(generation).writeVarLong(marker.epoch());
+    writePositions(output, marker.positions());
+    output.writeByte(nextEpoch == null ? 0 : 1);
+    if (nextEpoch != null) {
+      output.writeVarLong(nextEpoch.epoch()).writeVarLong(nextEpoch.openedAtMicros());
+      output.writeVarLong(nextEpoch.topologyEpoch()).writeVarLong(nextEpoch.standbyClocks().size());
+      for (ClockReading reading : nextEpoch.standbyClocks()) {
+        output.writeSized(ByteBuffer.wrap(reading.node().getBytes(UTF_8)));
+        output.writeLong(reading.bootId().getMostSignificantBits());
+        output.writeLong(reading.bootId().getLeastSignificantBits());
+        output.writeVarLong(reading.monotonicNanos());
+      }
+    }
+    output.writeVarLong(placedBeforeMicros).writeByte(ageMarginNanos == null ? 0 : 1);
+    if (ageMarginNanos != null) {
+      output.writeVarLong(ageMarginNanos);
+    }
+    output.asByteBuffer().putInt(0, output.getSize() - Integer.BYTES);
+    return Hashes.computeHash(output.getArray(), 0, output.getSize());
+  }
+
+  /** Release 1.0.0 had only log positions, and stored their offsets and then their fingerprints. */
+  private static void writePositions(ByteWriter output, List<Position> positions) {
+    output.writeVarLong(positions.size());
+    if (positions.stream().allMatch(position -> position.bytes().length == LogPosition.BYTES)) {
+      positions.forEach(position -> output.writeVarLong(LogPosition.decode(position).offset()));
+      output.writeVarLong(positions.size());
+      positions.forEach(
+          position -> output.writeVarLong(LogPosition.decode(position).fingerprint()));
+    } else {
+      positions.forEach(position -> output.writeSized(ByteBuffer.wrap(position.bytes())));
+    }
   }
 }

@@ -10,6 +10,8 @@ import io.crosscut.platform.PeerIdentity;
 import io.crosscut.platform.TcpState;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.codec.UnsupportedFormatException;
+import io.crosscut.platform.codec.UnsupportedFormatException.UnknownRootVariantException;
 import io.crosscut.platform.codec.ValueOutput;
 import io.crosscut.protocol.message.ProtocolMessage;
 import io.netty.buffer.ByteBuf;
@@ -80,6 +82,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   // Confined to the channel's thread.
   private List<Message> inboundBatch = new ArrayList<>();
   private long inboundBytes;
+  private boolean hasSkippedMessage;
   private long progressAtNanos = System.nanoTime();
 
   NettyConnection(SystemEventLoop loop, TlsConnections connections, ConnectionHandler handler) {
@@ -271,13 +274,20 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf body)
-      throws CorruptDataException {
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf body) throws IOException {
     if (!context.channel().isActive()) {
       return;
     }
     inboundBytes += body.readableBytes();
-    inboundBatch.add(WireCodec.decodeBody(body, ProtocolMessage.class));
+    try {
+      inboundBatch.add(WireCodec.decodeBody(body, ProtocolMessage.class));
+    } catch (UnknownRootVariantException e) {
+      if (!hasSkippedMessage) {
+        hasSkippedMessage = true;
+        LOGGER.info(
+            "skipping messages from {}: {}", context.channel().remoteAddress(), e.getMessage());
+      }
+    }
     if (inboundBytes >= MAX_UNDELIVERED_BYTES) {
       deliverBatch(context);
     }
@@ -353,7 +363,9 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     }
     if (authenticationFailure.isPresent()) {
       handler.onAuthenticationFailure(this, authenticationFailure.get());
-    } else if (failure instanceof CorruptDataException || !(failure instanceof IOException)) {
+    } else if (failure instanceof CorruptDataException
+        || failure instanceof UnsupportedFormatException
+        || !(failure instanceof IOException)) {
       LOGGER.warn(
           "closing the connection with {}: {}", channel.remoteAddress(), failure.getMessage());
     }

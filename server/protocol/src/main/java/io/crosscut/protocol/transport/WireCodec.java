@@ -1,12 +1,12 @@
 package io.crosscut.protocol.transport;
 
 import io.crosscut.platform.codec.BinaryCodec;
-import io.crosscut.platform.codec.ByteReader;
-import io.crosscut.platform.codec.ByteSource;
-import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.codec.UnsupportedFormatException;
 import io.crosscut.platform.codec.ValueOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufInputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -36,22 +36,11 @@ public final class WireCodec {
   }
 
   /** Consumes {@code body}, which must contain exactly one value. */
-  public static <T> T decodeBody(ByteBuf body, Class<T> type) throws CorruptDataException {
-    return BinaryCodec.decode(new BufferSource(body), type);
-  }
-
-  private record BufferSource(ByteBuf buffer) implements ByteSource {
-    @Override
-    public byte[] readBytes(int length) throws CorruptDataException {
-      ByteReader.checkLength(length, buffer.readableBytes());
-      byte[] array = new byte[length];
-      buffer.readBytes(array);
-      return array;
+  public static <T> T decodeBody(ByteBuf body, Class<T> type) throws IOException {
+    if (body.isReadable() && body.getByte(body.readerIndex()) == 0) {
+      // The positional encoding started with the high byte of a length. No tag is 0.
+      throw new UnsupportedFormatException("the peer runs release 1.0.0; upgrade it");
     }
-
-    @Override
-    public boolean hasRemaining() {
-      return buffer.isReadable();
-    }
+    return BinaryCodec.decode(new ByteBufInputStream(body), type);
   }
 }

@@ -6,7 +6,7 @@ import io.crosscut.consensus.MemberStatus;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Platform;
-import io.crosscut.platform.codec.Cbor;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
@@ -77,7 +77,7 @@ final class CatalogMember {
   }
 
   private void proposeCommand(CatalogCommand command, int term) {
-    member.propose(term, Cbor.encode(command));
+    member.propose(term, BinaryCodec.encode(command, CatalogCommand.class));
   }
 
   private void applyState(MemberStatus status, CatalogState state) {

@@ -3,7 +3,7 @@ package io.crosscut.standby.catalog;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.consensus.StateMachine;
-import io.crosscut.platform.codec.Cbor;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.AcknowledgeBreaks;
 import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
@@ -48,7 +48,7 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
 
   @Override
   public CatalogState applyCommand(CatalogState state, byte[] encodedCommand) throws IOException {
-    CatalogCommand command = Cbor.decode(encodedCommand, CatalogCommand.class);
+    CatalogCommand command = BinaryCodec.decode(encodedCommand, CatalogCommand.class);
     long version = state.version() + 1;
     Retention retention = state.retention();
     long floorEpoch = retention.floorEpoch();
@@ -205,11 +205,11 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
 
   @Override
   public byte[] encodeState(CatalogState state) {
-    return Cbor.encode(state);
+    return BinaryCodec.encode(state, CatalogState.class);
   }
 
   @Override
   public CatalogState decodeState(byte[] snapshot) throws IOException {
-    return Cbor.decode(snapshot, CatalogState.class);
+    return BinaryCodec.decode(snapshot, CatalogState.class);
   }
 }

@@ -1,7 +1,7 @@
 package io.crosscut.standby.catalog;
 
 import io.crosscut.consensus.GroupMember;
-import io.crosscut.platform.codec.Cbor;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.config.Durations;
 import io.crosscut.protocol.message.DecisionProtocol.AcknowledgeBreaks;
 import io.crosscut.protocol.message.DecisionProtocol.CatalogView;
@@ -36,7 +36,7 @@ final class OperationValidator {
   /** Returns the reply to an operation that must not be applied. */
   static Optional<Outcome> findRejection(
       LogOperation operation, CatalogView view, CatalogHost host, long configuredRetentionMs) {
-    int byteCount = Cbor.encode(operation).length;
+    int byteCount = BinaryCodec.encode(operation, LogOperation.class).length;
     if (byteCount > MAX_OPERATION_BYTES) {
       return createRefusal(
           "the request has " + byteCount + " bytes; the limit is " + MAX_OPERATION_BYTES);

@@ -30,7 +30,7 @@ final class CheckpointFile {
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointFile.class);
-  private static final FileFormat FORMAT = new FileFormat("XCKP", 1);
+  private static final FileFormat FORMAT = new FileFormat("XCKP", 2, 1);
 
   private final Disk disk;
   private final Path path;

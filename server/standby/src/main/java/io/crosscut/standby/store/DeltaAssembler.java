@@ -3,7 +3,6 @@ package io.crosscut.standby.store;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.IntervalSet;
@@ -16,6 +15,7 @@ import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.message.ShippingProtocol.PartialSet;
 import io.crosscut.standby.store.StoreEntry.DeltaEntry;
 import io.crosscut.standby.store.StoreEntry.SetPositions;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -145,7 +145,7 @@ final class DeltaAssembler {
   }
 
   /** Notes that {@code frame} is in the log at {@code position}. */
-  void addFrame(Frame frame, long position) throws CorruptDataException {
+  void addFrame(Frame frame, long position) throws IOException {
     if (frame.set().kind() == FrameSetId.Kind.MANIFEST) {
       DeltaManifest manifest = DeltaManifest.decode(frame);
       manifests.put(frame.set(), manifest);

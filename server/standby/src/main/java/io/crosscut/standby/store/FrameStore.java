@@ -13,7 +13,6 @@ import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standby.store.StoreEntry.DecisionsEntry;
 import io.crosscut.standby.store.StoreEntry.DeltaEntry;
 import io.crosscut.standby.store.StoreEntry.FrameEntry;
-import io.crosscut.standby.store.StoreEntry.RetentionEntry;
 import io.crosscut.standby.store.StoreEntry.StateEntry;
 import io.crosscut.standby.store.StoreEntry.TopologyEntry;
 import java.io.Closeable;
@@ -335,7 +334,6 @@ public final class FrameStore implements Closeable {
       case StateEntry(NodeState newState) -> state = newState;
       case TopologyEntry(Topology newTopology) -> topology = newTopology;
       case DecisionsEntry(Retention newRetention) -> retention = newRetention;
-      case RetentionEntry stored -> retention = stored.toRetention();
     }
   }
 

@@ -2,19 +2,19 @@ package io.crosscut.standby.store;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.crosscut.platform.codec.BinaryCodec;
-import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.topology.Topology;
+import java.io.IOException;
 import java.util.List;
 
 /** The entries of a standby's logs. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface StoreEntry {
-  static StoreEntry decode(byte[] body) throws CorruptDataException {
+  static StoreEntry decode(byte[] body) throws IOException {
     return BinaryCodec.decode(body, StoreEntry.class);
   }
 
@@ -33,15 +33,6 @@ public sealed interface StoreEntry {
 
   /** Replaces the previous retention. */
   record DecisionsEntry(Retention retention) implements StoreEntry {}
-
-  /** The {@link DecisionsEntry} of version 1.0.0, which is only read. */
-  record RetentionEntry(
-      long version, long floorEpoch, List<Long> heldEpochs, List<Long> leasedEpochs)
-      implements StoreEntry {
-    Retention toRetention() {
-      return new Retention(version, floorEpoch, heldEpochs, leasedEpochs);
-    }
-  }
 
   /** The log position and the payload size of each frame of {@code set}, by frame index. */
   record SetPositions(FrameSetId set, long[] positions, long[] payloadSizes) {

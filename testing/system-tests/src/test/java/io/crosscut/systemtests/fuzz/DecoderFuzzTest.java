@@ -4,10 +4,6 @@ import static io.crosscut.systemtests.fuzz.Fuzzer.fuzzDecoder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tngtech.archunit.core.domain.JavaClasses;
-import com.tngtech.archunit.core.domain.JavaMethodCall;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import io.crosscut.client.CausalToken;
 import io.crosscut.client.InvalidTokenException;
 import io.crosscut.connector.source.BlobReference;
@@ -16,9 +12,7 @@ import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.platform.codec.ByteWriter;
-import io.crosscut.platform.codec.Cbor;
 import io.crosscut.platform.codec.CorruptDataException;
-import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.protocol.frame.BlobExtent;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.FrameSetId;
@@ -32,14 +26,17 @@ import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.transport.WireCodec;
 import io.crosscut.standin.log.LogBlock;
 import io.crosscut.standin.store.StoredValue;
+import io.crosscut.systemtests.formats.EncodedTypes;
+import io.crosscut.systemtests.formats.Release1ValuesTest;
+import io.crosscut.systemtests.formats.Release1ValuesTest.OldValue;
 import io.crosscut.systemtests.fuzz.Fuzzer.Sample;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -48,57 +45,20 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Fuzzes the decoders of byte arrays. No checksum precedes them here, unless it is their own. */
 class DecoderFuzzTest {
-  private static final JavaClasses CLASSES =
-      new ClassFileImporter()
-          .withImportOption(new ImportOption.DoNotIncludeTests())
-          .importPackages("io.crosscut");
-
-  static List<Class<?>> listStoredTypes() {
-    return listDecodedTypes(DataDirectory.Identity.class, "Cbor.decode", "AtomicFiles.readValue");
+  static List<Class<?>> listBinaryTypes() {
+    return EncodedTypes.ROOTS;
   }
 
-  static List<Class<?>> listBinaryTypes() throws ClassNotFoundException {
-    return listDecodedTypes(Class.forName("io.crosscut.consensus.Envelope"), "BinaryCodec.decode");
-  }
-
-  /** Lists the types that production code passes to {@code decoders}. */
-  private static List<Class<?>> listDecodedTypes(Class<?> expectedType, String... decoders) {
-    List<Class<?>> types =
-        CLASSES.stream()
-            .filter(
-                type ->
-                    !type.getPackageName().startsWith("io.crosscut.bench")
-                        || type.getPackageName().matches(".*\\.(link|workload).*"))
-            .flatMap(type -> type.getCodeUnits().stream())
-            .filter(
-                method ->
-                    method.getMethodCallsFromSelf().stream()
-                        .anyMatch(call -> isDecodingCall(call, decoders)))
-            .flatMap(method -> method.getReferencedClassObjects().stream())
-            .<Class<?>>map(reference -> reference.getRawType().reflect())
-            .filter(type -> !Throwable.class.isAssignableFrom(type))
-            .distinct()
-            .sorted(Comparator.comparing(Class::getName))
-            .toList();
-    assertThat(types).contains(expectedType);
-    return types;
-  }
-
-  private static boolean isDecodingCall(JavaMethodCall call, String... decoders) {
-    return List.of(decoders).contains(call.getTargetOwner().getSimpleName() + "." + call.getName());
-  }
-
-  @ParameterizedTest
-  @MethodSource("listStoredTypes")
-  void fuzzStoredRecords(Class<?> type) {
+  @Test
+  void fuzzValuesOfRelease1() {
+    List<OldValue> values = Release1ValuesTest.listValues();
     fuzzDecoder(
-        type.getSimpleName(),
-        20,
-        CorruptDataException.class,
+        "values of release 1.0.0",
+        600,
+        IOException.class,
         random -> {
-          byte[] encoded = Cbor.encode(new RecordGenerator(random).createValue(type));
-          assertThat(Cbor.encode(Cbor.decode(encoded, type))).isEqualTo(encoded);
-          return new Sample(encoded, input -> Cbor.decode(input, type));
+          OldValue value = values.get(random.nextInt(values.size()));
+          return new Sample(value.oldBytes(), value::decodeValue);
         });
   }
 
@@ -106,14 +66,11 @@ class DecoderFuzzTest {
   @MethodSource("listBinaryTypes")
   void fuzzBinaryRecords(Class<?> type) {
     fuzzDecoder(
-        type.getSimpleName(),
-        100,
-        CorruptDataException.class,
-        random -> createBinarySample(type, random));
+        type.getSimpleName(), 100, IOException.class, random -> createBinarySample(type, random));
   }
 
   private static <T> Sample createBinarySample(Class<T> type, RandomGenerator random)
-      throws CorruptDataException {
+      throws IOException {
     T value = new RecordGenerator(random).createValue(type);
     byte[] encoded = BinaryCodec.encode(value, type);
     assertThat(BinaryCodec.decode(encoded, type)).usingRecursiveComparison().isEqualTo(value);
@@ -125,7 +82,7 @@ class DecoderFuzzTest {
     fuzzDecoder(
         "messages",
         600,
-        CorruptDataException.class,
+        IOException.class,
         random -> {
           Message message = new RecordGenerator(random).createValue(ProtocolMessage.class);
           ByteBuf encoded =
@@ -135,10 +92,9 @@ class DecoderFuzzTest {
                   ByteBufAllocator.DEFAULT);
           byte[] body = ByteBufUtil.getBytes(encoded.skipBytes(Integer.BYTES));
           encoded.release();
-          assertThat(
-                  Cbor.encode(
-                      WireCodec.decodeBody(Unpooled.wrappedBuffer(body), ProtocolMessage.class)))
-              .isEqualTo(Cbor.encode(message));
+          assertThat(WireCodec.decodeBody(Unpooled.wrappedBuffer(body), ProtocolMessage.class))
+              .usingRecursiveComparison()
+              .isEqualTo(message);
           return new Sample(
               body,
               input -> WireCodec.decodeBody(Unpooled.wrappedBuffer(input), ProtocolMessage.class));
@@ -150,7 +106,7 @@ class DecoderFuzzTest {
     fuzzDecoder(
         "frames",
         200,
-        CorruptDataException.class,
+        IOException.class,
         random -> {
           RecordGenerator generator = new RecordGenerator(random);
           byte[] content = Arrays.copyOf(createMutations(random), random.nextInt(1, 500));
@@ -162,9 +118,10 @@ class DecoderFuzzTest {
                   content,
                   content.length);
           return new Sample(
-              Cbor.encode(frame),
+              BinaryCodec.encode(frame, Frame.class),
               input ->
-                  assertThat(Frames.decode(Cbor.decode(input, Frame.class))).isEqualTo(content));
+                  assertThat(Frames.decode(BinaryCodec.decode(input, Frame.class)))
+                      .isEqualTo(content));
         });
   }
 
@@ -173,12 +130,17 @@ class DecoderFuzzTest {
     fuzzDecoder(
         "manifests",
         200,
-        CorruptDataException.class,
+        IOException.class,
         random ->
             new Sample(
-                Cbor.encode(new RecordGenerator(random).createValue(DeltaManifest.class)),
+                BinaryCodec.encode(
+                    new RecordGenerator(random).createValue(DeltaManifest.class),
+                    DeltaManifest.class),
                 input ->
-                    assertThat(Cbor.decode(input, DeltaManifest.class).listFrameCounts().values())
+                    assertThat(
+                            BinaryCodec.decode(input, DeltaManifest.class)
+                                .listFrameCounts()
+                                .values())
                         .allMatch(count -> count > 0)));
   }
 
@@ -187,12 +149,13 @@ class DecoderFuzzTest {
     fuzzDecoder(
         "interval sets",
         50,
-        CorruptDataException.class,
+        IOException.class,
         random ->
             new Sample(
-                Cbor.encode(new RecordGenerator(random).createValue(IntervalSet.class)),
+                BinaryCodec.encode(
+                    new RecordGenerator(random).createValue(IntervalSet.class), IntervalSet.class),
                 input -> {
-                  IntervalSet set = Cbor.decode(input, IntervalSet.class);
+                  IntervalSet set = BinaryCodec.decode(input, IntervalSet.class);
                   assertThat(
                           set.listRanges().stream()
                               .map(range -> IntervalSet.ofRange(range.first(), range.last()))

@@ -17,10 +17,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates a valid random value of any record or sealed type, so that new ones are fuzzed too. */
-record RecordGenerator(RandomGenerator random) {
+public record RecordGenerator(RandomGenerator random) {
   private static final int MAX_ATTEMPT_COUNT = 100;
 
-  <T> T createValue(Class<T> type) {
+  public <T> T createValue(Class<T> type) {
     return type.cast(createObject(type));
   }
 

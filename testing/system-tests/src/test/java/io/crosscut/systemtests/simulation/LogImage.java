@@ -92,7 +92,7 @@ final class LogImage {
         AtomicFiles.readValue(
                 disk,
                 directory.resolveSibling("checkpoint"),
-                new FileFormat("XCKP", 1),
+                new FileFormat("XCKP", 2),
                 CheckpointPosition.class)
             .map(CheckpointPosition::logPosition)
             .orElse(0L);

@@ -34,7 +34,9 @@ import java.util.UUID;
  * The output of {@code promote}, locked against followers and other promotions until it is closed.
  */
 final class PromotedDirectory implements Closeable {
-  private static final FileFormat OWNER_FORMAT = new FileFormat("XPRO", 1);
+  private record PromotionOwner(UUID ownerId) {}
+
+  private static final FileFormat OWNER_FORMAT = new FileFormat("XPRO", 2, 1);
   private static final String OWNER_FILE = "promotion";
   private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
 
@@ -67,9 +69,11 @@ final class PromotedDirectory implements Closeable {
     Disk disk = new SystemDisk();
     Path file = directory.resolve(OWNER_FILE);
     UUID ownerId =
-        AtomicFiles.readValue(disk, file, OWNER_FORMAT, UUID.class).orElseGet(UUID::randomUUID);
+        AtomicFiles.readValue(disk, file, OWNER_FORMAT, PromotionOwner.class)
+            .map(PromotionOwner::ownerId)
+            .orElseGet(UUID::randomUUID);
     // Written even if it exists: a killed process may have left the rename unsynced.
-    AtomicFiles.writeValue(disk, file, OWNER_FORMAT, ownerId);
+    AtomicFiles.writeValue(disk, file, OWNER_FORMAT, new PromotionOwner(ownerId));
     return ownerId;
   }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 record RestoreState(UUID clusterId, @Nullable Request request, @Nullable AppliedCut finalCut) {
   static final String FILE_NAME = "restore.state";
-  private static final FileFormat FORMAT = new FileFormat("XRST", 1);
+  private static final FileFormat FORMAT = new FileFormat("XRST", 2, 1);
 
   /** The options of {@code restore} that select a cut, and the cut that they selected. */
   record Request(String selection, long epoch) {}
