@@ -49,7 +49,7 @@ A mutant can now be stopped by an invariant before the simulator's checker sees 
 `GenerationControllerTest` runs a real agent against scripted coordinators and standbys. An interface for the election and the replica groups
 would have been shorter to fake, but would have moved the quorum conditions out of the tested code.
 
-Of 31 mutations made by hand in `MarkerPlacer`, the controller's classes, `CutConfirmer` and `Repairer`, the first tests caught 29. The survivors
+Of 31 single mutations in `MarkerPlacer`, the controller's classes, `CutConfirmer` and `Repairer`, the first tests caught 29. The survivors
 opened a snapshot without comparing the standbys' markers, and ignored a lost journal. Each now has a test.
 
 ## Vocabulary

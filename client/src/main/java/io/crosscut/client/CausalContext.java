@@ -6,7 +6,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the greatest timestamp that an application has seen, and proofs of the writes that it has
+ * Stores the greatest timestamp that an application has seen, and proofs of the writes that it has
  * seen. Share one instance among the threads and service clients of a process, and {@linkplain
  * #createScope create a scope} for each unit of work that ends in a wait. Thread-safe; never reads
  * a clock.

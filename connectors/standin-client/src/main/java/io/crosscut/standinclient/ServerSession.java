@@ -53,8 +53,8 @@ import org.jspecify.annotations.Nullable;
  * One client's pipelined requests to one server. It connects on first use, and after a reconnect
  * resends every unanswered request with its original sequence number, in the original order.
  *
- * <p>Requests to a stream are held until the server has opened it. Retrying each refused request
- * separately would reorder writes. A server that lost its disk closes its streams again.
+ * <p>Requests to a stream are deferred until the server has opened it. Retrying each refused
+ * request separately would reorder writes. A server that lost its disk closes its streams again.
  *
  * <p>A write that an earlier connection carried may have been applied. It fails with an unknown
  * outcome unless the refusal proves the opposite, because the address can lead to another server.
@@ -104,8 +104,8 @@ final class ServerSession implements Closeable {
   private final Deque<SentRequest> pendingWrites = new ArrayDeque<>();
   private final Map<Long, SentRequest> otherRequests = new LinkedHashMap<>();
   private final Map<String, List<PendingRequest<?>>> deferredRequests = new HashMap<>();
-  private int heldCount;
-  private long heldBytes;
+  private int deferredCount;
+  private long deferredBytes;
   private long pendingBytes;
   private long nextSequence = 1;
   private @Nullable FrameChannel connection;
@@ -117,7 +117,7 @@ final class ServerSession implements Closeable {
 
   /**
    * The last sequence that an earlier connection may have carried. The session's thread writes it
-   * while it holds the lock.
+   * under the lock.
    */
   private long lastSentSequence;
 
@@ -202,10 +202,10 @@ final class ServerSession implements Closeable {
     if (isClosed) {
       throw createClosedError();
     }
-    // The request that opens a held stream does not count.
+    // The request that opens a stream with deferred requests does not count.
     int pendingCount =
-        pendingWrites.size() + otherRequests.size() + heldCount - deferredRequests.size();
-    long byteCount = pendingBytes + heldBytes;
+        pendingWrites.size() + otherRequests.size() + deferredCount - deferredRequests.size();
+    long byteCount = pendingBytes + deferredBytes;
     if (pendingCount >= Limits.MAX_PENDING_REQUESTS || byteCount >= Limits.MAX_PENDING_BYTES) {
       throw new StandinException(
           Code.OVERLOADED,
@@ -224,12 +224,12 @@ final class ServerSession implements Closeable {
   }
 
   private synchronized void deferRequest(String stream, PendingRequest<?> request) {
-    List<PendingRequest<?>> held =
+    List<PendingRequest<?>> deferred =
         deferredRequests.computeIfAbsent(stream, key -> new ArrayList<>());
-    held.add(request);
-    heldCount++;
-    heldBytes += request.frame().limit();
-    if (held.size() == 1) {
+    deferred.add(request);
+    deferredCount++;
+    deferredBytes += request.frame().limit();
+    if (deferred.size() == 1) {
       openStream(stream, System.nanoTime());
     }
   }
@@ -265,10 +265,11 @@ final class ServerSession implements Closeable {
   }
 
   private synchronized List<PendingRequest<?>> removeDeferredRequests(String stream) {
-    List<PendingRequest<?>> held = requireNonNullElse(deferredRequests.remove(stream), List.of());
-    heldCount -= held.size();
-    held.forEach(request -> heldBytes -= request.frame().limit());
-    return held.stream().sorted(Comparator.comparingLong(PendingRequest::callIndex)).toList();
+    List<PendingRequest<?>> deferred =
+        requireNonNullElse(deferredRequests.remove(stream), List.of());
+    deferredCount -= deferred.size();
+    deferred.forEach(request -> deferredBytes -= request.frame().limit());
+    return deferred.stream().sorted(Comparator.comparingLong(PendingRequest::callIndex)).toList();
   }
 
   private boolean hasTimedOut(long startedAtNanos) {
@@ -358,7 +359,7 @@ final class ServerSession implements Closeable {
 
   /**
    * A write that was in flight when the server closed its stream must not be resent, because it
-   * would overtake the held writes.
+   * would overtake the deferred writes.
    */
   private void failWritesBehindDeferredRequests() {
     List<SentRequest> writes;

@@ -145,7 +145,7 @@ final class StandinClientTest {
   }
 
   @Test
-  void holdsWritesInOrderUntilTheStreamIsAdmitted() throws IOException {
+  void defersWritesInOrderUntilTheStreamIsAdmitted() throws IOException {
     try (StandinClient client = new StandinClient(directory)) {
       client.updateDirectory(extendDirectory("objects/0"));
       List<CompletableFuture<?>> results =

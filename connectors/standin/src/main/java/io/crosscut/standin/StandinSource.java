@@ -56,7 +56,7 @@ public final class StandinSource
         BlobAccess,
         UploadListing,
         LossEvidence {
-  /** A longer log is not shipped as a first delta, which would hold back every cut. */
+  /** A longer log is not shipped as a first delta, which would delay every cut. */
   private static final long MAX_INITIAL_LOG_BYTES = 16 << 20;
 
   private final String name;

@@ -33,7 +33,7 @@ final class LostWritesReports {
         .map(loss -> createReport(loss, history));
   }
 
-  /** Renews a break that spans the writes, because each new one holds a cut. */
+  /** Renews a break that spans the writes, because each new break places a hold. */
   private static ReportCopy createReport(LostWrites loss, SourceHistory history) {
     long lastClosedEpoch = getLastClosedEpoch(loss, history);
     String detail =

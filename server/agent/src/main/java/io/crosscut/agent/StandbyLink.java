@@ -193,7 +193,10 @@ final class StandbyLink {
     return acknowledgement != null && clock.getMonotonicNanos() - acknowledgedAtNanos < nanos;
   }
 
-  /** Counts time in which other nodes were heard. An outage of the whole link blames no node. */
+  /**
+   * Adds {@code nanos} to {@code unresponsiveNanos}. Call it only while some node acknowledges, so
+   * that an outage of the whole link counts against no node.
+   */
   void addUnresponsiveTime(long nanos) {
     unresponsiveNanos += nanos;
   }

@@ -43,9 +43,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It needs the votes of two standbys. A process that continues the last writer's history at the
  * same location is elected at once, so a spare and a reboot lose no time. Any other first keeps the
- * votes for {@link #GRACE_PERIOD_NANOS}, and returns them to a better rival. The coordinators'
- * votes do not count, but they show rivals and lost records while the link is down. See
- * journal/one-writer.md.
+ * votes for {@link #GRACE_PERIOD_NANOS}, and releases them to a competitor of higher priority. The
+ * coordinators' votes do not count, but they report competitors and lost records while the link is
+ * down. See journal/one-writer.md.
  */
 final class WriterElection {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterElection.class);
@@ -147,22 +147,23 @@ final class WriterElection {
   Optional<String> findRefusal() {
     if (isRefused()) {
       return Optional.of(
-          ("the agent on %s is refused, because it ran beside the source's writer on %s and lacks"
-                  + " part of its history; if the writer is gone for good, restart this agent")
+          ("the agent on %s is refused, because it ran concurrently with the source's writer on %s"
+               + " and lacks part of its history; if the writer is lost permanently, restart this"
+               + " agent")
               .formatted(process.location, competitorLocation));
     }
     return process.elected || priority == Priority.CURRENT || !isContested()
         ? Optional.empty()
         : Optional.of(
-            ("the agent on %s gives way to the one on %s; stop the one that does not serve"
-                    + " production")
+            ("the agent on %s has a lower priority than the one on %s; stop the one that does not"
+                    + " serve production")
                 .formatted(process.location, competitorLocation));
   }
 
   /**
    * Returns a cut that was saved before the loss, if the standbys' manifests may be from after it:
-   * only an earlier writer's tail has exposed it, or this source has taken writes since a writer
-   * elsewhere replaced it.
+   * only an earlier writer's tail has revealed the loss, or this source has taken writes since a
+   * writer elsewhere replaced it.
    */
   OptionalLong findLastIntactEpoch() {
     LongStream replacedEpochs =
@@ -238,7 +239,7 @@ final class WriterElection {
 
   private void renewClaims() {
     if (inspecting) {
-      // A stalled disk is no reason to lose the votes.
+      // Renew the claims with the previous inspection, so that a stalled disk loses no vote.
       sendClaims();
     } else {
       claimsDue = true;

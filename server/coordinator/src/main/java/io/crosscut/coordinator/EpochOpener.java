@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The leader's work during one term: it proposes one epoch at once, and then one at each multiple
- * of the interval. At most one proposal is uncommitted, so a slow commit skips times, never
- * numbers.
+ * of the interval. At most one proposal is uncommitted, so a slow commit lengthens an epoch, and
+ * never skips an epoch number.
  *
  * <p>A service that cannot verify tokens yet, such as one of version 1.0.0, may adopt an epoch that
  * nobody has opened. No marker can pass its records, so the leader continues after that epoch.

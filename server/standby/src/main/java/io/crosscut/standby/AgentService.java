@@ -43,7 +43,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Receives the agents' frames and reports, and tells them what this node has. */
+/** Receives the agents' frames and reports, and acknowledges the frames that this node stores. */
 final class AgentService {
   /** Stores and forwards the agents' frames. */
   interface FrameReceiver {
@@ -170,7 +170,8 @@ final class AgentService {
   }
 
   /**
-   * No cut waits for an acknowledgement, so one for each interval suffices, not one for each fsync.
+   * Acknowledges once per interval instead of once per fsync, since saving a cut needs no
+   * acknowledgement.
    */
   private void sendAcknowledgements() {
     updateConfirmingPause();

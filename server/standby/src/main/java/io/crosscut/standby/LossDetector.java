@@ -36,8 +36,11 @@ final class LossDetector {
   /** Long enough for nodes to complete a base from each other's frames. */
   private static final int INTERVALS_BEFORE_RESEED = 12;
 
-  /** The node's state of a generation has ended at {@code heldEpoch} for so many intervals. */
-  private record Stall(BaseState state, long heldEpoch, int intervalCount) {}
+  /**
+   * The node's state of a generation has ended at {@code reproducibleEpoch} for {@code
+   * intervalCount} intervals.
+   */
+  private record Stall(BaseState state, long reproducibleEpoch, int intervalCount) {}
 
   private final String nodeName;
   private final StoreWriter writer;
@@ -66,7 +69,10 @@ final class LossDetector {
     platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::runInterval);
   }
 
-  /** A loss limits the floor at once, because another catalog node may already report it. */
+  /**
+   * Applies {@code report} to the floor limit at once, because another catalog node may already
+   * report the loss.
+   */
   void acceptReport(String node, MissingCuts report) {
     reports.addReport(node, report);
     if (!report.cuts().equals(LostCuts.NONE)) {
@@ -123,7 +129,10 @@ final class LossDetector {
     return intact.isEmpty() ? Long.MAX_VALUE : intact.getLast();
   }
 
-  /** The agent itself notices a delta that two nodes lack, and sends it again if it can. */
+  /**
+   * Ignores a delta that two nodes lack: the agent detects that from the inventories, and
+   * retransmits it if it can.
+   */
   BaseState getBaseState(SequenceId generation) {
     Stall stall = stalls.get(generation);
     return stall != null && stall.intervalCount() >= INTERVALS_BEFORE_RESEED
@@ -133,7 +142,7 @@ final class LossDetector {
 
   private void runInterval() {
     DurableState durableState = writer.getDurableState();
-    // A node that lacks the watermark or its topology does not know what it lacks.
+    // Without the watermark and its topology, this node cannot compute its missing cuts.
     if (gate.isOpen()
         && !durableState
             .getWatermark()
@@ -161,9 +170,12 @@ final class LossDetector {
     }
   }
 
-  /** Keeps a whole range, because cuts may have been saved on top of the damage meanwhile. */
+  /**
+   * Returns each whole range of {@code current} that overlaps {@code previous}, because the cuts
+   * saved since then also depend on the damaged delta.
+   */
   private static LostCuts selectPersistentRanges(LostCuts current, LostCuts previous) {
-    Map<String, IntervalSet> lasting = new TreeMap<>();
+    Map<String, IntervalSet> persistent = new TreeMap<>();
     current
         .intersect(previous)
         .epochsBySource()
@@ -172,12 +184,12 @@ final class LossDetector {
               for (IntervalSet.Range range :
                   requireNonNull(current.epochsBySource().get(source)).listRanges()) {
                 if (common.findFirstPresent(range.first()) <= range.last()) {
-                  lasting.merge(
+                  persistent.merge(
                       source, IntervalSet.ofRange(range.first(), range.last()), IntervalSet::unite);
                 }
               }
             });
-    return new LostCuts(lasting);
+    return new LostCuts(persistent);
   }
 
   private void combineReports() {
@@ -205,25 +217,29 @@ final class LossDetector {
     Map<SequenceId, Stall> updated = new HashMap<>();
     for (SourceHistory source : durableState.view().listAssignedSources()) {
       SequenceId generation = source.getCurrentSequence();
-      long heldEpoch =
+      long reproducibleEpoch =
           Math.max(
               durableState.getReproducibleEpochs(source).getLast(), generation.generation() - 1);
-      BaseState state = computeBaseState(durableState, generation, heldEpoch);
+      BaseState state = computeBaseState(durableState, generation, reproducibleEpoch);
       if (state != BaseState.USABLE) {
         Stall previous = stalls.get(generation);
         boolean unchanged =
-            previous != null && previous.state() == state && previous.heldEpoch() == heldEpoch;
+            previous != null
+                && previous.state() == state
+                && previous.reproducibleEpoch() == reproducibleEpoch;
         updated.put(
             generation,
             new Stall(
-                state, heldEpoch, unchanged ? requireNonNull(previous).intervalCount() + 1 : 1));
+                state,
+                reproducibleEpoch,
+                unchanged ? requireNonNull(previous).intervalCount() + 1 : 1));
       }
     }
     stalls = updated;
   }
 
   private static BaseState computeBaseState(
-      DurableState durableState, SequenceId generation, long heldEpoch) {
+      DurableState durableState, SequenceId generation, long reproducibleEpoch) {
     SequenceSnapshot content = durableState.getSequence(generation);
     boolean hadBase =
         durableState.getWatermark().epoch() >= generation.generation()
@@ -232,10 +248,10 @@ final class LossDetector {
     if (!hadBase || !content.brokenEpochs().isEmpty()) {
       return BaseState.USABLE;
     }
-    if (heldEpoch < durableState.getCompleteThrough(generation)) {
+    if (reproducibleEpoch < durableState.getCompleteThrough(generation)) {
       return BaseState.MISSING;
     }
-    return heldEpoch < durableState.getRetention().floorEpoch()
+    return reproducibleEpoch < durableState.getRetention().floorEpoch()
         ? BaseState.BELOW_FLOOR
         : BaseState.USABLE;
   }

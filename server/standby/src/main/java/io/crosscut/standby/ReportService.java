@@ -228,9 +228,9 @@ final class ReportService {
   }
 
   /**
-   * Returns false if this node's clock has omitted time, as far as the epoch count shows. Each
-   * epoch from {@code firstEpoch} to the open one has lasted an interval, except that a late
-   * proposal or a new leader shortens one.
+   * Returns false if the age is too small for the count of opened epochs, which means that this
+   * node's clock was paused. Each epoch from {@code firstEpoch} to the open one has lasted an
+   * interval, except that a late proposal or a new leader shortens one.
    */
   private boolean isConsistentAge(long elapsedNanos, long firstEpoch) {
     long openEpoch =

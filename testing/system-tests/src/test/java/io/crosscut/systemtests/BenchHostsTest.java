@@ -87,7 +87,7 @@ class BenchHostsTest {
         .contains(24 * 30, 24 * 40);
     assertThat(report.at("/offered_per_s/objects").asDouble()).isBetween(69.0, 71.0);
     assertThat(report.at("/faults/2/max_loss_window_ms").asDouble())
-        .as("a source host that is cut off holds the cut")
+        .as("a source host that is cut off blocks the cut")
         .isGreaterThan(1500);
     assertThat(report.at("/faults/3/max_loss_window_ms").asDouble())
         .as("the link is down")

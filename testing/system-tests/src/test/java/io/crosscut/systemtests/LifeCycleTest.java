@@ -120,7 +120,7 @@ class LifeCycleTest {
 
   @Test
   @Order(1)
-  void seedsServicesThatAlreadyHoldData() throws Exception {
+  void seedsServicesThatAlreadyHaveData() throws Exception {
     for (int round = 0; round < 3; round++) {
       data.writeRound(client, round);
     }

@@ -141,7 +141,7 @@ class LocalClusterTest {
     }
     Result up = runCommand("local", "up", "--dir", directory);
     assertThat(up.exitCode()).isEqualTo(1);
-    assertThat(up.errorOutput()).contains("queue-0 exited", "holds unrelated files");
+    assertThat(up.errorOutput()).contains("queue-0 exited", "contains unrelated files");
     assertThat(listProcessesUsing(directory)).isEmpty();
   }
 

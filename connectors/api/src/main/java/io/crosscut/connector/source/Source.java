@@ -71,7 +71,7 @@ public interface Source extends Closeable {
 
   /**
    * Opens a cursor on the records after {@code marker}, or on all records if it is null. Throws
-   * {@link SourceTrimmedException} if the source holds data that those records cannot reproduce.
+   * {@link SourceTrimmedException} if the source has data that those records cannot reproduce.
    */
   SourceCursor openCursor(@Nullable Marker marker) throws IOException;
 

@@ -43,7 +43,7 @@ public final class CommitLog implements Closeable {
   /** A cursor reads whole blocks, so this bounds how far it exceeds its byte limit. */
   private static final int TARGET_BLOCK_BYTES = 128 << 10;
 
-  /** No honest token has a later physical time, and this leaves room for its successors. */
+  /** No authentic token has a later physical time, and this leaves room for its successors. */
   private static final long MAX_TOKEN_MICROS = 1L << 61;
 
   private final String name;
@@ -69,7 +69,7 @@ public final class CommitLog implements Closeable {
 
   /**
    * Recovers the log of stand-in {@code name}, makes it durable and publishes it. The caller must
-   * hold the data directory's lock.
+   * have locked the data directory.
    *
    * @param replayVisitor receives the records after {@code checkpoint}, once they are published
    */
@@ -185,7 +185,7 @@ public final class CommitLog implements Closeable {
 
   /**
    * Adds a record whose timestamp exceeds {@code token} and the previous record, in an epoch that
-   * is at least {@code open_epoch} (rule 2). Nobody may learn of it before {@link #commitRecords}.
+   * is at least {@code open_epoch} (rule 2). No reply may reveal it before {@link #commitRecords}.
    *
    * @return the record's position
    */
@@ -223,9 +223,9 @@ public final class CommitLog implements Closeable {
 
   /**
    * Makes the appended records durable, publishes them, and only then passes them to {@code
-   * revealer} (rule 3). Afterwards they may be acknowledged.
+   * publisher} (rule 3). Afterwards they may be acknowledged.
    */
-  public void commitRecords(LogRecord.Visitor revealer) throws IOException {
+  public void commitRecords(LogRecord.Visitor publisher) throws IOException {
     syncRecords();
     if (unpublishedBlocks.isEmpty()) {
       endWrites();
@@ -235,7 +235,7 @@ public final class CommitLog implements Closeable {
     // Second, so that a clock that is read after the proof has the epoch of its records.
     publishedProof = createProof();
     for (LogReader.Entry block : unpublishedBlocks) {
-      visitBlock(block, revealer);
+      visitBlock(block, publisher);
     }
     unpublishedBlocks.clear();
   }
@@ -328,7 +328,10 @@ public final class CommitLog implements Closeable {
     return segmentBytes;
   }
 
-  /** Returns the position from which the agent needs the log; 0 until it says so in this boot. */
+  /**
+   * Returns the position from which the agent needs the log; 0 until the agent has set it in this
+   * boot.
+   */
   public long getRetainPosition() {
     return control.load(Field.RETAIN_FROM);
   }

@@ -78,7 +78,7 @@ public final class DataDirectory {
       throw new UsageException(
           "data_directory "
               + directory
-              + " holds unrelated files or an unfinished restore; use an empty directory");
+              + " contains unrelated files or an unfinished restore; use an empty directory");
     }
     disk.createDirectories(directory);
     Optional<Closeable> lock = tryLock(disk, directory);

@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 
 /**
  * The layout of a {@link RecordLog}. A segment file is named after the position of its first entry,
- * and holds a header (magic, version, fingerprint of the preceding entry) and whole entries. An
+ * and contains a header (magic, version, fingerprint of the preceding entry) and whole entries. An
  * entry is: body length, body, fingerprint, checksum. Positions count entry bytes only.
  *
  * <p>The top 16 bits of a fingerprint are a tag: a hash of the entry's position, and whether the

@@ -283,7 +283,7 @@ public final class RecordLog implements Closeable {
   }
 
   /**
-   * Deletes the segments that hold only entries before {@code position}. It may run on a second
+   * Deletes the segments that contain only entries before {@code position}. It may run on a second
    * thread, concurrently with the writing thread.
    */
   public void trimBefore(long position) throws IOException {

@@ -23,11 +23,11 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
   /** The answer to the request with the same id. */
   record Reply(long id, Answer answer) implements CatalogProtocol {}
 
-  /** What a request asks. */
+  /** The content of a request. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
   sealed interface Query {}
 
-  /** What a reply says. */
+  /** The content of a reply. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
   sealed interface Answer {}
 
@@ -103,7 +103,7 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    * The answer to {@link CheckProofs}.
    *
    * @param chain the hash of the node's history of the source up to the cut
-   * @param verdicts one for each proof; none if the node does not hold the cut
+   * @param verdicts one for each proof; none if the node does not store the cut
    */
   record Verdicts(long chain, List<Verdict> verdicts) implements Answer {}
 
@@ -134,7 +134,7 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
   /**
    * A node's disk, and the committed decisions that it has.
    *
-   * @param missingCuts the restorable cuts that the node does not hold
+   * @param missingCuts the restorable cuts that the node lacks
    * @param full the node stores no new data
    * @param catalogRecovering the node has not caught up with the catalog log
    * @param lostCuts what a catalog node knows to be missing on every reporting node of a group

@@ -14,7 +14,7 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
    *
    * @param timeline the timeline from which the node accepts data
    * @param topologyEpoch the version of its topology of that timeline; 0 if it has none
-   * @param claims the cuts above the watermark that the node holds
+   * @param claims the cuts above the watermark that the node stores
    * @param recipientWatermark the highest watermark that the recipient is known to have persisted
    * @param closedEpoch by the sender's manifests, no further break of its sources can flag this cut
    * @param forwardingDelayNanos an estimate of how long a forwarded frame takes to the recipient
@@ -54,7 +54,7 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
   record MissingCuts(int group, LostCuts cuts, Map<String, IntervalSet> foreignCopies)
       implements ReplicationProtocol {}
 
-  /** Consecutive held cuts of the same generations, with a hash of all chains at the last one. */
+  /** Consecutive stored cuts of the same generations, with a hash of all chains at the last one. */
   record StoredCutRange(long first, long last, long hash) {}
 
   /** The newest delta or part of which a node has seen a manifest. */

@@ -10,7 +10,7 @@ public record Generation(long firstEpoch, Cause cause, long snapshotId) {
   public enum Cause {
     /** The source joined the backup. The base is empty, and is not stored. */
     ADDED,
-    /** The source held data before its first marker. */
+    /** The source had data before its first marker. */
     EXISTING_DATA,
     /** The source discarded log that two standbys did not have. */
     BACKLOG_DROPPED,

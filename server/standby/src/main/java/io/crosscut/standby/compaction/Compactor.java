@@ -104,7 +104,10 @@ public final class Compactor {
     return deleting || !busyGenerations.isEmpty();
   }
 
-  /** Returns whether the previous floor is done with, and {@code floorEpoch} frees enough. */
+  /**
+   * Returns whether the compaction for the previous floor has finished, and {@code floorEpoch}
+   * frees enough.
+   */
   public boolean isCompactionCostEffective(long floorEpoch) {
     if (writer.getRetention().floorEpoch()
         != writer.getDurableState().getRetention().floorEpoch()) {
@@ -124,7 +127,7 @@ public final class Compactor {
 
   private void startWork() {
     if (!deleting) {
-      // During a deletion, the durableState still count its files.
+      // During a deletion, the durable state still counts the deleted files.
       reclaimer.reclaimSpace();
     }
     budget.setCompacting(isCompacting());
@@ -213,7 +216,10 @@ public final class Compactor {
           });
     }
 
-    /** Freeing space comes before latency once the disk is nearly full. */
+    /**
+     * Schedules the next step without pacing once the needed bytes exceed {@link
+     * #MAX_PACED_DISK_FRACTION} of the limit.
+     */
     private void scheduleStep(long previousStartNanos) {
       platform
           .loop()

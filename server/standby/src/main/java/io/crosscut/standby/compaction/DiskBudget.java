@@ -170,8 +170,8 @@ public final class DiskBudget {
   }
 
   /**
-   * Returns what each agent may have in flight, because a request to pause reaches it one trip
-   * late.
+   * Returns the bytes that each agent may have in flight. They must fit into the free space,
+   * because they still arrive after this node has asked the agent to pause.
    */
   public long getWindowBytes() {
     int sourceCount = Math.max(1, writer.getDurableState().view().listSources().size());
@@ -192,7 +192,9 @@ public final class DiskBudget {
   }
 
   /**
-   * Space may have been added between the last poll and a later move or start of {@code sequence}.
+   * Returns whether this group already stored {@code sequence} when {@code limitBytes} was last
+   * polled. Otherwise the limit may be outdated, because space may have been added before {@code
+   * sequence} started or moved here.
    */
   private boolean wasStoredAtLastPoll(SequenceId sequence) {
     return polledView.listSources().stream()

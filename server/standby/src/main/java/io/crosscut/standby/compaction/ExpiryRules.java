@@ -120,8 +120,8 @@ public final class ExpiryRules {
     SequenceId generation = base.getDeltas();
     boolean abandonedSeed =
         isSupersededUnsaved(generation) && !durableState.getSequence(base).isCompleteBase();
-    boolean kept = needsBase(generation, base.baseEpoch());
-    return abandonedSeed || (!kept && base.baseEpoch() < findExpiredEpoch(generation));
+    boolean needed = needsBase(generation, base.baseEpoch());
+    return abandonedSeed || (!needed && base.baseEpoch() < findExpiredEpoch(generation));
   }
 
   /**
@@ -142,8 +142,8 @@ public final class ExpiryRules {
     if (isFinal(generation)
         && getSavedEpochs(generation).getLast() <= floorEpoch
         && missing.isEmpty()) {
-      // The floor cannot pass these deltas before a later cut is saved, for which they may leave no
-      // space.
+      // Expire the unsaved deltas of this generation now. The floor passes them only after a later
+      // cut is saved, and they may occupy the space that this cut needs.
       SequenceSnapshot content = durableState.getSequence(generation);
       return content.inventory().partialSets().stream()
           .mapToLong(partial -> partial.set().getEpoch())
@@ -152,7 +152,7 @@ public final class ExpiryRules {
                   Math.max(generation.generation(), floorEpoch), content.newestMarker().epoch()),
               Math::max);
     }
-    // A held cut whose input has already expired can only come from a peer.
+    // If the deltas before a held cut have expired here, its base must be fetched from a peer.
     long expiredThrough = durableState.getSequence(generation).expiredThrough();
     long limit =
         missing.stream().filter(epoch -> epoch > expiredThrough).findFirst().orElse(floorEpoch);

@@ -19,7 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** Everything that a standby has durably at one instant, and the cuts that it holds (rule 9). */
+/** Everything that a standby has durably at one instant, and the cuts that it stores (rule 9). */
 public record DurableState(
     StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> bases, GroupView view) {
   public DurableState(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> bases, int group) {
@@ -97,29 +97,31 @@ public record DurableState(
 
   /** Returns the epochs at which this node can reproduce {@code source}. */
   public IntervalSet getReproducibleEpochs(SourceHistory source) {
-    IntervalSet held = IntervalSet.EMPTY;
+    IntervalSet reproducible = IntervalSet.EMPTY;
     for (Generation generation : source.generations()) {
-      held = held.unite(getReproducibleEpochs(source.getSequence(generation)));
+      reproducible = reproducible.unite(getReproducibleEpochs(source.getSequence(generation)));
     }
-    return held;
+    return reproducible;
   }
 
   private IntervalSet getReproducibleEpochs(SequenceId generation) {
-    IntervalSet held = IntervalSet.EMPTY;
+    IntervalSet reproducible = IntervalSet.EMPTY;
     for (long start : listStartEpochs(generation)) {
-      held = held.unite(IntervalSet.ofRange(start, getSequence(generation).findChainEnd(start)));
+      reproducible =
+          reproducible.unite(
+              IntervalSet.ofRange(start, getSequence(generation).findChainEnd(start)));
     }
-    return held.intersect(view.getShare(generation).epochs());
+    return reproducible.intersect(view.getShare(generation).epochs());
   }
 
-  /** Returns the cuts of which the node's group has a share, and this node holds all of that. */
+  /** Returns the cuts for which this node stores the whole share of its group. */
   public IntervalSet getStoredCuts() {
     return getAssignedCuts().subtract(getIncompleteOrUnknownCuts());
   }
 
   /**
-   * Returns the cuts, future ones included, of whose share by the known topology this node lacks
-   * data.
+   * Returns the cuts, including future ones, for which this node lacks part of the share that the
+   * durable topology assigns to its group.
    */
   public IntervalSet getIncompleteCuts() {
     IntervalSet incomplete = IntervalSet.EMPTY;
@@ -143,7 +145,7 @@ public record DurableState(
   /** Returns the incomplete cuts, and those whose topology this node may lack. */
   public IntervalSet getIncompleteOrUnknownCuts() {
     Topology topology = getTopology();
-    IntervalSet lacking = getIncompleteCuts();
+    IntervalSet unknownOrIncomplete = getIncompleteCuts();
     for (SourceHistory source : view.listSources()) {
       if (source.timeline() == topology.timeline()
           && getNewestMarker(source).topologyEpoch() > topology.epoch()) {
@@ -152,10 +154,11 @@ public record DurableState(
         long lastKnownEpoch =
             getState().peerWatermarks().values().stream()
                 .reduce(Math.max(topology.epoch(), getWatermark().epoch()), Math::max);
-        lacking = lacking.unite(IntervalSet.ofRange(lastKnownEpoch + 1, Topology.MAX_EPOCH));
+        unknownOrIncomplete =
+            unknownOrIncomplete.unite(IntervalSet.ofRange(lastKnownEpoch + 1, Topology.MAX_EPOCH));
       }
     }
-    return lacking;
+    return unknownOrIncomplete;
   }
 
   /** Returns the newest marker of any generation of {@code source}. */
@@ -184,14 +187,14 @@ public record DurableState(
     return Math.max(markerEpoch == 0 ? 0 : markerEpoch + 1, getTopology().epoch());
   }
 
-  /** Returns the restorable cuts that this node should hold and does not. */
+  /** Returns the restorable cuts that this node should store but lacks. */
   public IntervalSet getMissingCuts() {
     return getRetention()
         .selectRestorable(getWatermark().savedEpochs())
         .intersect(getIncompleteOrUnknownCuts());
   }
 
-  /** Returns the restorable cuts that this node should hold and does not, of each source. */
+  /** Returns the restorable cuts that this node should store but lacks, of each source. */
   public LostCuts getMissingCutsBySource() {
     Map<String, IntervalSet> incomplete = new HashMap<>();
     view.listSources()

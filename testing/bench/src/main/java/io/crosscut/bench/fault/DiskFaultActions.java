@@ -25,7 +25,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Stream;
 
-/** The faults that change what a disk holds or accepts. */
+/** The faults that change what a disk contains or accepts. */
 final class DiskFaultActions {
   private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -68,15 +68,16 @@ final class DiskFaultActions {
   }
 
   /**
-   * The partition keeps the kernel's resets from the peers, because a host without power is silent.
+   * The partition keeps the kernel's resets from the peers, because a host without power sends
+   * nothing.
    */
   Task cutPower(AppliedFault applied)
       throws FaultNotApplicableException, IOException, InterruptedException {
     List<String> hosts = targets.selectHosts(applied);
     List<LocalNode> nodes = applied.listNodes();
-    List<HostEffect.Partition> silence =
+    List<HostEffect.Partition> partition =
         HostFaultActions.createPartition(hosts, targets.listAllHosts(), true);
-    context.effects().addEffects(silence);
+    context.effects().addEffects(partition);
     Task rollback =
         killAndChangeDisks(
             applied, (_, disk) -> applied.addDiskChanges(disk.undoUnsyncedChanges()));
@@ -85,7 +86,7 @@ final class DiskFaultActions {
         applied.scheduleRestart(
             clock,
             () -> {
-              context.effects().removeEffects(silence);
+              context.effects().removeEffects(partition);
               nodeFaults.restartNodes(nodes);
             });
     return () -> {

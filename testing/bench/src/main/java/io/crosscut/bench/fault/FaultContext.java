@@ -70,8 +70,8 @@ public record FaultContext(
   }
 
   /**
-   * Returns, for each replica group, the names of the standbys that run, are not paused and hear a
-   * peer.
+   * Returns, for each replica group, the names of the standbys that run, are not paused and can
+   * reach a peer.
    */
   public List<List<String>> listWorkingStandbys() {
     List<String> running =

@@ -62,12 +62,12 @@ public final class FaultScheduler implements AutoCloseable {
   }
 
   /**
-   * Waits while temporary faults hold two standbys of a group, and then until the standbys answer
-   * or {@link #STANDBY_TIMEOUT_S} has passed.
+   * Waits while temporary faults disable two standbys of a group, and then until the standbys
+   * answer or {@link #STANDBY_TIMEOUT_S} has passed.
    */
   public void awaitStandbys() throws IOException, InterruptedException {
     BackupObserver observer = context.observer();
-    double heldAtS = context.clock().getElapsedS();
+    double disabledAtS = context.clock().getElapsedS();
     while (observer != null) {
       tasks.requireNoFailure();
       boolean hasQuorum = context.hasStandbyQuorum();
@@ -79,8 +79,8 @@ public final class FaultScheduler implements AutoCloseable {
       if (appliedFaults.stream()
           .anyMatch(
               applied -> applied.isTemporary() && applied.getUndoneNanos() > restartedNanos)) {
-        heldAtS = context.clock().getElapsedS();
-      } else if (!hasQuorum || context.clock().getElapsedS() > heldAtS + STANDBY_TIMEOUT_S) {
+        disabledAtS = context.clock().getElapsedS();
+      } else if (!hasQuorum || context.clock().getElapsedS() > disabledAtS + STANDBY_TIMEOUT_S) {
         return;
       }
       Thread.sleep(50);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stops and pauses processes. Faults can overlap, so a node restarts or resumes only when the last
- * fault that holds it is undone. Thread-safe.
+ * fault that affects it is undone. Thread-safe.
  */
 public final class NodeFaults {
   private final LocalCluster cluster;
@@ -90,7 +90,7 @@ public final class NodeFaults {
         .toList();
   }
 
-  /** Returns when faults held two standbys of a replica group that new cuts needed. */
+  /** Returns when faults disabled two standbys of a replica group that new cuts needed. */
   public synchronized List<Interval> listQuorumOutages() {
     return List.copyOf(quorumOutages);
   }
@@ -104,15 +104,16 @@ public final class NodeFaults {
     return generator == null ? Optional.empty() : generator.findClientProcess(index);
   }
 
-  /** Returns whether no fault holds {@code node}. */
+  /** Returns whether no fault affects {@code node}. */
   public synchronized boolean isUnaffected(LocalNode node) {
     return !stoppedNodes.contains(node) && !pausedNodes.contains(node);
   }
 
   /** Removes one occurrence of each of {@code nodes}, and returns those that have none left. */
-  private static List<LocalNode> releaseNodes(List<LocalNode> heldNodes, List<LocalNode> nodes) {
-    nodes.forEach(heldNodes::remove);
-    return nodes.stream().filter(node -> !heldNodes.contains(node)).toList();
+  private static List<LocalNode> releaseNodes(
+      List<LocalNode> affectedNodes, List<LocalNode> nodes) {
+    nodes.forEach(affectedNodes::remove);
+    return nodes.stream().filter(node -> !affectedNodes.contains(node)).toList();
   }
 
   private Stream<ClientProcess> selectClients(List<LocalNode> nodes) {

@@ -238,7 +238,8 @@ final class ScheduledRestores {
   }
 
   /**
-   * Repeats a restore that failed while faults held two standbys of a group, as an operator would.
+   * Repeats a restore that failed while faults disabled two standbys of a group, as an operator
+   * would.
    */
   private RestoreCommandRunner.Outcome runRestore(
       long epoch, List<String> standbys, Path outputDirectory)

@@ -188,7 +188,7 @@ public record Schedule(List<Fault> faults, List<Restore> restores, List<Freshnes
       @Nullable Double maxMs,
       @Nullable Double maxGapBetweenCutsS) {}
 
-  /** Returns when the primary region is lost for good; infinite if never. */
+  /** Returns when the primary region is lost permanently; infinite if never. */
   public double findRegionLossS() {
     return faults.stream()
         .filter(fault -> fault.action() == Action.REGION_LOSS && fault.forS() == null)

@@ -15,8 +15,8 @@ import java.util.Optional;
 /**
  * Decides whether a token is saved (rule 19). Every reply that reveals a write which cut {@code e}
  * lacks carries an epoch above {@code e}. So each cut from the token's epoch on, also one after a
- * gap, has every write that the token names, unless production has lost it. The token's proofs tell
- * these two cases apart, whether or not anybody has noticed the loss.
+ * gap, has every write that the token names, unless production has lost it. The token's proofs
+ * distinguish these two cases, even if no node has detected the loss.
  */
 final class TokenRules {
   private static final String REMEDY =

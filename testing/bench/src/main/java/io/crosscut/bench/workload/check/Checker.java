@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Judges a run from the clients' {@link History}, the runner's clock and what restored services
+ * Checks a run from the clients' {@link History}, the runner's clock and what restored services
  * return. It shares no logic with the backup path and uses none of its timestamps.
  */
 public final class Checker {
