@@ -106,6 +106,39 @@ final class EpochAuthenticationTest {
     publishMessage().join();
   }
 
+  /** The second loss shows that the first restart has rebuilt the deleted file. */
+  @Test
+  void serviceThatLosesAKeyFileWithoutAnAgentKeepsItsKey() throws Exception {
+    for (String fileName : List.of("epoch-key", "epoch-key.copy")) {
+      Path file = cluster.getDirectory("db-0").resolve(fileName);
+      cluster.stopServer("db-0");
+      Files.delete(file);
+      cluster.disk.deleteRecursively(cluster.config.getControlDirectory());
+      cluster.startServers("db-0");
+
+      StandinClient forger = cluster.createClient();
+      forger
+          .getCausalContext()
+          .importToken(
+              new CausalToken(
+                      cluster.config.clusterId(), 1, new HybridTimestamp(1_000_000_000, 0, 0))
+                  .encode());
+      assertFailsWith(forger.getDatabase().put(0, "key", new byte[1]), Code.INVALID_REQUEST);
+      importTimestamp(readDatabaseClock());
+      publishMessage().join();
+      waitUntil(() -> Files.exists(file));
+    }
+  }
+
+  @Test
+  void runningServiceRebuildsADeletedKeyFile() throws Exception {
+    Path file = cluster.getDirectory("queue").resolve("epoch-key");
+
+    Files.delete(file);
+
+    waitUntil(() -> Files.exists(file));
+  }
+
   @Test
   void keyIsNotSilentlyInstalledInAReplacedBlock() throws IOException {
     StandinSource source = cluster.openSource("objects");

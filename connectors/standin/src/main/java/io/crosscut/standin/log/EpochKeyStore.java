@@ -2,8 +2,8 @@ package io.crosscut.standin.log;
 
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.platform.Disk;
-import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
+import io.crosscut.platform.storage.MirroredFile;
 import io.crosscut.standin.log.ControlBlock.Field;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,22 +13,25 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A service's copy of the {@link EpochKey}. The agent stores it in the control block, and the
- * service copies it to a file, for a reboot after which the agent stays down.
+ * service copies it to a mirrored file, for a reboot after which the agent stays down. Without the
+ * key, a service could neither verify a token nor issue one that the others accept.
  */
 final class EpochKeyStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(EpochKeyStore.class);
   private static final FileFormat FORMAT = new FileFormat("XKEY", 1);
 
-  private final Disk disk;
-  private final Path file;
+  /** The calls of {@link #persistKey} between two comparisons of the files with the key. */
+  private static final int CALLS_PER_REPAIR = 100;
+
+  private final MirroredFile<EpochKey> file;
   private final ControlBlock control;
   private @Nullable EpochKey durableKey;
+  private long callCount;
   private boolean hasWarned;
 
   /** Fills a new block from the file. The service calls it before it sets {@code READY}. */
   EpochKeyStore(Disk disk, Path dataDirectory, ControlBlock control) {
-    this.disk = disk;
-    file = dataDirectory.resolve("epoch-key");
+    file = new MirroredFile<>(disk, dataDirectory.resolve("epoch-key"), FORMAT, EpochKey.class);
     this.control = control;
     EpochKey stored = readFile();
     durableKey = stored;
@@ -78,23 +81,25 @@ final class EpochKeyStore {
     }
     try {
       if (!key.equals(durableKey)) {
-        AtomicFiles.writeValue(disk, file, FORMAT, key);
+        file.writeValue(key);
         durableKey = key;
+      } else if (callCount++ % CALLS_PER_REPAIR == 0) {
+        file.repairFiles(key);
       }
       control.store(Field.DURABLE_EPOCH_SECRET_LOW, key.secretLow());
     } catch (IOException e) {
       if (!hasWarned) {
         hasWarned = true;
-        LOGGER.warn("cannot write {}, and will keep trying: {}", file, e.getMessage());
+        LOGGER.warn("cannot write {}, and will keep trying: {}", file.path(), e.getMessage());
       }
     }
   }
 
   private @Nullable EpochKey readFile() {
     try {
-      return AtomicFiles.readValue(disk, file, FORMAT, EpochKey.class).orElse(null);
+      return file.readValue().orElse(null);
     } catch (IOException e) {
-      LOGGER.warn("ignoring {}, because the agent has a copy: {}", file, e.getMessage());
+      LOGGER.warn("ignoring {}, because the agent has a copy: {}", file.path(), e.getMessage());
       return null;
     }
   }

@@ -26,6 +26,9 @@ final class ExpectedSource {
   /** An old disk lacks the seal, so its service accepts writes until its agent hears a standby. */
   boolean rolledBack;
 
+  /** The service has confirmed a durable epoch key to its agent. */
+  boolean hasConfirmedKey;
+
   /** The checker cannot read the last marker of such a journal, so it allows no later loss. */
   boolean journalDamaged;
 

@@ -6,6 +6,7 @@ import io.crosscut.platform.storage.LogReader;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig;
 import io.crosscut.simulation.SimulatedHost;
+import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -39,7 +40,7 @@ final class FileDamageFaults {
   /** Returns null if the failure model permits no damage now. */
   Damage damageAnyFile(SimulatedHost standby, SimulatedHost coordinator, ExpectedSource source) {
     ClusterConfig config = system.getPrimary().config;
-    return switch (random.nextInt(4)) {
+    return switch (random.nextInt(5)) {
       case 0 ->
           diskLosses.tryAdmitCoordinatorLoss()
               ? damageFile(coordinator, findCoordinator(config, coordinator), _ -> true)
@@ -49,6 +50,11 @@ final class FileDamageFaults {
               system.getPrimary().getHost(source),
               config.findAgentOf(source.name).orElseThrow(),
               file -> !file.getParent().endsWith("markers"));
+      case 2 ->
+          damageFile(
+              system.getPrimary().getHost(source),
+              config.getSource(source.name, StandinConfig.class),
+              file -> file.endsWith("epoch-key"));
       default -> damageStandby(standby, _ -> true);
     };
   }

@@ -220,10 +220,14 @@ final class ModelService {
   }
 
   private HybridTimestamp readClock() {
-    boolean isKeyMissing =
-        history.isBroken() && control.load(ControlBlock.Field.FIRST_ENFORCED_EPOCH) == 0;
+    boolean isKeyMissing = control.load(ControlBlock.Field.FIRST_ENFORCED_EPOCH) == 0;
+    requireTrue(
+        !isKeyMissing || !history.hasConfirmedKey || history.isBroken(),
+        "rule 1: %s has lost its epoch key, but not its disk",
+        history.name);
+    history.hasConfirmedKey |= control.load(ControlBlock.Field.DURABLE_EPOCH_SECRET_LOW) != 0;
     HybridTimestamp clock = log.readClock();
-    if (isKeyMissing) {
+    if (isKeyMissing && history.isBroken()) {
       unprovenEpochs.add(clock.epoch());
     }
     return clock;
