@@ -80,6 +80,8 @@ With evidence in every simulated run, nine scenario cases failed; those that wer
 `ClientEvidenceTest` makes a memory snapshot by editing `history`, and fails without the stored fingerprints. `ClientEvidenceScenarioTest` fails
 without the question to the standbys. The mutants are `rule-12-client-evidence-flags-from-its-epoch` and `rule-19-service-vouches-for-any-proof`.
 
+`peak.toml` at `--scale 0.1` passed once with these checks, at a load average near 50. Their cost at the full peak was not measured.
+
 ## What remains
 
 No protocol can flag a loss whose last proof is gone: the execution in which the client's request never arrived leaves every node in the same state.

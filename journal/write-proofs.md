@@ -60,7 +60,7 @@ That deleted runs from tokens, proof frames, manifests and the source interface,
 
 The price is the case that no summary can serve: a process that imports the proofs of over 128 connections between two checks exports
 incomplete tokens. The limit is a header of 8 KiB, because a longer token would fail the requests of a program that never waits. Checks
-every 25 ms start at 96 proofs. A first threshold of 32 would have run them throughout `peak.toml`, whose 8 clients and 12 sources keep 96. A process's token
+every 25 ms start at 96 proofs. A lower threshold would run them constantly in a program whose connections fit anyway. A process's token
 in a gap is now `UNPROVEN`, as a scope's was; the next one is provable.
 
 Scopes are needed anyway. A process's context that has seen a lost write names it for good, and so does every importer.
