@@ -10,7 +10,6 @@ import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.ProofFrame;
 import io.crosscut.standinclient.wire.Reply;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +36,8 @@ final class ReplyObserverTest {
 
   private static Reply decodeReply(FrameWriter writer) {
     ByteBuffer frame = Reply.finishFrame(writer, HybridTimestamp.ZERO);
-    return Reply.decode(
-        new FrameReader(Arrays.copyOfRange(frame.array(), Integer.BYTES, frame.limit())));
+    byte[] body = new byte[frame.getInt()];
+    frame.get(body);
+    return Reply.decode(new FrameReader(body));
   }
 }
