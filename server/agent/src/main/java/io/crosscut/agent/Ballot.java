@@ -55,7 +55,7 @@ final class Ballot implements Dialer.Listener {
   List<CompetingClaim> listRunningCompetitors() {
     return vote == null
         ? List.of()
-        : vote.rivals().stream().filter(CompetingClaim::running).toList();
+        : vote.competitors().stream().filter(CompetingClaim::running).toList();
   }
 
   WriterClaim createClaim(Candidate candidate, boolean hasBeenWriter, long topologyEpoch) {
@@ -76,9 +76,11 @@ final class Ballot implements Dialer.Listener {
             || candidate.tail() == null
             || candidate.unreportedBreak() != null
         ? List.of()
-        : checkedVote.rivals().stream()
-            .filter(rival -> rival.candidate().unreportedBreak() != null)
-            .map(rival -> new ComparedTail(rival.id(), rival.candidate().listTailPositions()))
+        : checkedVote.competitors().stream()
+            .filter(competitor -> competitor.candidate().unreportedBreak() != null)
+            .map(
+                competitor ->
+                    new ComparedTail(competitor.id(), competitor.candidate().listTailPositions()))
             .toList();
   }
 

@@ -70,7 +70,7 @@ final class CopyTracker {
 
   /** Takes a comparison with the log of the writer. */
   void recordCompetitor(ComparedClaim compared, SourceHistory history) {
-    Candidate candidate = compared.rival().candidate();
+    Candidate candidate = compared.competitor().candidate();
     Position position = compared.tail().positions().getFirst();
     Copy copy = copies.computeIfAbsent(CopyId.fromCandidate(candidate), _ -> new Copy());
     copy.outdated |= candidate.priority().compareTo(Priority.OUTDATED) <= 0;
@@ -91,13 +91,13 @@ final class CopyTracker {
         || positionOrder.compare(position, copy.foreignPosition) > 0) {
       copy.foreignPosition = position;
       copy.replacedEpoch = findReportEpoch(history, candidate.location());
-      copy.needsReport |= copy.replacedEpoch == 0 || compared.rival().running();
+      copy.needsReport |= copy.replacedEpoch == 0 || compared.competitor().running();
     }
   }
 
   /** Removes the copies that no witness lists any more, unless a report is outstanding. */
-  void retainCopies(List<Candidate> rivals) {
-    Set<CopyId> ids = rivals.stream().map(CopyId::fromCandidate).collect(Collectors.toSet());
+  void retainCopies(List<Candidate> competitors) {
+    Set<CopyId> ids = competitors.stream().map(CopyId::fromCandidate).collect(Collectors.toSet());
     copies
         .entrySet()
         .removeIf(copy -> !copy.getValue().needsReport && !ids.contains(copy.getKey()));

@@ -33,12 +33,12 @@ record SourceInspection(
     boolean isEmptyDisk,
     boolean isMarkerMissing,
     List<LastWriter> lostPredecessors,
-    List<ComparedClaim> rivals,
+    List<ComparedClaim> competitors,
     List<LostWrites> lostWrites) {
 
   /** A competitor, and whether the log contains its tail and its start marker. */
   record ComparedClaim(
-      CompetingClaim rival, Marker tail, boolean containsTail, boolean containsStart) {}
+      CompetingClaim competitor, Marker tail, boolean containsTail, boolean containsStart) {}
 
   /** Runs on the source thread, and records any divergence that it finds. */
   static SourceInspection inspectSource(
@@ -53,7 +53,7 @@ record SourceInspection(
       isMarkerMissing |= !hasMarker(context, history, marker);
     }
     List<LastWriter> lostPredecessors = new ArrayList<>();
-    List<ComparedClaim> rivals = new ArrayList<>();
+    List<ComparedClaim> competitors = new ArrayList<>();
     for (WriterVote vote : votes) {
 
       LastWriter predecessor = vote.predecessor();
@@ -69,16 +69,16 @@ record SourceInspection(
                   "its log lacks acknowledged records; the host had an old or empty disk");
         }
       }
-      for (CompetingClaim rival : vote.rivals()) {
-        Candidate candidate = rival.candidate();
+      for (CompetingClaim competitor : vote.competitors()) {
+        Candidate candidate = competitor.candidate();
         Marker tail = candidate.tail();
         // A running copy may be cut off from the coordinators, and know only an older generation.
         if (tail != null
             && (isOfCurrentGeneration(candidate.sequence(), history)
-                || (rival.running() && candidate.ranConcurrentlyWithWriter()))) {
-          rivals.add(
+                || (competitor.running() && candidate.ranConcurrentlyWithWriter()))) {
+          competitors.add(
               new ComparedClaim(
-                  rival,
+                  competitor,
                   tail,
                   containsMarker(source, tail),
                   containsMarker(source, candidate.startMarker())));
@@ -95,7 +95,7 @@ record SourceInspection(
               && !source.needsSnapshot(),
           isMarkerMissing,
           lostPredecessors,
-          rivals,
+          competitors,
           source.listLostWrites());
     } catch (SourceDivergedException | SourceTrimmedException unreadable) {
       // The source has lost records, so its comparison with the competitors' tails is void.

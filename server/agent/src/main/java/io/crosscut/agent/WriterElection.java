@@ -310,11 +310,11 @@ final class WriterElection {
             || context.access().getDivergence().isPresent(),
         detectsRollback);
     if (priority == Priority.WRITER) {
-      result.rivals().forEach(rival -> copies.recordCompetitor(rival, source));
+      result.competitors().forEach(competitor -> copies.recordCompetitor(competitor, source));
     }
     copies.retainCopies(
         streamVotes()
-            .flatMap(vote -> vote.rivals().stream())
+            .flatMap(vote -> vote.competitors().stream())
             .map(CompetingClaim::candidate)
             .toList());
     for (Ballot ballot : listWitnesses().keySet()) {
@@ -371,7 +371,7 @@ final class WriterElection {
     }
     listRunningCompetitors()
         .max(Candidate.ORDER)
-        .ifPresent(rival -> competitorLocation = rival.location());
+        .ifPresent(competitor -> competitorLocation = competitor.location());
     long nowNanos = clock.getMonotonicNanos();
     boolean hasQuorum =
         !isRefused() && countVotes() >= QUORUM && (process.elected || detectsRollback);
@@ -428,9 +428,9 @@ final class WriterElection {
   private boolean hasHigherPriorityCompetitor(Ballot ballot) {
     return ballot.listRunningCompetitors().stream()
         .anyMatch(
-            rival ->
+            competitor ->
                 createCandidate()
-                    .filter(self -> Candidate.ORDER.compare(rival.candidate(), self) > 0)
+                    .filter(self -> Candidate.ORDER.compare(competitor.candidate(), self) > 0)
                     .isPresent());
   }
 

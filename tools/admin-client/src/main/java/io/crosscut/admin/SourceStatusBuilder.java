@@ -44,7 +44,7 @@ final class SourceStatusBuilder {
   void addReport(int group, SourceReport report) {
     reproducibleEpochsByGroup
         .computeIfAbsent(group, _ -> new ArrayList<>())
-        .add(report.heldEpochs());
+        .add(report.reproducibleEpochs());
     chainBroken |= report.chainBroken();
     AgentReport reported = report.agent();
     if (reported != null && (agent == null || REPORT_ORDER.compare(reported, agent) > 0)) {

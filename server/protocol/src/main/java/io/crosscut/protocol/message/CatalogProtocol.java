@@ -156,21 +156,17 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
   /**
    * One source as a standby sees it.
    *
-   * @param heldEpochs the epochs at which the node can reproduce the source
+   * @param reproducibleEpochs the epochs at which the node can reproduce the source
    * @param chainBroken a delta of the newest generation does not continue the stored history
    * @param agent the agent's latest report; null if it has sent none recently
    * @param sentBytesPerS the recent rate of that report's {@code sentBytes}
    */
   record SourceReport(
       String source,
-      IntervalSet heldEpochs,
+      IntervalSet reproducibleEpochs,
       boolean chainBroken,
       @Nullable AgentReport agent,
-      long sentBytesPerS) {
-    public long heldEpoch() {
-      return heldEpochs.getLast();
-    }
-  }
+      long sentBytesPerS) {}
 
   /** The newest state before a cut that the node has: a base, or the empty state with no parts. */
   record StoredStart(boolean found, long epoch, long partCount) implements Answer {}

@@ -164,7 +164,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       long grantId,
       NewestMarker newestMarker,
       @Nullable LastWriter predecessor,
-      List<CompetingClaim> rivals,
+      List<CompetingClaim> competitors,
       boolean seenByWriter)
       implements WriterProtocol {}
 }

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 /** A model of one standby's store. All fields but the seal request survive a restart. */
 final class FakeStandby implements CatalogHost {
   SimulatedProcess process;
-  long heldEpoch;
+  long storedEpoch;
 
   Topology topology = Topology.NONE;
   boolean sealRequested;
@@ -41,7 +41,9 @@ final class FakeStandby implements CatalogHost {
   void acceptPeerState(FakeStandby peer, IntervalSet gaps) {
     mergeWatermark(
         new Watermark(
-            1, IntervalSet.ofRange(1, Math.min(heldEpoch, peer.heldEpoch)).subtract(gaps), null));
+            1,
+            IntervalSet.ofRange(1, Math.min(storedEpoch, peer.storedEpoch)).subtract(gaps),
+            null));
     timeline = Math.max(timeline, peer.timeline);
     mergeWatermark(peer.watermark);
     if (peer.watermark.timeline() == watermark.timeline()) {
@@ -79,7 +81,7 @@ final class FakeStandby implements CatalogHost {
 
   @Override
   public boolean storesCut(long epoch) {
-    return epoch <= heldEpoch;
+    return epoch <= storedEpoch;
   }
 
   @Override

@@ -182,11 +182,11 @@ final class SimulatedCatalog {
       return;
     }
     if (primaryRunning && standby.getTimeline() == 1) {
-      standby.heldEpoch = simulation.getNowNanos() / config.getEpochInterval().toNanos();
+      standby.storedEpoch = simulation.getNowNanos() / config.getEpochInterval().toNanos();
     }
     if (!standby.equals(peer)) {
       standby.acceptPeerState(peer, GAPS);
-      standby.heldEpoch = Math.max(standby.heldEpoch, repairEnabled ? peer.heldEpoch : 0);
+      standby.storedEpoch = Math.max(standby.storedEpoch, repairEnabled ? peer.storedEpoch : 0);
       if (standby.getAnnouncedEpoch() > getAnnouncedEpoch()) {
         announcedAtNanosByEpoch.put(standby.getAnnouncedEpoch(), simulation.getNowNanos());
       }
