@@ -51,7 +51,7 @@ public interface Connector {
 
   /**
    * Creates the source for an agent. This must neither contact nor change the service, because a
-   * warm spare also calls it.
+   * warm spare and {@code promote --planned} also call it.
    *
    * @param cluster supplies the newest configuration, which always has {@code sourceName}
    */

@@ -146,6 +146,8 @@ class ExternalConnectorTest {
         () -> runCommand("topology", "show").output().contains("operator request"));
     appendLine("fourth");
     awaitSavedLines(4);
+    assertThat(runCommand("promote", "--planned", "--output", promoted).errorOutput())
+        .contains("the connector of source 'notes' cannot stop its writes");
     runCommand("promote", "--output", promoted).requireSuccess();
     assertThat(promoted.resolve("notes.txt")).hasContent("first\nsecond\nthird\nfourth\n");
 

@@ -57,11 +57,13 @@ public interface Source extends Closeable {
 
   /**
    * Returns the end of the committed log, in a form that only {@link #verifyMarker} takes. Its
-   * first position grows with the log. Ends no epoch.
+   * first position grows with every stream. Ends no epoch.
    */
   Marker readTail() throws IOException;
 
-  /** Orders two positions of one stream by how much history they include. Any thread calls it. */
+  /**
+   * Orders the first positions of two tails by how much history they include. Any thread calls it.
+   */
   int comparePositions(Position left, Position right);
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Position;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.system.SystemDisk;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +24,30 @@ import org.junit.jupiter.api.io.TempDir;
 class MarkerJournalTest {
   private final Disk disk = new SystemDisk();
   @TempDir Path directory;
+
+  @Test
+  void keepsPositionsOfAnyLengthAndHashesAllTheirBytes() throws IOException {
+    List<Position> positions =
+        IntStream.of(0, 1, 16, 17, Position.MAX_BYTES, Position.MAX_BYTES, Position.MAX_BYTES)
+            .mapToObj(
+                length -> {
+                  byte[] bytes = new byte[length];
+                  new Random(length).nextBytes(bytes);
+                  return new Position(bytes);
+                })
+            .toList();
+    MarkerEntry entry = new MarkerEntry(1, new Marker(1, positions), null, 0);
+    try (MarkerJournal journal = new MarkerJournal(disk, directory)) {
+      journal.append(List.of(entry));
+    }
+    try (MarkerJournal journal = new MarkerJournal(disk, directory)) {
+      MarkerEntry stored = journal.readEntry(1);
+      assertThat(stored.marker()).isEqualTo(entry.marker());
+      assertThat(stored.computeHash()).isEqualTo(entry.computeHash());
+      positions.get(3).bytes()[16]++;
+      assertThat(stored.computeHash()).isNotEqualTo(entry.computeHash());
+    }
+  }
 
   @Test
   void findsEveryRetainedMarkerAfterTrimAndRestart() throws IOException {

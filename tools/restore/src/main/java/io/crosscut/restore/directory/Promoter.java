@@ -6,7 +6,13 @@ import io.crosscut.admin.decision.DecisionClient;
 import io.crosscut.admin.decision.DecisionSession.PromotionRequest;
 import io.crosscut.admin.decision.PlannedSwitchover;
 import io.crosscut.admin.decision.SealEvidence;
+import io.crosscut.connector.Connectors;
+import io.crosscut.connector.config.SourceConfig;
+import io.crosscut.connector.source.Sealing;
+import io.crosscut.connector.source.Source;
 import io.crosscut.platform.UsageException;
+import io.crosscut.platform.system.SystemClock;
+import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.DecisionProtocol.CatalogView;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
@@ -51,6 +57,9 @@ public record Promoter(
   public Result promoteTimeline(
       int timeline, boolean planned, boolean startsServices, long startedAtNanos)
       throws IOException, InterruptedException {
+    if (planned) {
+      requireSealableSources();
+    }
     try (CatalogClient catalog = new CatalogClient(config);
         DecisionClient decisions = new DecisionClient(config)) {
       boolean committed = checkPreconditions(catalog, readCatalog(decisions), timeline);
@@ -80,6 +89,26 @@ public record Promoter(
             breaks,
             Duration.ofNanos(System.nanoTime() - startedAtNanos).toMillis() / 1000.0,
             configFile);
+      }
+    }
+  }
+
+  /**
+   * Otherwise the other sources would refuse writes until the timeout, and the switchover would
+   * fail.
+   */
+  private void requireSealableSources() throws IOException {
+    for (SourceConfig table : config.sources()) {
+      try (Source source =
+          Connectors.getByConfig(table)
+              .createSource(() -> config, table.name(), new SystemClock(), new SystemDisk())) {
+        if (!(source instanceof Sealing)) {
+          throw new UsageException(
+              "the connector of source '"
+                  + table.name()
+                  + "' cannot stop its writes; stop its clients, wait for their writes to be saved,"
+                  + " and promote without --planned");
+        }
       }
     }
   }
