@@ -1,6 +1,5 @@
 package io.crosscut.standby;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -23,24 +22,18 @@ import io.crosscut.protocol.message.ShippingProtocol.Inventory;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.message.ShippingProtocol.SubscribeBase;
 import io.crosscut.protocol.message.Watermark;
-import io.crosscut.protocol.message.WriterProtocol.Candidate;
-import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.session.Acceptor;
-import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyVersion;
 import io.crosscut.protocol.writer.WriterRegistry;
 import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.store.DurableState;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the agents' frames and reports, and acknowledges the frames that this node stores. */
@@ -57,9 +50,6 @@ final class AgentService {
   private static final int ROUNDS_PER_SPARE_ACKNOWLEDGEMENT = 20;
 
   private static final long MAX_QUEUED_BYTES = 64 << 10;
-  private static final String UNREPORTED_BREAK_DETAIL =
-      "the standbys had heard of an old disk or a copy of it when the promotion preceded the"
-          + " report";
 
   private final RandomGenerator random;
   private final StoreWriter writer;
@@ -69,6 +59,7 @@ final class AgentService {
   private final FrameReceiver frameReceiver;
   private final Set<AgentSession> sessions = new LinkedHashSet<>();
   private final WriterRegistry writers;
+  private final UnreportedBreaks unreportedBreaks;
   private final LinkScheduler scheduler;
   private final LossDetector losses;
   private long acknowledgementRound;
@@ -93,6 +84,7 @@ final class AgentService {
     this.scheduler = scheduler;
     this.losses = losses;
     writers = new WriterRegistry(platform, dataDirectory, new StandbyWitness());
+    unreportedBreaks = new UnreportedBreaks(platform.clock(), writer, writers);
     platform.loop().scheduleRepeatedly(ACKNOWLEDGEMENT_INTERVAL_NANOS, this::sendAcknowledgements);
   }
 
@@ -107,43 +99,14 @@ final class AgentService {
     return writer.getView().findSourceOfAgent(agent.timeline(), agent.name());
   }
 
-  /** Returns the breaks that this node has heard of, and that its topology may lack. */
-  List<HistoryBreak> listUnreportedBreaks() {
-    List<HistoryBreak> breaks = new ArrayList<>();
-    for (SourceHistory source : writer.getView().listAssignedSources()) {
-      streamReporters(source)
-          .map(reporter -> requireNonNull(reporter.unreportedBreak()).lastClosedEpoch())
-          .min(Long::compare)
-          .ifPresent(
-              lastClosedEpoch ->
-                  breaks.add(
-                      new HistoryBreak(
-                          source.getName(), -1, lastClosedEpoch, UNREPORTED_BREAK_DETAIL)));
-    }
-    return breaks;
+  UnreportedBreaks getUnreportedBreaks() {
+    return unreportedBreaks;
   }
 
-  /** Omits a process whose old disk a later process has reported. */
-  private Stream<Candidate> streamReporters(SourceHistory source) {
-    return writers.listReporters(source.timeline(), source.agent()).stream()
-        .filter(
-            reporter ->
-                reporter.priority() == Priority.WRITER
-                    || source.breaks().stream()
-                        .noneMatch(
-                            known -> known.generation() >= reporter.sequence().generation()));
-  }
-
-  /** Only a writer's finding pauses here, because a copy must not stop the backup (rule 18). */
   private void updateConfirmingPause() {
     writer.setConfirmingPaused(
         sessions.stream().anyMatch(AgentSession::mayReportBreak)
-            || writer.getView().listAssignedSources().stream()
-                .flatMap(this::streamReporters)
-                .anyMatch(
-                    reporter ->
-                        reporter.priority() == Priority.WRITER
-                            && !requireNonNull(reporter.unreportedBreak()).isRenewal()));
+            || unreportedBreaks.isWriterReportPending());
   }
 
   /** Returns the recent reports, by agent name. */

@@ -11,6 +11,7 @@ import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.LostCuts;
 import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.protocol.message.ShippingProtocol.BaseState;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.SequenceSnapshot;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,7 @@ final class LossDetector {
   private final String nodeName;
   private final StoreWriter writer;
   private final RecoveryGate gate;
+  private final Supplier<List<HistoryBreak>> overdueBreaks;
   private final Consumer<MissingCuts> sender;
   private final RecentReports<MissingCuts> reports;
   private Map<SequenceId, Stall> stalls = Map.of();
@@ -60,10 +63,12 @@ final class LossDetector {
       String nodeName,
       StoreWriter writer,
       RecoveryGate gate,
+      Supplier<List<HistoryBreak>> overdueBreaks,
       Consumer<MissingCuts> sender) {
     this.nodeName = nodeName;
     this.writer = writer;
     this.gate = gate;
+    this.overdueBreaks = overdueBreaks;
     this.sender = sender;
     reports = new RecentReports<>(platform.clock(), REPORT_EXPIRY_NANOS);
     platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::runInterval);
@@ -87,6 +92,14 @@ final class LossDetector {
    */
   LostCuts getLostCuts() {
     return lostCuts;
+  }
+
+  /** Returns the {@link MissingCuts#overdueBreaks} of all reporting nodes. */
+  List<HistoryBreak> listOverdueBreaks() {
+    return reports.listRecent().values().stream()
+        .flatMap(report -> report.overdueBreaks().stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns the cuts that this node has lacked for an interval. */
@@ -161,7 +174,8 @@ final class LossDetector {
         new MissingCuts(
             durableState.view().getGroup(),
             previousCuts == null ? current : selectPersistentRanges(current, previousCuts),
-            durableState.getForeignCopiesBySource());
+            durableState.getForeignCopiesBySource(),
+            overdueBreaks.get());
     previousCuts = current;
     reports.addReport(nodeName, report);
     if (intervalCount++ % INTERVALS_PER_UNCHANGED_REPORT == 0 || !report.equals(sentReport)) {

@@ -170,7 +170,8 @@ final class ReportService {
             compactor.isCompacting(),
             catalog.isRecovering(),
             losses.getLostCuts(),
-            missingCuts),
+            missingCuts,
+            losses.listOverdueBreaks()),
         ageNanos.isPresent() ? ageNanos.getAsLong() : null,
         evidence == null
             ? null

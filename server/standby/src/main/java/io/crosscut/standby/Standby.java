@@ -43,6 +43,7 @@ import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.session.Acceptor;
 import io.crosscut.protocol.session.RefusalException;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standby.catalog.CatalogService;
 import io.crosscut.standby.compaction.Compactor;
@@ -114,7 +115,9 @@ public final class Standby {
         new Compactor(platform, disk, layout, writer, readService, scrubber, budget);
     repairer = new Repairer(platform, writer, budget);
     gate = new RecoveryGate(platform.loop(), writer, config.listPeers(self).size());
-    losses = new LossDetector(platform, self.name(), writer, gate, this::sendMissingCuts);
+    losses =
+        new LossDetector(
+            platform, self.name(), writer, gate, this::pollOverdueBreaks, this::sendMissingCuts);
     LinkScheduler scheduler = new LinkScheduler(platform.clock(), config.getEpochInterval());
     groups =
         new GroupService(
@@ -222,6 +225,10 @@ public final class Standby {
                     repairer.isCatchingUp(),
                     floor,
                     peers.values()));
+  }
+
+  private List<HistoryBreak> pollOverdueBreaks() {
+    return agents.getUnreportedBreaks().pollOverdueBreaks();
   }
 
   private void sendMissingCuts(MissingCuts report) {

@@ -91,7 +91,7 @@ record StandbyCatalogHost(
 
   @Override
   public List<HistoryBreak> listUnreportedBreaks() {
-    return agents.listUnreportedBreaks();
+    return agents.getUnreportedBreaks().listBreaks();
   }
 
   @Override

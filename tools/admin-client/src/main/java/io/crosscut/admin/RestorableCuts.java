@@ -28,7 +28,7 @@ public record RestorableCuts(
     return new RestorableCuts(
         reading.watermark().savedEpochs(),
         retention,
-        CutFlags.create(topology, retention),
+        reading.createFlags(topology),
         reading.getLostCuts(),
         reading.confirmed());
   }

@@ -10,10 +10,12 @@ import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadLocalReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadReport;
 import io.crosscut.protocol.message.ClockReading;
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.LostCuts;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +49,15 @@ public final class WatermarkReader {
       List<Long> provenAgesNanos,
       long requestedAtNanos) {
     /** Returns the newest retention that any of the reports has. */
+    /** Returns the flags of {@code topology}, the catalog and the standbys' overdue breaks. */
+    public CutFlags createFlags(Topology topology) {
+      return CutFlags.create(topology, getRetention())
+          .addOverdueBreaks(
+              reports.stream()
+                  .flatMap(report -> report.storage().overdueBreaks().stream())
+                  .toList());
+    }
+
     public Retention getRetention() {
       return reports.stream()
           .map(report -> report.storage().retention())

@@ -83,7 +83,8 @@ class StatusBuilderTest {
               false,
               false,
               lostCuts,
-              LostCuts.NONE),
+              LostCuts.NONE,
+              List.of()),
           provenAgeMs == null ? null : MILLISECONDS.toNanos(provenAgeMs),
           5L,
           List.of(

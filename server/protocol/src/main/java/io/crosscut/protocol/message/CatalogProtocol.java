@@ -10,6 +10,7 @@ import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.metrics.AgeHistory;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.Topology;
 import java.util.List;
 import java.util.Map;
@@ -139,6 +140,7 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    * @param catalogRecovering the node has not caught up with the catalog log
    * @param lostCuts what a catalog node knows to be missing on every reporting node of a group
    * @param ownLostCuts what is lost if this node is the only one left
+   * @param overdueBreaks those that a standby of any group knows, and the topology lacks
    */
   record StorageReport(
       int topologyTimeline,
@@ -151,7 +153,8 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
       boolean compacting,
       boolean catalogRecovering,
       LostCuts lostCuts,
-      LostCuts ownLostCuts) {}
+      LostCuts ownLostCuts,
+      List<HistoryBreak> overdueBreaks) {}
 
   /**
    * One source as a standby sees it.

@@ -7,6 +7,7 @@ import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,26 @@ public record CutFlags(List<Flag> flags) {
             .filter(epoch -> epoch > lastBrokenEpoch)
             .findFirst()
             .orElse(null));
+  }
+
+  /** Adds each source's earliest of {@code breaks}, unless an open flag covers its cuts. */
+  public CutFlags addOverdueBreaks(List<HistoryBreak> breaks) {
+    List<Flag> extended = new ArrayList<>(flags);
+    breaks.stream()
+        .sorted(Comparator.comparingLong(HistoryBreak::lastClosedEpoch))
+        .forEach(
+            added -> {
+              if (new CutFlags(extended)
+                  .listUnacknowledged().stream()
+                      .map(Flag::historyBreak)
+                      .noneMatch(
+                          known ->
+                              known.source().equals(added.source())
+                                  && known.lastClosedEpoch() <= added.lastClosedEpoch())) {
+                extended.add(new Flag(added, Topology.MAX_EPOCH, null));
+              }
+            });
+    return new CutFlags(extended);
   }
 
   /** Returns the breaks because of which cut {@code epoch} may not be closed. */

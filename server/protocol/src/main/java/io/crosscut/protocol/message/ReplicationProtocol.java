@@ -4,6 +4,7 @@ import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.message.ShippingProtocol.Inventory;
+import io.crosscut.protocol.topology.HistoryBreak;
 import java.util.List;
 import java.util.Map;
 
@@ -50,8 +51,13 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
    * @param cuts the restorable cuts that the sender lacks
    * @param foreignCopies the restorable cuts that the sender has of a moved source, although
    *     another group is responsible for them
+   * @param overdueBreaks those that the sender knows from claims, and that no commit has followed
    */
-  record MissingCuts(int group, LostCuts cuts, Map<String, IntervalSet> foreignCopies)
+  record MissingCuts(
+      int group,
+      LostCuts cuts,
+      Map<String, IntervalSet> foreignCopies,
+      List<HistoryBreak> overdueBreaks)
       implements ReplicationProtocol {}
 
   /** Consecutive stored cuts of the same generations, with a hash of all chains at the last one. */

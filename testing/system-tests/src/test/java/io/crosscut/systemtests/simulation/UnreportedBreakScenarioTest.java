@@ -37,6 +37,22 @@ final class UnreportedBreakScenarioTest extends Scenario {
     assertThat(promoteAndListBreaks()).singleElement().matches(HistoryBreak::isFromCopy);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void readersFlagTheWritesOfAStoppedImageWithoutAPromotion(int group) {
+    startSystem(group);
+    runImageWhileTheAgentIsDown();
+    region.hosts.forEach(name -> simulation.getHost(name).losePower());
+
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(listBreaksOfNewestCut()).hasSize(1);
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+    awaitFreshCut();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(listBreaksOfNewestCut()).isEqualTo(getHistory(source).breaks());
+  }
+
   @Test
   void noCutIsSavedBetweenTheComparisonOfAnImageAndItsReport() {
     startSystem(1);
@@ -131,6 +147,13 @@ final class UnreportedBreakScenarioTest extends Scenario {
     long finalEpoch = awaitPromotion().finalWatermark().epoch();
     ExpectedBackup expected = system.checker.expected;
     return CutFlags.create(expected.getTopology(), expected.getRetention()).listBreaks(finalEpoch);
+  }
+
+  private List<HistoryBreak> listBreaksOfNewestCut() {
+    return system
+        .getLatestReading()
+        .createFlags(system.checker.expected.getTopology())
+        .listBreaks(system.checker.getAnnouncedEpoch());
   }
 
   private void losePrimaryCoordinators() {

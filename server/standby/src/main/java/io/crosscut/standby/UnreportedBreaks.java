@@ -1,0 +1,98 @@
+package io.crosscut.standby;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.platform.Clock;
+import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.Priority;
+import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.writer.WriterRegistry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The breaks of its group's sources that a standby knows from claims, and that its topology may
+ * lack. See journal/unreported-breaks.md.
+ */
+final class UnreportedBreaks {
+  /** Exceeds the election's grace period, after which an old disk reports its break. */
+  private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  private static final String DETAIL =
+      "the standbys have heard of an old disk or a copy of it, whose report was not committed";
+
+  private final Clock clock;
+  private final StoreWriter writer;
+  private final WriterRegistry writers;
+
+  /** Null before the first poll. A break from before this node's start is overdue at once. */
+  private @Nullable Map<String, Long> deadlineNanosBySource;
+
+  UnreportedBreaks(Clock clock, StoreWriter writer, WriterRegistry writers) {
+    this.clock = clock;
+    this.writer = writer;
+    this.writers = writers;
+  }
+
+  /** Returns at most one break for each source, without a report epoch. */
+  List<HistoryBreak> listBreaks() {
+    return listBreaks(_ -> true);
+  }
+
+  /** Returns the new breaks that every poll has found for {@link #REPORT_TIMEOUT_NANOS}. */
+  List<HistoryBreak> pollOverdueBreaks() {
+    long nowNanos = clock.getMonotonicNanos();
+    Map<String, Long> previous = deadlineNanosBySource;
+    Map<String, Long> deadlines = new HashMap<>();
+    List<HistoryBreak> overdue = new ArrayList<>();
+    for (HistoryBreak heard : listBreaks(reporter -> !getBreak(reporter).isRenewal())) {
+      long deadlineNanos =
+          previous == null
+              ? nowNanos
+              : previous.getOrDefault(heard.source(), nowNanos + REPORT_TIMEOUT_NANOS);
+      deadlines.put(heard.source(), deadlineNanos);
+      if (nowNanos - deadlineNanos >= 0) {
+        overdue.add(heard);
+      }
+    }
+    deadlineNanosBySource = deadlines;
+    return overdue;
+  }
+
+  /** Ignores the claims of other processes, because a copy must not stop the backup (rule 18). */
+  boolean isWriterReportPending() {
+    return !listBreaks(
+            reporter -> reporter.priority() == Priority.WRITER && !getBreak(reporter).isRenewal())
+        .isEmpty();
+  }
+
+  private List<HistoryBreak> listBreaks(Predicate<Candidate> filter) {
+    List<HistoryBreak> breaks = new ArrayList<>();
+    for (SourceHistory source : writer.getView().listAssignedSources()) {
+      writers.listReporters(source.timeline(), source.agent()).stream()
+          .filter(filter.and(reporter -> !isRecordedOldDisk(reporter, source)))
+          .mapToLong(reporter -> getBreak(reporter).lastClosedEpoch())
+          .min()
+          .ifPresent(epoch -> breaks.add(new HistoryBreak(source.getName(), -1, epoch, DETAIL)));
+    }
+    return breaks;
+  }
+
+  /** A later process on the same disk may have reported the break. */
+  private static boolean isRecordedOldDisk(Candidate reporter, SourceHistory source) {
+    return reporter.priority() != Priority.WRITER
+        && source.breaks().stream()
+            .anyMatch(known -> known.generation() >= reporter.sequence().generation());
+  }
+
+  private static UnreportedBreak getBreak(Candidate reporter) {
+    return requireNonNull(reporter.unreportedBreak());
+  }
+}
