@@ -15,7 +15,6 @@ Fix these before any restructuring or speed work. [fault-tests.md](fault-tests.m
 | 4 | A service that loses `epoch-key` while its agent is down makes others refuse its honest tokens, and accepts forged ones | [fault-reproductions-sources.md](fault-reproductions-sources.md) |
 | 6 | Coordinators that lose their log accept the promise of a copy that is not yet refused. The seeds exclude that schedule | [one-writer.md](one-writer.md) |
 | 9 | **Seed 820634** (f21b572c) does not converge: an agent stays `RESUMING` after damage to all copies, a move and a reseed | Not diagnosed |
-| 12 | The break of a copy has a negative `generation` in JSON | Give `HistoryBreak` a field for the report's epoch |
 
 The reviewer's own changes to the checkers, and
 the later changes to `WaitTest`, `IdleConnectionsTest`, `TightDiskScenarioTest` and the P1 checker (f21b572c), have no second reader. The [outside check](outside-check.md) predates all of these fixes.

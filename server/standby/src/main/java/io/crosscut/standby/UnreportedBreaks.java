@@ -80,7 +80,8 @@ final class UnreportedBreaks {
           .filter(filter.and(reporter -> !isRecordedOldDisk(reporter, source)))
           .mapToLong(reporter -> getBreak(reporter).lastClosedEpoch())
           .min()
-          .ifPresent(epoch -> breaks.add(new HistoryBreak(source.getName(), -1, epoch, DETAIL)));
+          .ifPresent(
+              epoch -> breaks.add(HistoryBreak.createFromCopy(source.getName(), 1, epoch, DETAIL)));
     }
     return breaks;
   }
@@ -89,7 +90,9 @@ final class UnreportedBreaks {
   private static boolean isRecordedOldDisk(Candidate reporter, SourceHistory source) {
     return reporter.priority() != Priority.WRITER
         && source.breaks().stream()
-            .anyMatch(known -> known.generation() >= reporter.sequence().generation());
+            .anyMatch(
+                known ->
+                    !known.isFromCopy() && known.generation() >= reporter.sequence().generation());
   }
 
   private static UnreportedBreak getBreak(Candidate reporter) {

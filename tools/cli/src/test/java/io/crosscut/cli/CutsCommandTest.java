@@ -44,6 +44,14 @@ class CutsCommandTest {
         .hasToString(expectedEpochs);
   }
 
+  @Test
+  void breakOfACopyHasItsReportEpochAndNoGeneration() {
+    JsonNode report = Json.MAPPER.valueToTree(HistoryBreak.createFromCopy("db", 30, 20, "clone"));
+
+    assertThat(report.required("generation").asLong()).isZero();
+    assertThat(report.required("copy_report_epoch").asLong()).isEqualTo(30);
+  }
+
   /** The marker of a paused agent follows the opening of the next epoch by 12 s. */
   @Test
   void endedAtFollowsEveryMarker() {

@@ -210,9 +210,9 @@ public record SourceHistory(
     return replaceBreak(
         earlier.orElse(null),
         List.of(
-            new HistoryBreak(
+            HistoryBreak.createFromCopy(
                 getName(),
-                -epoch,
+                epoch,
                 earlier.map(HistoryBreak::lastClosedEpoch).orElse(report.lastClosedEpoch()),
                 report.detail())),
         state);

@@ -32,8 +32,8 @@ record FencedNodes(List<Fenced> catalogNodes, List<Outcome> otherNodes) {
             heard ->
                 breaksBySource.putIfAbsent(
                     heard.source(),
-                    new HistoryBreak(
-                        heard.source(), -finalEpoch, heard.lastClosedEpoch(), heard.detail())));
+                    HistoryBreak.createFromCopy(
+                        heard.source(), finalEpoch, heard.lastClosedEpoch(), heard.detail())));
     return List.copyOf(breaksBySource.values());
   }
 }

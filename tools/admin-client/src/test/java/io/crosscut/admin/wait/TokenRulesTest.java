@@ -92,7 +92,7 @@ class TokenRulesTest {
 
   @Test
   void refusedCopyAffectsNoWriteThatTheCutHas() {
-    addTimeline(1, List.of(1L), List.of(new HistoryBreak("db", -30, 20, "clone")));
+    addTimeline(1, List.of(1L), List.of(HistoryBreak.createFromCopy("db", 30, 20, "clone")));
     saveCuts(1, 1, 60);
     assertThat(listStates(1, 19, 25, 31)).containsOnly(State.SAVED);
   }
