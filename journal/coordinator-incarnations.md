@@ -49,6 +49,24 @@ A source's own epoch can be forged. It used to make the leader skip to that epoc
 journal a marker for each skipped number. It then counted only when the log was known to be incomplete. With
 [authenticated epochs](epoch-authentication.md) it counts again, and a long skip reseeds the sources.
 
+## Whose promise counts
+
+A clone has its source's agent name, so its promise satisfied the leader while the writer, which alone had accepted the last epochs, was down.
+`CoordinatorLogLossScenarioTest` then showed one epoch with two records. Likewise, a topology that only a copy has stored is not safe to publish.
+
+| Option | Verdict |
+|---|---|
+| A copy makes no promise once it is refused (the former rule) | Refusal needs a running writer, which is what is missing. A refused copy also kept accepting from the old incarnation |
+| Only an elected process promises | Deadlocks twice. An agent with an empty directory needs a topology to claim, and gets one only after its promise. The election needs acknowledgements for the newest generation, which the standbys may learn only from the next incarnation |
+| Two standbys' votes, always | No epoch opens during a link outage once a coordinator has restarted and a leader is elected. The whole backlog would become one delta |
+| **Every process promises, and says whether it represents the source** | Chosen. The leader counts only that process's promise and stored topology |
+
+A process represents its source with two standbys' votes: at once if it lacks nothing, otherwise after the election's 2 s. Without the link, it
+needs the votes of two coordinators that know the last writer, for 2 s. The leader sends an agent without a topology its source's entry, for the election only.
+
+If the writer is heard by no witness for 2 s, an image represents the source. That run cannot be told from a rollback of the host, in which the
+backup must go on. The absent writer's promise is then lost like that of an agent that loses its disk.
+
 ## Evidence
 
 `FailoverTest` with `-Dcrosscut.seeds=1000` gave 18,185 failovers with no duplicated, skipped or conflicting epoch. Of 3,000 seeds

@@ -58,6 +58,18 @@ A service without the key repeats the MAC of the token that raised its epoch. It
 lost source disks showed the consequence: a service that lagged refused one honest token. That needs a disk without the key, no agent since, and
 a restart. The write fails as not applied, and the checker allows it only for the epochs that such a service has issued.
 
+## Losing the key's file
+
+A database rebooted without `epoch-key` while its agent was down. A lagging queue refused its tokens, and it accepted forged ones itself. A service without any
+secret cannot do better: a forger can compute whatever it sends, and to it an early token and a forged one look alike. So the key needs a second copy.
+
+| Option | Verdict |
+|---|---|
+| Read the agent's `subscription` | The agent is often down because its directory is not mounted |
+| A record in the log | It would make an idle clone look as if it had taken writes |
+| A value in the state store | Lost only with the data, but the store has no log of its own, so the confirmation would wait for a flush |
+| **A mirrored file, which the running service repairs** | Chosen. The seeded runs damage the original, and require the key after every restart with the same disk |
+
 ## Sources that are already poisoned
 
 Tokens with the forged epoch are in running applications, so lowering the services' epochs would break closure. The leader skips the

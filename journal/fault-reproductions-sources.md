@@ -56,7 +56,7 @@ after the loss of all four files, `reseed` and `acknowledge`.
    tokens. The guarantees list the case, but it is detectable: the client reconnected with a proof beyond the log's end, and told nobody.
 2. **A lost `epoch-key` can refuse honest writes.** The database rebooted without that file while its agent and the queue's were down. The queue then
    refused its tokens as forged, until the database's agent returned. Such a service also accepts a forged epoch; the backup recovered from that, and
-   41 honest writes failed meanwhile.
+   41 honest writes failed meanwhile. The key now has [a second file](epoch-authentication.md#losing-the-keys-file).
 3. **Waits of 1.0.0 clients end as `UNPROVEN`** from the restart of the backup nodes until the stand-ins and the libraries are upgraded. An
    application that waits before a payout makes none in that time. The changelog says so.
 4. A stand-in that loses both `admission` and `history` serves only after `reseed`.

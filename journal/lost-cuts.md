@@ -42,6 +42,9 @@ also reports a state that has stayed below the floor for 3 s, and the agent rese
 Two nodes alone do not suffice, because the third may be sending them an intact base. Nor do three nodes below the floor: that is
 possible without damage in a group that a source has just moved to.
 
+Seed 820634 lost every copy of a delta from before a move, and then restarted the agent. The agent waited for its new group to have all earlier deltas,
+so it opened no session, and only a session notices a delta that nobody has. A saved cut of the new group now proves that they had arrived.
+
 Catalog nodes first intersected the reports only on their own 250 ms timers. `DamageScenarioTest` then saw one node report a loss while the
 leader, which had the same reports, moved the floor past the last intact cut. A report of missing cuts is now combined on arrival.
 

@@ -90,6 +90,6 @@ would erase that evidence. The first idea, comparing the standby's marker with `
 - Two copies that both have every marker can each ship one, if the first reaches a single standby and then goes silent while that standby is cut off from its peers. The writer
   reports a break when it hears that standby. Reasoned, not tested.
 - A client that reconnects holds a proof beyond the end of a rolled-back log, even if the agent was down. [client-evidence.md](client-evidence.md) uses that.
-- Coordinators that have lost their log take an unrefused copy's promise for its source's. Waiting for the election would deadlock a new agent, which needs the topology to claim.
+
 - The simulator cannot copy a running process. Its memory snapshots restart the processes in the same boot, and one scenario gives two agents the same random numbers.
 - Seeded runs stop a copy before it could rightly win, so that the checker needs no excuse. Only fixed schedules cover a clone that starts with every marker.

@@ -11,10 +11,6 @@ Fix these before any restructuring or speed work. [fault-tests.md](fault-tests.m
 |---|---|---|
 | 1 | A clone with memory that takes over a client's TCP stream, with replies of equal length, is named by the other copy's proof until its next commit (by reasoning) | Put the fingerprint in every reply ([write-proofs.md](write-proofs.md#a-wrong-guess-about-tcp)) |
 | 2 | A wait refuses these lost writes, but no cut is flagged: a token that only a wait sees, a proof whose fingerprint has expired, and two rollbacks before the proof's epoch is saved | [client-evidence.md](client-evidence.md#what-remains) |
-| 3 | An image takes writes while its source is down, and stops. Cuts that depend on them are saved before `ReportCopy` commits, so a promotion just then is unflagged | Have standbys keep the report, so that a promotion sees it ([test-changes.md](test-changes.md)) |
-| 4 | A service that loses `epoch-key` while its agent is down makes others refuse its honest tokens, and accepts forged ones | [fault-reproductions-sources.md](fault-reproductions-sources.md) |
-| 6 | Coordinators that lose their log accept the promise of a copy that is not yet refused. The seeds exclude that schedule | [one-writer.md](one-writer.md) |
-| 9 | **Seed 820634** (f21b572c) does not converge: an agent stays `RESUMING` after damage to all copies, a move and a reseed | Not diagnosed |
 
 The reviewer's own changes to the checkers, and
 the later changes to `WaitTest`, `IdleConnectionsTest`, `TightDiskScenarioTest` and the P1 checker (f21b572c), have no second reader. The [outside check](outside-check.md) predates all of these fixes.
@@ -30,6 +26,7 @@ the later changes to `WaitTest`, `IdleConnectionsTest`, `TightDiskScenarioTest` 
 6. Emulated power loss never reaches a [reused log segment](segment-reuse.md). The simulation and real power loss do.
 7. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes. Run it for hours, and try `TrimNativeHeapInterval` as for the other nodes.
 8. `UnreadRepliesTest` timed out once on two cores at a load average of 100, and then passed 62 times.
+9. A `restore` within 3 s after the standbys first hear of a break [can miss its flag](unreported-breaks.md#what-remains). A service that loses both files of its epoch key verifies no token until its agent returns.
 
 ## Speed
 

@@ -1,0 +1,42 @@
+# Breaks that a promotion precedes
+
+2027-01-08. Follows [one-writer.md](one-writer.md).
+
+## Problem
+
+A break flags cuts once the coordinators have committed it. The standbys hear of it earlier, and did nothing with that. `UnreportedBreakScenarioTest`
+was written first, and showed four wrong answers:
+
+| Schedule | Result |
+|---|---|
+| An image takes writes and stops while the source's agent is down. The agent returns | It shipped its backlog at once, and cuts were saved before its `ReportCopy` was committed |
+| The same with the coordinators down, and then a promotion | The final cut was unflagged for good |
+| The same, but all witnesses restart before the agent returns | They had the image's tail only in memory, so no cut was ever flagged |
+| A promotion within 2 s of an old disk's return | Unflagged, although three standbys had heard its agent |
+
+## Options
+
+Only those in bold were built.
+
+| Option | Verdict |
+|---|---|
+| The writer ships nothing until its report is committed | Closes only the first row. Cuts that depend on the image can be saved before anybody hears it |
+| Standbys save no cut until the writer has compared every new claim | An image in a crash loop would stop the backup (rule 18) |
+| **Standbys save no cut while the writer has a first report to make** | Costs one commit, only after real writes of a copy. It also protects `restore` and `follow` |
+| The promotion writes the break into the topology | Only coordinators number topologies, and a third standby may have a newer one |
+| **Witnesses store the claims, and the promotion commits them with the catalog's policy** | Every reader derives its flags from the topology and that policy, so holds, `wait` and `acknowledge` needed no change |
+| **Standbys pass a break that is still uncommitted after 3 s to readers** | Covers `restore` after the loss of the primary region. It travels with the reports of [lost cuts](lost-cuts.md), and ends when the writer returns |
+
+A claim has an unreported break if the writer has a report to make, or if another process finds that its log lacks acknowledged records. The witness drops
+it when the writer has compared that tail, has nothing left to report, *and* the witness has the writer's topology. Without the last condition,
+a standby that is cut off from the coordinators would forget a break that it never received.
+
+A process that lacks records may be a rolled-back host, an idle image, or an image that has taken writes for hours. Only a writer can tell, so without one
+the flag starts at the process's oldest marker. An idle image that boots while its source is lost therefore flags the promotion needlessly.
+
+## What remains
+
+- No protocol can flag a cut for a copy that no standby has heard before the fence: the standbys are in the same state as without the copy.
+- Readers see an uncommitted break only after 3 s, so a `restore` in that time can miss it. Showing it at once would flag old cuts for a moment at
+  every rollback and whenever an idle image boots, and `follow` and `restore` would record that flag.
+- The seeded runs do not know what a standby has heard, so their checker still excuses a break that a fence precedes.
