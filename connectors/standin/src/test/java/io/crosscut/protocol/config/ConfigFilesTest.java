@@ -213,7 +213,10 @@ class ConfigFilesTest {
   })
   void explainsATableThatNoConnectorDefines(String tableName, String expectedRemedy) {
     assertThatThrownBy(() -> readText(VALID.replace("[[standin]]", "[[" + tableName + "]]")))
-        .hasMessageContainingAll("line 4: unknown key " + tableName, expectedRemedy);
+        .hasMessageContainingAll(
+            "line 4: unknown key " + tableName,
+            expectedRemedy,
+            "retention, standby, standin, timeline");
   }
 
   @Test

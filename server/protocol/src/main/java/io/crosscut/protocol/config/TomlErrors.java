@@ -95,7 +95,10 @@ final class TomlErrors {
     boolean acceptsSourceTables = rootType == ClusterConfig.class && error.getPath().size() == 1;
     List<String> validKeys =
         Stream.concat(
-                error.getKnownPropertyIds().stream().map(String::valueOf),
+                // ClusterConfig.sources is a component, but no key.
+                error.getKnownPropertyIds().stream()
+                    .map(String::valueOf)
+                    .filter(key -> !(acceptsSourceTables && key.equals("sources"))),
                 acceptsSourceTables ? SourceTables.listTableNames().stream() : Stream.empty())
             .map(key -> findDuration.apply(key).map(duration -> duration.key).orElse(key))
             .sorted()
