@@ -27,17 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
  * connector only as a jar, as a user installs it.
  */
 class ExternalConnectorTest {
-  private static final String TABLE =
-      """
-      [[text_log]]
-      name = "notes"
-      host = "%s"
-      file = "notes.txt"
-
-      [text_log.limits]
-      max_line_count = 1000
-      """;
-
   @TempDir Path directory;
   private final PortReservation ports = new PortReservation();
   private final Map<String, CrosscutProcess> nodes = new LinkedHashMap<>();
@@ -214,7 +203,17 @@ class ExternalConnectorTest {
     StringBuilder text =
         new StringBuilder(
             "cluster_id = \"%s\"\ncontrol_directory = \"control\"\n".formatted(UUID.randomUUID()));
-    text.append(TABLE.formatted(ports.allocateAddress().host()));
+    text.append(
+        """
+        [[text_log]]
+        name = "notes"
+        host = "%s"
+        file = "notes.txt"
+
+        [text_log.limits]
+        max_line_count = 1000
+        """
+            .formatted(ports.allocateAddress().host()));
     for (int index = 0; index < 3; index++) {
       appendNode(text, "coordinator", "coordinator-" + index, formatAddress());
       appendNode(text, "standby", "standby-" + index, formatAddress());
