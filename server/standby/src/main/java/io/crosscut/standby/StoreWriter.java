@@ -1,5 +1,6 @@
 package io.crosscut.standby;
 
+import io.crosscut.platform.Clock;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Worker;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -54,6 +55,7 @@ public final class StoreWriter {
 
   private static final long MAX_QUEUED_BASE_BYTES = 48 << 20;
 
+  private final Clock clock;
   private final FrameStore deltaStore;
   private final BaseStores baseStores;
   private final CutConfirmer confirmer;
@@ -77,6 +79,7 @@ public final class StoreWriter {
   private Retention retention;
   private BatchResult lastBatch;
   private DurableState durableState;
+  private long savedAtNanos;
 
   /**
    * Recovers the stores, and calls {@code durableStateListener} on the event loop after each batch.
@@ -91,6 +94,7 @@ public final class StoreWriter {
       Runnable durableStateListener)
       throws IOException {
     this.durableStateListener = durableStateListener;
+    clock = platform.clock();
     deltaStore =
         new FrameStore(platform.disk(), layout.getDeltaDirectory(), DiskBudget.MAX_SEGMENT_BYTES);
     // A whole batch in one write, so that the device's latency does not limit the rate.
@@ -110,6 +114,7 @@ public final class StoreWriter {
     needsBothPeers = durableState.getState().needsBothPeers();
     view = durableState.view();
     retention = durableState.getRetention();
+    savedAtNanos = clock.getMonotonicNanos();
     deltaQueue =
         new BatchQueue<>(
             platform.loop(),
@@ -134,6 +139,11 @@ public final class StoreWriter {
   /** Returns what is durable. */
   public DurableState getDurableState() {
     return durableState;
+  }
+
+  /** Returns the time since the durable saved epoch last changed, or else since the start. */
+  public long getNanosSinceSavedCut() {
+    return clock.getMonotonicNanos() - savedAtNanos;
   }
 
   /** Returns the stored cuts that are not known to be saved. */
@@ -417,6 +427,9 @@ public final class StoreWriter {
   private void finishDeltaBatch(BatchResult result) {
     boolean hasNewCandidates = !result.candidates().equals(lastBatch.candidates());
     lastBatch = result;
+    if (result.durableState().getWatermark().epoch() != durableState.getWatermark().epoch()) {
+      savedAtNanos = clock.getMonotonicNanos();
+    }
     result
         .checkpoint()
         .ifPresent(

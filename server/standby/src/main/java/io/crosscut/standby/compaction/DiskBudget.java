@@ -3,7 +3,6 @@ package io.crosscut.standby.compaction;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.crosscut.platform.Clock;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Worker;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
@@ -46,10 +45,7 @@ public final class DiskBudget {
 
   private final AtomicLong scratchBytes = new AtomicLong();
   private final Map<SequenceId, Long> inputBytesByBase = new HashMap<>();
-  private final Clock clock;
   private final long epochIntervalNanos;
-  private long lastSavedEpoch;
-  private long savedAtNanos;
   private long configuredLimitBytes;
   private long limitBytes;
   private boolean polling;
@@ -62,9 +58,7 @@ public final class DiskBudget {
 
   public DiskBudget(
       Platform platform, StandbyConfig self, Duration epochInterval, StoreWriter writer) {
-    clock = platform.clock();
     epochIntervalNanos = epochInterval.toNanos();
-    savedAtNanos = clock.getMonotonicNanos();
     this.writer = writer;
     polledView = writer.getDurableState().view();
     configuredLimitBytes = getConfiguredLimitBytes(self);
@@ -140,10 +134,7 @@ public final class DiskBudget {
     DurableState durableState = writer.getDurableState();
     long savedEpoch = durableState.getWatermark().epoch();
     long storedEpochCount = Math.max(1, savedEpoch - durableState.getRetention().floorEpoch());
-    long unsavedEpochCount =
-        savedEpoch == lastSavedEpoch
-            ? (clock.getMonotonicNanos() - savedAtNanos) / epochIntervalNanos
-            : 0;
+    long unsavedEpochCount = writer.getNanosSinceSavedCut() / epochIntervalNanos;
     double bytesPerEpoch = (double) writer.getDeltaBytesThrough(savedEpoch) / storedEpochCount;
     return (long) (getUsedBytes() + bytesPerEpoch * unsavedEpochCount);
   }
@@ -285,10 +276,6 @@ public final class DiskBudget {
     polling = false;
     polledView = view;
     setLimitBytes(usedBytes + Math.min(freeBytes, configuredLimitBytes - usedBytes));
-    if (writer.getDurableState().getWatermark().epoch() != lastSavedEpoch) {
-      lastSavedEpoch = writer.getDurableState().getWatermark().epoch();
-      savedAtNanos = clock.getMonotonicNanos();
-    }
     if (isFull() && !wasFull) {
       LOGGER.error(
           "this node stores no new data, because it uses {} of {} bytes and reserves the rest for"

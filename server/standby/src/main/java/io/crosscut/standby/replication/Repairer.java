@@ -102,9 +102,6 @@ public final class Repairer {
   /** The forwarding delay between the two peers, which save the cuts while this node is behind. */
   private long peerPairDelayNanos;
 
-  private long savedEpoch;
-  private long savedAtNanos;
-
   public Repairer(Platform platform, StoreWriter writer, DiskBudget budget) {
     this.clock = platform.clock();
     loop = platform.loop();
@@ -120,15 +117,17 @@ public final class Repairer {
 
   /** Returns whether cuts are being saved without this node, which lacks overdue deltas of them. */
   public boolean isCatchingUp() {
-    return clock.getMonotonicNanos() - savedAtNanos < STALLED_SAVING_NANOS
+    return writer.getNanosSinceSavedCut() < STALLED_SAVING_NANOS
         && isBehindBothPeers(this::isAssigned);
   }
 
   private boolean isAssigned(SequenceId sequence) {
+    long savedEpoch = writer.getDurableState().getWatermark().epoch();
     return writer.getDurableState().view().getShare(sequence).assignedEpochs().contains(savedEpoch);
   }
 
   private boolean isBehindBothPeers(Predicate<SequenceId> isRelevant) {
+    long savedEpoch = writer.getDurableState().getWatermark().epoch();
     return peers.values().stream().filter(progress -> progress.peer() instanceof Peer).count() > 1
         && repairs.entrySet().stream()
             .anyMatch(
@@ -207,10 +206,6 @@ public final class Repairer {
             peers.values().stream().flatMap(peer -> peer.sequences().stream()),
             durableState.listSequenceEnds().stream())
         .forEach(end -> newestEpochs.merge(end.sequence(), end.newestEpoch(), Math::max));
-    if (durableState.getWatermark().epoch() != savedEpoch) {
-      savedEpoch = durableState.getWatermark().epoch();
-      savedAtNanos = nowNanos;
-    }
     peerPairDelayNanos =
         peers.values().stream().mapToLong(PeerProgress::otherDelayNanos).reduce(0, Math::max);
     long forwardingDelayNanos =
