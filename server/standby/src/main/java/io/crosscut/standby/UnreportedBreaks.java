@@ -26,7 +26,7 @@ final class UnreportedBreaks {
   private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
   private static final String DETAIL =
-      "the standbys have heard of an old disk or a copy of it, whose report was not committed";
+      "the standbys have a claim from an old disk or a copy of it, whose report was not committed";
 
   private final Clock clock;
   private final StoreWriter writer;
@@ -52,14 +52,14 @@ final class UnreportedBreaks {
     Map<String, Long> previous = deadlineNanosBySource;
     Map<String, Long> deadlines = new HashMap<>();
     List<HistoryBreak> overdue = new ArrayList<>();
-    for (HistoryBreak heard : listBreaks(reporter -> !getBreak(reporter).isRenewal())) {
+    for (HistoryBreak claimed : listBreaks(reporter -> !getBreak(reporter).isRenewal())) {
       long deadlineNanos =
           previous == null
               ? nowNanos
-              : previous.getOrDefault(heard.source(), nowNanos + REPORT_TIMEOUT_NANOS);
-      deadlines.put(heard.source(), deadlineNanos);
+              : previous.getOrDefault(claimed.source(), nowNanos + REPORT_TIMEOUT_NANOS);
+      deadlines.put(claimed.source(), deadlineNanos);
       if (nowNanos - deadlineNanos >= 0) {
-        overdue.add(heard);
+        overdue.add(claimed);
       }
     }
     deadlineNanosBySource = deadlines;

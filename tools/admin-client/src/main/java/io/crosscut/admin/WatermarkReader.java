@@ -48,7 +48,6 @@ public final class WatermarkReader {
       List<NodeReport> reports,
       List<Long> provenAgesNanos,
       long requestedAtNanos) {
-    /** Returns the newest retention that any of the reports has. */
     /** Returns the flags of {@code topology}, the catalog and the standbys' overdue breaks. */
     public CutFlags createFlags(Topology topology) {
       return CutFlags.create(topology, getRetention())
@@ -58,6 +57,7 @@ public final class WatermarkReader {
                   .toList());
     }
 
+    /** Returns the newest retention that any of the reports has. */
     public Retention getRetention() {
       return reports.stream()
           .map(report -> report.storage().retention())

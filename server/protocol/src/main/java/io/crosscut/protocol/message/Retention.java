@@ -31,8 +31,8 @@ public record Retention(
    * @param provisionalEpoch the held cut that the catalog releases by itself once no unreported
    *     break can flag the cuts from the floor on; 0 if there is none
    * @param acknowledgedEpochs increasing; see {@link CutFlags}
-   * @param unreportedBreaks those that the standbys had heard of at a promotion, and no topology
-   *     has
+   * @param unreportedBreaks those that the standbys knew from claims at a promotion, and no
+   *     topology has
    */
   public record Policy(
       long periodMs,

@@ -49,7 +49,7 @@ public interface CatalogHost {
    */
   void fenceTimeline(int timeline, Consumer<Watermark> callback);
 
-  /** Returns the breaks that this node has heard of, and that its topology may lack. */
+  /** Returns the breaks that this node knows from claims, and that its topology may lack. */
   List<HistoryBreak> listUnreportedBreaks();
 
   /**

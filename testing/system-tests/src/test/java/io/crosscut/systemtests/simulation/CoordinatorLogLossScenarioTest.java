@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class CoordinatorLogLossScenarioTest extends Scenario {
   private static final String CLONE = "clone";
 
-  /** Shorter than the time after which a copy replaces a source that no witness hears. */
+  /** Shorter than the time after which a copy replaces a source that reaches no witness. */
   private static final Duration COPY_RUN = Duration.ofMillis(1500);
 
   private PrimaryRegion region;

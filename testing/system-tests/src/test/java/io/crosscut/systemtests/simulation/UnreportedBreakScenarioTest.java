@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The standbys have heard of a break that the coordinators have not committed. */
+/** The standbys have received a claim with a break that the coordinators have not committed. */
 final class UnreportedBreakScenarioTest extends Scenario {
   private static final String CLONE = "clone";
 
@@ -128,7 +128,7 @@ final class UnreportedBreakScenarioTest extends Scenario {
     simulation.runFor(Duration.ofSeconds(2));
   }
 
-  /** Saved cuts depend on the image's writes before any witness hears its agent. */
+  /** Saved cuts depend on the image's writes before its agent reaches any witness. */
   private void runImageWhileTheAgentIsDown() {
     SourceCopy image = SourceCopy.bootClone(system, source, oldDisk, CLONE);
     simulation.runFor(Duration.ofMillis(100));

@@ -26,14 +26,17 @@ record FencedNodes(List<Fenced> catalogNodes, List<Outcome> otherNodes) {
         .flatMap(
             node ->
                 node instanceof Fenced fenced ? fenced.unreportedBreaks().stream() : Stream.empty())
-        .filter(heard -> heard.lastClosedEpoch() < finalEpoch)
+        .filter(claimed -> claimed.lastClosedEpoch() < finalEpoch)
         .sorted(Comparator.comparingLong(HistoryBreak::lastClosedEpoch))
         .forEach(
-            heard ->
+            claimed ->
                 breaksBySource.putIfAbsent(
-                    heard.source(),
+                    claimed.source(),
                     HistoryBreak.createFromCopy(
-                        heard.source(), finalEpoch, heard.lastClosedEpoch(), heard.detail())));
+                        claimed.source(),
+                        finalEpoch,
+                        claimed.lastClosedEpoch(),
+                        claimed.detail())));
     return List.copyOf(breaksBySource.values());
   }
 }
