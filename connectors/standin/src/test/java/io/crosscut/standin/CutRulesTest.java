@@ -268,7 +268,7 @@ final class CutRulesTest {
     Path directory = config.getSource(NAME, StandinConfig.class).dataDirectory();
     LogHistory copy = LogHistory.read(disk, directory).orElseThrow();
     startService();
-    AtomicFiles.writeValue(disk, directory.resolve("history"), new FileFormat("XHIS", 1), copy);
+    AtomicFiles.writeValue(disk, directory.resolve("history"), new FileFormat("XHIS", 2), copy);
 
     assertThatThrownBy(this::placeMarker).hasMessageContaining("data_directory");
     assertThat(source.isReady()).isFalse();

@@ -10,8 +10,10 @@ import io.crosscut.admin.ClusterStatus.RestorableRange;
 import io.crosscut.admin.ClusterStatus.SourceStatus;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.NodeVersion;
 import io.crosscut.protocol.metrics.AgeHistory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -32,6 +34,8 @@ public final class StatusText {
   private static final int MAX_LISTED_SOURCES = 8;
   private static final long ELEVATED_LAG_MS = 500;
 
+  private static final int MAX_NAMED_NODE_COUNT = 3;
+
   private StatusText() {}
 
   /** Formats {@code reading}, with a row for every source and node if {@code listsAll}. */
@@ -49,6 +53,7 @@ public final class StatusText {
     text.append(formatField("Retention", RetentionText.formatRetention(status.retention())));
     text.append(formatField("Link", formatLink(status.link())));
     text.append(formatField("Working", formatNodeCounts(status.nodes())));
+    text.append(formatVersions(status.nodes()));
     text.append('\n').append(formatGroups(status));
     if (status.promotion() == null) {
       text.append('\n').append(formatSources(status.sources(), listsAll));
@@ -57,9 +62,15 @@ public final class StatusText {
       text.append('\n')
           .append(
               formatTable(
-                  List.of("NODE", "ROLE", "STATE"),
+                  List.of("NODE", "ROLE", "STATE", "VERSION"),
                   status.nodes().stream()
-                      .map(node -> List.of(node.name(), node.role().toString(), node.state()))
+                      .map(
+                          node ->
+                              List.of(
+                                  node.name(),
+                                  node.role().toString(),
+                                  node.state(),
+                                  Objects.toString(node.version(), "unknown")))
                       .toList()));
     }
     return text.append("\nAge and lag:  . under 0.5 s   o under 1 s   # 1 s or more   ? unknown\n")
@@ -199,6 +210,26 @@ public final class StatusText {
             .filter(node -> node.state().equals(NodeStatus.LEADER))
             .map(node -> "; leader " + node.name())
             .collect(Collectors.joining());
+  }
+
+  /** Returns no line if no node reports its version. */
+  private static String formatVersions(List<NodeStatus> nodes) {
+    Map<NodeVersion, List<String>> namesByVersion = new LinkedHashMap<>();
+    for (NodeStatus node : nodes) {
+      if (node.version() != null) {
+        namesByVersion.computeIfAbsent(node.version(), _ -> new ArrayList<>()).add(node.name());
+      }
+    }
+    List<String> parts = new ArrayList<>();
+    namesByVersion.forEach(
+        (version, names) ->
+            parts.add(
+                version
+                    + " on "
+                    + (names.size() <= MAX_NAMED_NODE_COUNT
+                        ? String.join(", ", names)
+                        : names.size() + " nodes")));
+    return parts.isEmpty() ? "" : formatField("Version", String.join("; ", parts));
   }
 
   private static String formatWorkingCount(List<NodeStatus> nodes) {

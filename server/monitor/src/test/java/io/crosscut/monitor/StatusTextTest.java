@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.ClusterStatus.BlockingStream;
 import io.crosscut.admin.ClusterStatus.GroupStatus;
+import io.crosscut.admin.ClusterStatus.NodeStatus;
 import io.crosscut.admin.ClusterStatus.PromotionStatus;
 import io.crosscut.admin.ClusterStatus.SourceStatus;
+import io.crosscut.platform.Role;
+import io.crosscut.protocol.message.NodeVersion;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +29,30 @@ class StatusTextTest {
             "cuts 2000 to 5000, about 5.0 min; gaps 3000 to 3200; held 1500",
             "40.0 Mbit/s, 40% of 100.0 Mbit/s; backlog 0 ms",
             "25% of 1.0 GB");
+  }
+
+  @Test
+  void namesTheNodesOfARareVersion() throws IOException {
+    List<NodeStatus> nodes = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      NodeVersion version =
+          index == 0 ? new NodeVersion("1.2.0", 3, 4) : new NodeVersion("1.1.0", 3, 3);
+      nodes.add(
+          new NodeStatus(
+              "agent-" + index,
+              Role.AGENT,
+              "shipping",
+              null,
+              null,
+              null,
+              null,
+              index == 5 ? null : version));
+    }
+
+    assertThat(StatusText.formatStatus(SampleStatus.createReading(Map.of("nodes", nodes)), true))
+        .contains("Version:    1.2.0 (protocol 3 to 4) on agent-0; 1.1.0 (protocol 3) on 4 nodes")
+        .containsPattern("agent-1 +agent +shipping +1.1.0 \\(protocol 3\\)")
+        .containsPattern("agent-5 +agent +shipping +unknown");
   }
 
   @Test

@@ -16,6 +16,8 @@ import io.crosscut.protocol.message.ClockReading;
 import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.NodeVersion;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.metrics.AgeRecorder;
@@ -29,10 +31,13 @@ import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -59,6 +64,7 @@ final class ReportService {
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
   private final AgeRecorder ages;
   private final Map<String, RateMeter> sendRatesByAgent = new HashMap<>();
+  private final Map<String, NodeVersion> versionsByPeer = new HashMap<>();
   private long ratesSampledAtNanos;
   private long nextWaiterId;
 
@@ -180,7 +186,22 @@ final class ReportService {
         detailed ? listSourceReports(durableState, nowNanos) : List.of(),
         detailed ? coordinators.getReports() : Map.of(),
         detailed ? catalog.findLatestPromotion().orElse(null) : null,
-        ages.getHistory(nowNanos, historySeconds));
+        ages.getHistory(nowNanos, historySeconds),
+        detailed ? listVersions() : Map.of());
+  }
+
+  /** Records the version of the agent or coordinator that has opened a connection. */
+  void recordVersion(Hello peer) {
+    versionsByPeer.put(peer.name(), peer.version());
+  }
+
+  private Map<String, NodeVersion> listVersions() {
+    Set<String> reportingPeers = new HashSet<>(agents.getReports().keySet());
+    reportingPeers.addAll(coordinators.getReports().keySet());
+    Map<String, NodeVersion> versions = new TreeMap<>(versionsByPeer);
+    versions.keySet().retainAll(reportingPeers);
+    versions.put(nodeName, NodeVersion.CURRENT);
+    return versions;
   }
 
   private List<SourceReport> listSourceReports(DurableState durableState, long nowNanos) {

@@ -252,6 +252,7 @@ public final class Standby {
     }
     if (remote.role() == Role.AGENT || remote.role() == Role.COORDINATOR) {
       Acceptor.requireTimeline(remote, writer.getTimeline());
+      reportService.recordVersion(remote);
     }
     return switch (remote.role()) {
       case AGENT -> Optional.of(agents.openSession(remote, connection));

@@ -10,6 +10,7 @@ import io.crosscut.platform.Message;
 import io.crosscut.platform.Network;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Role;
+import io.crosscut.protocol.message.NodeVersion;
 import io.crosscut.protocol.message.SessionProtocol;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.session.Acceptor;
@@ -30,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SlowPeerTest {
   private static final Address ADDRESS = new Address("server", 1);
   private static final Hello HELLO =
-      new Hello(SessionProtocol.VERSION, new UUID(1, 1), 1, Role.STANDBY, "node");
+      new Hello(NodeVersion.CURRENT, new UUID(1, 1), 1, Role.STANDBY, "node");
 
   private final Simulation simulation = new Simulation(1);
   private final List<Dialer> dialers = new ArrayList<>();

@@ -4,10 +4,14 @@ import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.process.ClusterReadiness;
+import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.local.LocalCluster;
+import io.crosscut.bench.local.Workspace;
 import io.crosscut.client.CausalContext;
 import io.crosscut.client.CausalToken;
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.platform.Role;
 import io.crosscut.platform.codec.Json;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -18,10 +22,13 @@ import io.crosscut.standinclient.StandinClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,34 +45,92 @@ class StoredBackupTest {
   @ParameterizedTest
   @ValueSource(strings = "stored-backup-1.tar.gz")
   void restoresAndContinuesAStoredBackup(String archive) throws Exception {
-    Process extraction =
-        new ProcessBuilder(
-                "tar", "-xzf", "src/test/resources/" + archive, "-C", directory.toString())
-            .inheritIO()
-            .start();
-    assertThat(extraction.waitFor()).isZero();
-    ClusterConfig config = assignFreePorts();
+    extractArchive(archive);
+    ClusterConfig config = assignFreePorts(directory);
     CertificateAuthority.issueMissing(config);
     try (StandinClient client = new StandinClient(ServiceDirectories.fromConfig(config));
         CatalogClient catalog = new CatalogClient(config)) {
       CrosscutProcess.runCommand(directory, "local", "up", "--dir", directory).requireSuccess();
-      for (String name : List.of("compacted", "reseeded")) {
-        JsonNode expected = Json.MAPPER.readTree(directory.resolve("expected/" + name + ".json"));
-        assertThat(restoreCut(expected.required("epoch").asLong(), name).required("digest"))
-            .isEqualTo(expected.required("digest"));
-        assertThat(dumpDirectory(name)).isEqualTo(readExpectedDump(name));
-      }
+      checkHeldCuts(directory, "compacted", "reseeded");
 
       client.getDatabase().put("after the upgrade", new byte[1]).join();
       long epoch = client.getCausalContext().getTimestamp().epoch();
       waitUntil("cut " + epoch + " is saved", () -> catalog.getStatus().savedEpoch() >= epoch);
-      restoreCut(epoch, "continued");
+      restoreCut(directory, epoch, "continued");
       assertThat(dumpDirectory("continued"))
           .containsAll(readExpectedDump("reseeded"))
           .hasSize(readExpectedDump("reseeded").size() + 1);
       checkForgedTokenIsRefused(config, client, catalog);
     } finally {
       CrosscutProcess.runCommand(directory, "local", "down", "--dir", directory);
+    }
+  }
+
+  /** Release 1.0.0 was killed, and so is this one, right after each node has stored something. */
+  @Test
+  void continuesAPromotedTimelineAndItsWarmCopyAcrossKills() throws Exception {
+    extractArchive("stored-backup-1-promoted.tar.gz");
+    Path promoted = directory.resolve("promoted");
+    ClusterConfig config = assignFreePorts(directory, promoted);
+    CertificateAuthority.issueMissing(config);
+    try (Workspace workspace = CrosscutProcess.createWorkspace(directory.resolve("workspace"));
+        StandinClient client = new StandinClient(ServiceDirectories.fromConfig(config));
+        CatalogClient catalog = new CatalogClient(config)) {
+      LocalCluster standbyRegion = workspace.openRestoredCluster(directory);
+      LocalCluster services = workspace.openRestoredCluster(promoted);
+      List<LocalNode> standbys = standbyRegion.listNodes(Role.STANDBY);
+      for (int round = 0; round < 2; round++) {
+        standbyRegion.killNodes(standbys);
+        services.killNodes(services.listNodes());
+        standbyRegion.startNodes(standbys);
+        services.startNodes(services.listNodes());
+        ClusterReadiness.awaitReady(services, services.listNodes());
+        client.getDatabase().put("after start " + round, new byte[1]).join();
+        CrosscutProcess.awaitSavedCut(catalog, client.getCausalContext().getTimestamp().epoch());
+      }
+      checkHeldCuts(promoted, "compacted", "reseeded", "followed", "promoted");
+      // The directory still proves that it owns timeline 2.
+      assertThat(promoteTo(directory, promoted).required("timeline").asInt()).isEqualTo(2);
+
+      assertThat(promoteTo(promoted, directory.resolve("warm")).required("timeline").asInt())
+          .isEqualTo(3);
+      assertThat(dumpDirectory("warm"))
+          .containsAll(readExpectedDump("promoted"))
+          .hasSize(readExpectedDump("promoted").size() + 2);
+    }
+  }
+
+  private JsonNode promoteTo(Path cluster, Path output) throws Exception {
+    Path configFile = LocalCluster.getConfigFile(cluster);
+    return CrosscutProcess.runCommand(
+            directory,
+            "promote",
+            "--config",
+            configFile,
+            "--output",
+            output,
+            "--no-start",
+            "--json")
+        .parseJson();
+  }
+
+  private void extractArchive(String archive) throws Exception {
+    Process extraction =
+        new ProcessBuilder(
+                "tar", "-xzf", "src/test/resources/" + archive, "-C", directory.toString())
+            .inheritIO()
+            .start();
+    assertThat(extraction.waitFor()).isZero();
+  }
+
+  private void checkHeldCuts(Path cluster, String... names) throws Exception {
+    for (String name : names) {
+      JsonNode expected = Json.MAPPER.readTree(directory.resolve("expected/" + name + ".json"));
+      String output = "restored-" + name;
+      assertThat(
+              restoreCut(cluster, expected.required("epoch").asLong(), output).required("digest"))
+          .isEqualTo(expected.required("digest"));
+      assertThat(dumpDirectory(output)).isEqualTo(readExpectedDump(name));
     }
   }
 
@@ -89,26 +154,34 @@ class StoredBackupTest {
     waitUntil("cut " + epoch + " is saved", () -> catalog.getStatus().savedEpoch() >= epoch);
   }
 
-  private ClusterConfig assignFreePorts() throws IOException {
-    Path file = LocalCluster.getConfigFile(directory);
-    StringBuilder text = new StringBuilder();
-    Matcher addresses = ADDRESS.matcher(Files.readString(file));
+  /** Replaces each address by the same one in all {@code clusters}, and returns the last file. */
+  private static ClusterConfig assignFreePorts(Path... clusters) throws IOException {
+    Map<String, String> replacements = new HashMap<>();
     try (PortReservation ports = new PortReservation()) {
-      while (addresses.find()) {
-        addresses.appendReplacement(text, ports.allocateAddress().toString());
-        // The spare of an agent takes the port after its http_address.
-        var _ = ports.allocateAddress();
+      for (Path cluster : clusters) {
+        Path file = LocalCluster.getConfigFile(cluster);
+        StringBuilder text = new StringBuilder();
+        Matcher addresses = ADDRESS.matcher(Files.readString(file));
+        while (addresses.find()) {
+          if (!replacements.containsKey(addresses.group())) {
+            replacements.put(addresses.group(), ports.allocateAddress().toString());
+            // The spare of an agent takes the port after its http_address.
+            var _ = ports.allocateAddress();
+          }
+          addresses.appendReplacement(text, replacements.get(addresses.group()));
+        }
+        Files.writeString(file, addresses.appendTail(text));
       }
     }
-    return ConfigFiles.read(Files.writeString(file, addresses.appendTail(text)));
+    return ConfigFiles.read(LocalCluster.getConfigFile(clusters[clusters.length - 1]));
   }
 
-  private JsonNode restoreCut(long epoch, String name) throws Exception {
+  private JsonNode restoreCut(Path cluster, long epoch, String name) throws Exception {
     return CrosscutProcess.runCommand(
             directory,
             "restore",
             "--config",
-            LocalCluster.getConfigFile(directory),
+            LocalCluster.getConfigFile(cluster),
             "--cut",
             epoch,
             "--output",

@@ -7,6 +7,7 @@ import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.CatalogProtocol.StorageReport;
 import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.NodeVersion;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
@@ -199,7 +200,9 @@ public record ClusterStatus(
 
   /**
    * One node as the standbys see it. Only a standby has a group, and only one that answers has the
-   * last three values.
+   * three values of its disk.
+   *
+   * @param version null while the node does not report
    */
   public record NodeStatus(
       String name,
@@ -208,7 +211,8 @@ public record ClusterStatus(
       @Nullable Integer group,
       @Nullable Long diskBytes,
       @Nullable Long diskLimitBytes,
-      @Nullable Boolean compacting) {
+      @Nullable Boolean compacting,
+      @Nullable NodeVersion version) {
     public static final String UP = "up";
     public static final String LEADER = "leader";
     public static final String FOLLOWER = "follower";
@@ -218,7 +222,11 @@ public record ClusterStatus(
     private static final Set<String> WORKING_STATES = Set.of(UP, "shipping", LEADER, FOLLOWER);
 
     public NodeStatus(String name, Role role, String state) {
-      this(name, role, state, null, null, null, null);
+      this(name, role, state, null);
+    }
+
+    NodeStatus(String name, Role role, String state, @Nullable NodeVersion version) {
+      this(name, role, state, null, null, null, null, version);
     }
 
     /** Returns the status of the standby that has sent the detailed {@code report}. */
@@ -232,7 +240,8 @@ public record ClusterStatus(
           standby.getGroup(),
           storage.usedBytes(),
           storage.limitBytes(),
-          storage.compacting());
+          storage.compacting(),
+          report.versions().get(standby.name()));
     }
 
     public static String formatState(AgentState state) {

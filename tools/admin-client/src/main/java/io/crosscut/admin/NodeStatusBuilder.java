@@ -9,6 +9,7 @@ import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.NodeVersion;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,6 +25,7 @@ final class NodeStatusBuilder {
   private final Map<String, NodeReport> reportsByNode;
   private final LostCuts lostCuts;
   private final Map<String, CoordinatorReport> coordinators = new HashMap<>();
+  private final Map<String, NodeVersion> versions = new HashMap<>();
 
   NodeStatusBuilder(ClusterConfig config, Map<String, NodeReport> reportsByNode) {
     this.config = config;
@@ -37,6 +39,7 @@ final class NodeStatusBuilder {
             Comparator.comparingLong(CoordinatorReport::term)
                 .thenComparingLong(CoordinatorReport::openEpoch));
     for (NodeReport report : reportsByNode.values()) {
+      versions.putAll(report.versions());
       report
           .coordinators()
           .forEach((name, coordinator) -> coordinators.merge(name, coordinator, selectNewest));
@@ -65,7 +68,8 @@ final class NodeStatusBuilder {
           new NodeStatus(
               coordinator.name(),
               Role.COORDINATOR,
-              report == null ? NodeStatus.UNREACHABLE : report.state()));
+              report == null ? NodeStatus.UNREACHABLE : report.state(),
+              versions.get(coordinator.name())));
     }
     for (SourceStatusBuilder source : sourcesByName.values()) {
       nodes.add(
@@ -75,13 +79,17 @@ final class NodeStatusBuilder {
               source
                   .findAgentReport()
                   .map(report -> NodeStatus.formatState(report.state()))
-                  .orElse(NodeStatus.UNREACHABLE)));
+                  .orElse(NodeStatus.UNREACHABLE),
+              versions.get(source.getHistory().agent())));
     }
     for (AgentConfig agent : config.agents()) {
       if (!sourcesByName.containsKey(agent.source())) {
         nodes.add(
             new NodeStatus(
-                agent.name(), Role.AGENT, NodeStatus.formatState(AgentState.NOT_IN_TOPOLOGY)));
+                agent.name(),
+                Role.AGENT,
+                NodeStatus.formatState(AgentState.NOT_IN_TOPOLOGY),
+                versions.get(agent.name())));
       }
     }
     return nodes;
@@ -95,6 +103,7 @@ final class NodeStatusBuilder {
             Role.STANDBY,
             NodeStatus.UNREACHABLE,
             standby.getGroup(),
+            null,
             null,
             null,
             null)

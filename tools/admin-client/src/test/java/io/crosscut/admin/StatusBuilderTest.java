@@ -92,7 +92,8 @@ class StatusBuilderTest {
               new SourceReport("queue-0", IntervalSet.ofRange(1, 30), false, queueAgent, 50)),
           coordinators,
           promotion,
-          AgeHistory.EMPTY);
+          AgeHistory.EMPTY,
+          Map.of());
     }
   }
 

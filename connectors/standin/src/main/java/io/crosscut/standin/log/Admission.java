@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 record Admission(int streamCount, long epoch) {
   private static final Logger LOGGER = LoggerFactory.getLogger(Admission.class);
-  private static final FileFormat FORMAT = new FileFormat("XADM", 1);
+  private static final FileFormat FORMAT = new FileFormat("XADM", 2, 1);
   private static final String FILE_NAME = "admission";
 
   /** Reads the admission, and rewrites a lost file from the other one. */

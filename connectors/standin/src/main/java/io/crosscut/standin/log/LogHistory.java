@@ -29,7 +29,7 @@ public record LogHistory(List<Run> runs, long trimPosition) {
   /** The history of a restored directory, where position 0 does not mean an empty state. */
   static final LogHistory RESTORED = new LogHistory(List.of(new Run(-1, -1)), 0);
 
-  private static final FileFormat FORMAT = new FileFormat("XHIS", 1);
+  private static final FileFormat FORMAT = new FileFormat("XHIS", 2, 1);
   private static final String FILE_NAME = "history";
   static final long RUN_ID_MASK = -1L << Integer.SIZE;
 

@@ -210,13 +210,14 @@ function renderNode(node) {
     node.disk_bytes === null || node.disk_limit_bytes === null
       ? ""
       : `disk ${formatPercentage(node.disk_bytes, node.disk_limit_bytes)}`;
+  const details = [disk, node.compacting ? "compacting" : "", node.version?.release];
   return createElement(
     "li",
     { class: severity },
     `${node.name} `,
     createElement("b", {}, node.state),
     " ",
-    createElement("small", {}, disk, node.compacting ? ", compacting" : ""),
+    createElement("small", {}, details.filter(Boolean).join(", ")),
   );
 }
 

@@ -32,6 +32,7 @@ interface NodeStatus {
   disk_bytes: number | null;
   disk_limit_bytes: number | null;
   compacting: boolean | null;
+  version: { release: string; min_protocol: number; max_protocol: number } | null;
 }
 
 interface SourceStatus {

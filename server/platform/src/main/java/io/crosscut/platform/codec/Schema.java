@@ -122,7 +122,8 @@ public record Schema(
       UnknownFieldSet file, int fieldNumber, Map<String, Definition> definitions) {
     String prefix = getString(file, FileDescriptorProto.PACKAGE_FIELD_NUMBER).concat(".");
     for (UnknownFieldSet fields : listMessages(file, fieldNumber)) {
-      definitions.put(prefix.concat(getName(fields)), new Definition(fields, getName(file)));
+      definitions.putIfAbsent(
+          prefix.concat(getName(fields)), new Definition(fields, getName(file)));
     }
   }
 

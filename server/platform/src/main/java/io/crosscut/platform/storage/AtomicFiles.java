@@ -109,8 +109,10 @@ public final class AtomicFiles {
     format.refuseOtherVersion(path, prefix);
     int syndrome =
         prefix.getInt(FileFormat.HEADER_BYTES) ^ Hashes.computeCrc32c(body, 0, body.length);
-    boolean isCbor = format.hasCborHeader(prefix);
-    long headerErrors = isCbor ? 0 : prefix.getLong(0) ^ format.encodeHeader().getLong(0);
+    boolean isCbor = format.hasCborVersion(prefix);
+    FileFormat storedFormat =
+        isCbor ? new FileFormat(format.magic(), format.cborVersion()) : format;
+    long headerErrors = prefix.getLong(0) ^ storedFormat.encodeHeader().getLong(0);
     if (headerErrors != 0 || syndrome != 0) {
       boolean isCorrected =
           prefix.capacity() + body.length <= maxCorrectedBytes

@@ -22,7 +22,7 @@ public final class DataDirectory {
   public record Identity(UUID clusterId, Role role, String name) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
-  private static final FileFormat FORMAT = new FileFormat("XIDN", 1);
+  private static final FileFormat FORMAT = new FileFormat("XIDN", 2, 1);
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
   private static final Set<String> NAMES_IN_UNUSED_DIRECTORY =

@@ -54,9 +54,9 @@ public record FileFormat(String magic, int version, int cborVersion) {
     }
   }
 
-  boolean hasCborHeader(ByteBuffer header) {
-    return cborVersion != 0
-        && header.getLong(0) == new FileFormat(magic, cborVersion).encodeHeader().getLong(0);
+  /** Reads only the low byte of the version, so that damage to another byte is still corrected. */
+  boolean hasCborVersion(ByteBuffer header) {
+    return cborVersion != 0 && header.get(HEADER_BYTES - 1) == cborVersion;
   }
 
   /** A new version must differ from the released ones in two bits, or it reads as damage. */

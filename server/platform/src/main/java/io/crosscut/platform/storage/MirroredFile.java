@@ -1,8 +1,10 @@
 package io.crosscut.platform.storage;
 
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.codec.CorruptDataException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -49,12 +51,25 @@ public record MirroredFile<T>(Disk disk, Path path, FileFormat format, Class<T> 
     AtomicFiles.writeValue(disk, path, format, value);
   }
 
-  /** Acts like {@link #writeValue}, unless both files have {@code value}. */
+  /**
+   * Acts like {@link #writeValue}, unless both files have {@code value} and the original is of the
+   * present version, which an earlier release refuses.
+   */
   public void repairFiles(T value) throws IOException {
     Optional<T> expected = Optional.of(value);
-    if (!readIfIntact(path).equals(expected) || !readIfIntact(getCopyPath()).equals(expected)) {
+    if (!readIfIntact(path).equals(expected)
+        || !readIfIntact(getCopyPath()).equals(expected)
+        || !hasPresentVersion()) {
       writeValue(value);
     }
+  }
+
+  private boolean hasPresentVersion() throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(FileFormat.HEADER_BYTES);
+    try (DiskFile file = disk.openForReading(path)) {
+      file.read(header, 0);
+    }
+    return !format.hasCborVersion(header);
   }
 
   private Optional<T> readIfIntact(Path file) throws IOException {

@@ -100,7 +100,7 @@ public final class EpochFeed {
   private static final Logger LOGGER = LoggerFactory.getLogger(EpochFeed.class);
   private static final long WRITER_POLL_NANOS = MILLISECONDS.toNanos(20);
   private static final String FILE_NAME = "subscription";
-  private static final FileFormat FORMAT = new FileFormat("XSUB", 1);
+  private static final FileFormat FORMAT = new FileFormat("XSUB", 2, 1);
 
   private final Platform platform;
   private final ClusterConfig config;

@@ -38,7 +38,7 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    *
    * @param knownWatermark a watermark that another node reported, for this node to persist
    * @param detailed if false, the report omits what grows with the cluster: {@code sources}, {@code
-   *     coordinators}, {@code promotion} and {@code missingCuts}
+   *     coordinators}, {@code promotion}, {@code versions} and {@code missingCuts}
    * @param historySeconds the length of the report's {@code ageHistory}
    */
   record ReadReport(
@@ -118,6 +118,7 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    * @param wallClockAgeNanos the age by comparing wall clocks, if there is any age evidence
    * @param coordinators the recent report of each coordinator that sent one
    * @param promotion the newest one in the node's catalog log
+   * @param versions by name, of the node and of the senders of its recent reports
    */
   record NodeReport(
       boolean recovering,
@@ -129,7 +130,8 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
       List<SourceReport> sources,
       Map<String, CoordinatorReport> coordinators,
       @Nullable Promotion promotion,
-      AgeHistory ageHistory)
+      AgeHistory ageHistory,
+      Map<String, NodeVersion> versions)
       implements Answer {}
 
   /**

@@ -7,13 +7,11 @@ import java.util.UUID;
 
 /** Identification and liveness, common to all connections. */
 public sealed interface SessionProtocol extends ProtocolMessage {
-  int VERSION = 2;
-
   /** The first message on a connection, from the side that opened it. */
-  record Hello(int protocolVersion, UUID clusterId, int timeline, Role role, String name)
+  record Hello(NodeVersion version, UUID clusterId, int timeline, Role role, String name)
       implements SessionProtocol {
     public static Hello create(ClusterConfig config, Role role, String name) {
-      return new Hello(VERSION, config.clusterId(), config.getTimeline(), role, name);
+      return new Hello(NodeVersion.CURRENT, config.clusterId(), config.getTimeline(), role, name);
     }
 
     /** Identifies a command as the operator whose certificate it uses. */
@@ -27,6 +25,9 @@ public sealed interface SessionProtocol extends ProtocolMessage {
    * must listen if it is reached through a {@code link_address}.
    */
   record InstanceAddress(String name, Address address, int timeline) implements SessionProtocol {}
+
+  /** Accepts a {@link Hello}, with the highest protocol version that both sides can use. */
+  record Welcome(int protocolVersion) implements SessionProtocol {}
 
   /** Rejects a {@link Hello}. Later messages on the connection are ignored. */
   record Refusal(String reason) implements SessionProtocol {}

@@ -16,16 +16,18 @@ import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.SessionProtocol.Padding;
 import io.crosscut.protocol.message.SessionProtocol.Ping;
 import io.crosscut.protocol.message.SessionProtocol.Refusal;
+import io.crosscut.protocol.message.SessionProtocol.Welcome;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Accepts connections from {@link Dialer}s, and refuses a peer of another cluster, or whose {@link
- * Hello} differs from its certificate.
+ * Accepts connections from {@link Dialer}s, and refuses a peer of another cluster, without a common
+ * protocol version, or whose {@link Hello} differs from its certificate.
  */
 public final class Acceptor {
   /** Handles one accepted connection on the event loop. */
@@ -96,9 +98,11 @@ public final class Acceptor {
   }
 
   private Session admitPeer(Hello peer, Connection connection) throws RefusalException {
-    if (peer.protocolVersion() != self.protocolVersion()) {
+    OptionalInt protocolVersion = self.version().findCommonProtocol(peer.version());
+    if (protocolVersion.isEmpty()) {
       throw new RefusalException(
-          "it uses protocol version " + self.protocolVersion() + ", not " + peer.protocolVersion());
+          "it runs %s, which has no protocol version in common with %s; upgrade the older one"
+              .formatted(self.version(), peer.version()));
     }
     if (!self.clusterId().equals(peer.clusterId())) {
       throw new RefusalException(
@@ -110,12 +114,19 @@ public final class Acceptor {
       throw new RefusalException(
           "the client certificate identifies " + certified + ", not " + claimed);
     }
-    return factory
-        .openSession(peer, connection)
-        .orElseThrow(
-            () ->
-                new RefusalException(
-                    "its configuration does not admit " + peer.role() + " '" + peer.name() + "'"));
+    Session session =
+        factory
+            .openSession(peer, connection)
+            .orElseThrow(
+                () ->
+                    new RefusalException(
+                        "its configuration does not admit "
+                            + peer.role()
+                            + " '"
+                            + peer.name()
+                            + "'"));
+    connection.send(new Welcome(protocolVersion.getAsInt()));
+    return session;
   }
 
   private final class Handler implements ConnectionHandler {

@@ -13,6 +13,7 @@ import io.crosscut.protocol.message.SessionProtocol.Heartbeat;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.SessionProtocol.Ping;
 import io.crosscut.protocol.message.SessionProtocol.Refusal;
+import io.crosscut.protocol.message.SessionProtocol.Welcome;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -79,6 +80,7 @@ public final class Dialer {
   private boolean roundTripRequested;
   private long checkDueAtNanos;
   private long marginNanos;
+  private int protocolVersion;
   private boolean closed;
 
   /** Creates a dialer, which starts connecting in a later task of the event loop. */
@@ -133,6 +135,14 @@ public final class Dialer {
   public long getRoundTripNanos() {
     roundTripRequested = true;
     return roundTripNanos;
+  }
+
+  /**
+   * Returns the protocol version of the current connection. Until the peer has answered, that is
+   * this node's lowest, which every peer that accepts the connection understands.
+   */
+  public int getProtocolVersion() {
+    return connection == null ? hello.version().minProtocol() : protocolVersion;
   }
 
   /** Returns why the peer refuses this node, if it does. */
@@ -201,6 +211,7 @@ public final class Dialer {
     replacement = null;
     liveness = Liveness.UNCONFIRMED;
     lastReceivedAtNanos = getMonotonicNanos();
+    protocolVersion = hello.version().minProtocol();
     opened.send(hello);
     pingIfOlderThan(0);
     listener.onConnected();
@@ -291,6 +302,8 @@ public final class Dialer {
         roundTripNanos = lastReceivedAtNanos - sentAtNanos;
         liveness = Liveness.CONFIRMED;
         cancelReplacement();
+      } else if (message instanceof Welcome welcome) {
+        protocolVersion = welcome.protocolVersion();
       } else if (!(message instanceof Heartbeat)) {
         listener.onMessage(message);
       }

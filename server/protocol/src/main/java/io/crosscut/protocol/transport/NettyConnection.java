@@ -83,6 +83,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   private List<Message> inboundBatch = new ArrayList<>();
   private long inboundBytes;
   private boolean hasSkippedMessage;
+  private boolean hasRefusedPeer;
   private long progressAtNanos = System.nanoTime();
 
   NettyConnection(SystemEventLoop loop, TlsConnections connections, ConnectionHandler handler) {
@@ -278,6 +279,10 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     if (!context.channel().isActive()) {
       return;
     }
+    if (WireCodec.isFromRelease1(body)) {
+      refuseRelease1(context);
+      return;
+    }
     inboundBytes += body.readableBytes();
     try {
       inboundBatch.add(WireCodec.decodeBody(body, ProtocolMessage.class));
@@ -290,6 +295,16 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     }
     if (inboundBytes >= MAX_UNDELIVERED_BYTES) {
       deliverBatch(context);
+    }
+  }
+
+  /** The peer closes the connection when it reads the refusal, and delays its next attempt. */
+  private void refuseRelease1(ChannelHandlerContext context) {
+    if (!hasRefusedPeer) {
+      hasRefusedPeer = true;
+      var _ = context.writeAndFlush(WireCodec.createRelease1Refusal(context.alloc()));
+      loop.dispatchTask(
+          () -> handler.onAuthenticationFailure(this, "the peer runs release 1.0.0; upgrade it"));
     }
   }
 

@@ -1,7 +1,9 @@
 package io.crosscut.protocol.transport;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.crosscut.platform.codec.BinaryCodec;
-import io.crosscut.platform.codec.UnsupportedFormatException;
+import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.ValueOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -35,12 +37,25 @@ public final class WireCodec {
     return buffer;
   }
 
+  /** Release 1.0.0 started a body with the high byte of a length, and no tag is 0. */
+  static boolean isFromRelease1(ByteBuf body) {
+    return body.isReadable() && body.getByte(body.readerIndex()) == 0;
+  }
+
+  /** Returns a {@code Refusal} in the encoding of release 1.0.0, which makes that peer log why. */
+  static ByteBuf createRelease1Refusal(ByteBufAllocator allocator) {
+    ByteWriter fields = new ByteWriter().writeVarLong(Integer.toUnsignedLong("Refusal".hashCode()));
+    fields.writeSized(
+        UTF_8.encode("it runs a later release than 1.0.0; upgrade this installation"));
+    return allocator
+        .directBuffer()
+        .writeInt(Integer.BYTES + fields.getSize())
+        .writeInt(fields.getSize())
+        .writeBytes(fields.asByteBuffer());
+  }
+
   /** Consumes {@code body}, which must contain exactly one value. */
   public static <T> T decodeBody(ByteBuf body, Class<T> type) throws IOException {
-    if (body.isReadable() && body.getByte(body.readerIndex()) == 0) {
-      // The positional encoding started with the high byte of a length. No tag is 0.
-      throw new UnsupportedFormatException("the peer runs release 1.0.0; upgrade it");
-    }
     return BinaryCodec.decode(new ByteBufInputStream(body), type);
   }
 }

@@ -1,5 +1,6 @@
 package io.crosscut.protocol.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,11 +10,16 @@ import io.crosscut.platform.Network;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.BinaryCodec;
+import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.TlsConfig;
 import io.crosscut.protocol.message.ConsensusProtocol.ConsensusEnvelope;
+import io.crosscut.protocol.message.NodeVersion;
 import io.crosscut.protocol.message.ProtocolMessage;
+import io.crosscut.protocol.message.SessionProtocol.Heartbeat;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.SessionProtocol.Ping;
+import io.crosscut.protocol.message.SessionProtocol.Welcome;
 import io.crosscut.protocol.session.TlsFixture.Client;
 import io.crosscut.protocol.tls.CertificateAuthority;
 import io.crosscut.protocol.tls.Credentials;
@@ -23,6 +29,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.DataInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
@@ -35,6 +42,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -289,6 +297,64 @@ class TlsConnectionTest {
     CertificateAuthority.runLocked(
         config, authority -> authority.rotateKeys(List.of("client"), Duration.ofHours(-1)));
     assertLoadingFails("is valid only from");
+  }
+
+  @Test
+  void skipsAnUnknownMessageAndAnUnknownField() throws Exception {
+    startEchoServer(config);
+    try (Socket socket = openTlsSocket("TLSv1.3", true)) {
+      sendHello(socket);
+      sendBody(socket, "fa7f00");
+      // A Ping with the time 7 and the field 15.
+      sendBody(socket, "2a04" + "0807" + "7801");
+
+      assertThat(readMessage(socket)).isEqualTo(new Welcome(NodeVersion.CURRENT.maxProtocol()));
+      assertThat(readMessage(socket)).isEqualTo(new Ping(7));
+    }
+  }
+
+  @Test
+  void closesTheConnectionAtAnUnknownVariantWithinAMessage() throws Exception {
+    startEchoServer(config);
+    try (Socket socket = openTlsSocket("TLSv1.3", true)) {
+      sendHello(socket);
+      assertThat(readMessage(socket)).isInstanceOf(Welcome.class);
+      // A Request whose Query is the variant 2047, and then a Ping.
+      sendBody(socket, "8a1405" + "1203" + "fa7f00", "2a020807");
+
+      assertThatThrownBy(() -> readMessage(socket)).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void refusesAPeerOfRelease1InItsOwnEncoding() throws Exception {
+    startEchoServer(config);
+    try (Socket socket = openTlsSocket("TLSv1.3", true)) {
+      sendBody(socket, "00000001" + "00");
+
+      assertThat(HexFormat.of().formatHex(readBody(socket)))
+          .startsWith("00000043bcf4b29f0a3d")
+          .endsWith(HexFormat.of().formatHex("upgrade this installation".getBytes(UTF_8)));
+    }
+    assertThat(sessionCount).hasValue(0);
+  }
+
+  private static void sendBody(Socket socket, String... bodiesInHex) throws IOException {
+    ByteWriter output = new ByteWriter();
+    for (String hex : bodiesInHex) {
+      output.writeInt(hex.length() / 2).writeBytes(ByteBuffer.wrap(HexFormat.of().parseHex(hex)));
+    }
+    socket.getOutputStream().write(output.getArray(), 0, output.getSize());
+  }
+
+  private static byte[] readBody(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    return input.readNBytes(input.readInt());
+  }
+
+  private static Message readMessage(Socket socket) throws IOException {
+    Message message = BinaryCodec.decode(readBody(socket), ProtocolMessage.class);
+    return message instanceof Heartbeat ? readMessage(socket) : message;
   }
 
   private void assertLoadingFails(String expectedMessage) {

@@ -2,9 +2,12 @@ package io.crosscut.standby.store;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.BinaryCodec;
+import io.crosscut.platform.codec.UnsupportedFormatException;
 import io.crosscut.platform.codec.ValueOutput;
 import io.crosscut.platform.storage.DamagedLogException;
 import io.crosscut.platform.storage.RecordLog;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
 import io.crosscut.protocol.message.Retention;
@@ -61,6 +64,7 @@ public final class FrameStore implements Closeable {
   private final LogRegions regions;
   private final RecordLog log;
   private final AtomicBoolean isPositionSyncPending = new AtomicBoolean();
+  private boolean hasRefusedManifest;
   private byte[] entryBuffer = new byte[0];
   private NodeState state;
   private Topology topology;
@@ -93,8 +97,25 @@ public final class FrameStore implements Closeable {
 
   /** Appends {@code frame} unless it is a duplicate. It counts after {@link #commit}. */
   public void appendFrame(Frame frame) throws IOException {
-    if (getAssembler(frame.sequence()).needsFrame(frame)) {
+    if (getAssembler(frame.sequence()).needsFrame(frame) && isUnderstood(frame)) {
       appendEntry(new FrameEntry(frame));
+    }
+  }
+
+  /** A manifest of a later release would stop this node at every replay of its log. */
+  private boolean isUnderstood(Frame frame) throws IOException {
+    try {
+      if (frame.set().kind() == FrameSetId.Kind.MANIFEST) {
+        var _ = DeltaManifest.decode(frame);
+      }
+      return true;
+    } catch (UnsupportedFormatException e) {
+      if (!hasRefusedManifest) {
+        hasRefusedManifest = true;
+        LOGGER.error(
+            "storing no delta of {} with such a manifest: {}", frame.sequence(), e.getMessage());
+      }
+      return false;
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.codec.UnsupportedFormatException;
 import io.crosscut.platform.storage.LogReader;
 import io.crosscut.protocol.frame.CommitIndex;
 import io.crosscut.protocol.frame.DeltaManifest;
@@ -194,7 +195,8 @@ public final class StoreReader implements Closeable {
 
   /** Rethrows a failure that does not indicate damage, such as a lack of file descriptors. */
   private static String describeDamage(IOException failure) throws IOException {
-    if (failure instanceof FileSystemException && !(failure instanceof NoSuchFileException)) {
+    if (failure instanceof UnsupportedFormatException
+        || (failure instanceof FileSystemException && !(failure instanceof NoSuchFileException))) {
       throw failure;
     }
     return failure.toString();

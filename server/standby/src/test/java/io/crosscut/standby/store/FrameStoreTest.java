@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.storage.LogReader;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.frame.BlobExtent;
@@ -20,6 +21,7 @@ import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,6 +55,24 @@ class FrameStoreTest {
       assertThat(storeFrames(store, others.reversed())).isZero();
       assertThat(storeFrames(store, List.of(missing))).isEqualTo(2);
     }
+  }
+
+  @Test
+  void dropsAManifestOfALaterReleaseAndStillRecovers() throws IOException {
+    FrameStore store = openStore("a");
+    List<Frame> frames = createDelta(1, 5, List.of());
+    Frame manifest =
+        frames.stream()
+            .filter(frame -> frame.set().kind() == FrameSetId.Kind.MANIFEST)
+            .findAny()
+            .orElseThrow();
+    ByteWriter content = new ByteWriter().writeBytes(ByteBuffer.wrap(Frames.decode(manifest)));
+    // The field 15, with the value 1.
+    content.writeByte(0x78).writeByte(1);
+    Frame later = Frames.encode(SEQUENCE, manifest.set(), 0, content.getArray(), content.getSize());
+
+    assertThat(storeFrames(store, List.of(later))).isZero();
+    assertThat(storeFrames(openStore("a"), frames)).isEqualTo(1);
   }
 
   @Test
@@ -219,20 +239,23 @@ class FrameStoreTest {
     storeFrames(
         store,
         List.of(Frames.encode(SEQUENCE, FrameSetId.forBlob(new UUID(9, 9)), 0, new byte[10], 10)));
+    long expiredPrefixBytes = 0;
     for (long epoch = 1; epoch <= 40; epoch++) {
       storeFrames(store, createDelta(epoch, 5, epoch == 35 ? List.of(BLOB) : List.of()));
       if (epoch == 20) {
+        expiredPrefixBytes = store.createSnapshot().byteCount();
         storeFrames(store, createDelta(35, 5, List.of(BLOB)).subList(0, 2));
       }
     }
-    long fullBytes = store.createSnapshot().byteCount();
+    long neededBytes = store.createSnapshot().byteCount() - expiredPrefixBytes;
+    assertThat(expiredPrefixBytes).isGreaterThan(SEGMENT_BYTES);
 
     store.expireDeltas(Map.of(SEQUENCE, 30L)).performWrite();
     store.trimIndex();
 
     FrameStore reopened = openStore("a");
     assertThat(reopened.createSnapshot().byteCount())
-        .isBetween(fullBytes * 4 / 10, fullBytes * 7 / 10);
+        .isBetween(neededBytes, neededBytes + SEGMENT_BYTES);
     assertThat(getContent(reopened).getStoredEpochs()).isEqualTo(IntervalSet.ofRange(31, 40));
     assertThat(getContent(reopened).inventory().partialSets()).isEmpty();
     assertThat(scrubStore("a", reopened)).isEmpty();
