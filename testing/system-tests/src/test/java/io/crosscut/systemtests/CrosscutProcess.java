@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 
 /** One run of the launcher script on the classes under test. */
 final class CrosscutProcess {
-  private static final Path LAUNCHER = Path.of("../../crosscut").toAbsolutePath().normalize();
+  static final Path LAUNCHER = Path.of("../../crosscut").toAbsolutePath().normalize();
   private static final Duration TIMEOUT = Duration.ofMinutes(8);
 
   /** How a command ended. */

@@ -119,8 +119,10 @@ public final class AppliedFault {
       case DELAY_BACKUP_TRAFFIC, LIMIT_NETWORK, STEP_CLOCK, MOVE_SOURCE -> false;
       case PARTITION ->
           listNodes().stream().anyMatch(LocalNode::isClient)
-              || fault.parsePeers().stream()
-                  .anyMatch(peer -> peer.kind() == Kind.CLIENT || peer.kind() == Kind.PREVIOUS);
+              || (!listNames(Role.STANDIN).isEmpty()
+                  && fault.parsePeers().stream()
+                      .anyMatch(
+                          peer -> peer.kind() == Kind.CLIENT || peer.kind() == Kind.PREVIOUS));
       case ADD_PARTITIONS -> true;
       default ->
           listNodes().stream().anyMatch(node -> node.role() == Role.STANDIN || node.isClient());

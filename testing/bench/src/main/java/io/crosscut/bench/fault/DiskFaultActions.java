@@ -262,7 +262,7 @@ final class DiskFaultActions {
         exitedNodes.add(node);
       }
     }
-    nodeFaults.killNodes(exitedNodes);
+    nodeFaults.holdNodes(exitedNodes);
     return exitedNodes;
   }
 }

@@ -2,7 +2,6 @@ package io.crosscut.bench.fault;
 
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.admin.process.Signal;
-import io.crosscut.bench.emulation.LimitedDisk;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.workload.check.Interval;
 import io.crosscut.bench.workload.generator.ClientProcess;
@@ -50,10 +49,12 @@ public final class NodeFaults {
 
   public synchronized void killNodes(List<LocalNode> nodes)
       throws IOException, InterruptedException {
-    // fill_disk kills the nodes that exit on its error.
-    describeCrashes(nodes).stream()
-        .filter(crash -> !crash.contains(LimitedDisk.NO_SPACE_MESSAGE))
-        .forEach(earlierCrashes::add);
+    earlierCrashes.addAll(describeCrashes(nodes));
+    holdNodes(nodes);
+  }
+
+  /** Acts like {@link #killNodes} on nodes whose exit a fault has caused, which is no crash. */
+  synchronized void holdNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
     stoppedNodes.addAll(nodes);
     selectClients(nodes).forEach(ClientProcess::killProcess);
     cluster.killNodes(nodes);

@@ -82,6 +82,10 @@ public final class BackupObserver implements AutoCloseable {
         .orElse(0);
   }
 
+  synchronized @Nullable Long findFirstAnnouncementNanos() {
+    return announcements.isEmpty() ? null : announcements.getFirst().observedNanos();
+  }
+
   public Optional<ClusterStatus> findLatestStatus() {
     return Optional.ofNullable(latestStatus);
   }

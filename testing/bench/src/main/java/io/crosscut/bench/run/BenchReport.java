@@ -26,14 +26,16 @@ public record BenchReport(
     boolean passed,
     Rates offeredPerS,
     Rates achievedPerS,
+    WriteCompletion writes,
     @Nullable Percentiles lossWindowMs,
     double lossWindowErrorMs,
     @Nullable Percentiles reportedAgeMs,
     Percentiles writeLatencyMs,
     AccessTimes backupAccess,
+    long stallComparedWrites,
     List<LatencyComparison> writeLatencyComparison,
     @JsonProperty("seconds_above_1s") @Nullable Double secondsAbove1s,
-    @Nullable BandwidthBound bandwidthBoundMs,
+    @Nullable Bound bandwidthBoundMs,
     @Nullable LinkFigures link,
     Map<String, Double> cpuCores,
     Map<String, Long> peakRssBytes,
@@ -73,8 +75,8 @@ public record BenchReport(
   public record Compaction(
       double seconds, Percentiles lossWindowDuringMs, Percentiles lossWindowOutsideMs) {}
 
-  /** The worst loss window of an ideal sender. */
-  public record BandwidthBound(double max) {}
+  /** The worst loss window, below which no sender can stay. */
+  public record Bound(double max) {}
 
   /** The traffic to the standby region. */
   public record LinkFigures(

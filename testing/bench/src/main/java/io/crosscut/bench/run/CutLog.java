@@ -34,6 +34,7 @@ final class CutLog {
   private final NavigableMap<Long, Cut> cuts = new TreeMap<>();
   private final List<Observations.Expiry> expiries = new ArrayList<>();
   private final EpochRecordCheck epochRecords = new EpochRecordCheck();
+  private boolean hasSeededFirstCut;
   private Topology topology = Topology.NONE;
   private RestorableCuts restorable =
       new RestorableCuts(IntervalSet.EMPTY, Retention.NONE, CutFlags.NONE, LostCuts.NONE, false);
@@ -95,6 +96,11 @@ final class CutLog {
           historyBreak + " contradicts its generation, which ends at epoch " + lastEpoch);
     }
     return lastEpoch;
+  }
+
+  /** Returns whether the first listed cuts start from a snapshot of a source. */
+  synchronized boolean hasSeededFirstCut() {
+    return hasSeededFirstCut;
   }
 
   synchronized RestorableCuts getRestorableCuts() {
@@ -168,6 +174,7 @@ final class CutLog {
     DeltaReader deltas = catalog.get().getDeltaReader();
 
     for (RestorePlan.SourcePlan source : catalog.get().planRestore(range.last()).sources()) {
+      hasSeededFirstCut |= cuts.isEmpty() && source.ranges().getFirst().sequence().isBase();
       SequenceId sequence = source.ranges().getLast().sequence().getDeltas();
       long epoch = Math.max(range.first(), sequence.generation());
       while (epoch <= range.last()) {

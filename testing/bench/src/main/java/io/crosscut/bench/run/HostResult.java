@@ -4,6 +4,7 @@ import io.crosscut.bench.fault.AppliedFault;
 import io.crosscut.bench.stall.AccessTimes;
 import io.crosscut.bench.workload.check.Interval;
 import io.crosscut.bench.workload.generator.LoadSummary;
+import io.crosscut.bench.workload.generator.WriteCounts;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,5 +32,6 @@ record HostResult(
   record ReplacedAgent(String name, long nanos) {}
 
   /** The totals of one load generator. */
-  record Load(LoadSummary summary, long endNanos, long unfinishedUploadBytes) {}
+  record Load(
+      LoadSummary summary, long endNanos, long unfinishedUploadBytes, WriteCounts writeCounts) {}
 }

@@ -9,6 +9,7 @@ import io.crosscut.bench.stall.AccessTimes;
 import io.crosscut.bench.workload.check.Interval;
 import io.crosscut.bench.workload.generator.LoadReport;
 import io.crosscut.bench.workload.generator.LoadSummary;
+import io.crosscut.bench.workload.generator.WriteCounts;
 import io.crosscut.platform.Role;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,6 +117,12 @@ final class HostResults {
 
   LoadReport mergeLoadReports() {
     return LoadSummary.mergeReports(streamLoads().map(HostResult.Load::summary).toList());
+  }
+
+  WriteCounts mergeWriteCounts() {
+    return streamLoads()
+        .map(HostResult.Load::writeCounts)
+        .reduce(WriteCounts.NONE, WriteCounts::merge);
   }
 
   List<HostResult.ReplacedAgent> listReplacedAgents() {

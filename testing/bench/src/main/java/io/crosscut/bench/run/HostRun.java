@@ -336,7 +336,8 @@ final class HostRun {
             : new HostResult.Load(
                 generator.getSummary(),
                 clock.toObserverNanos(generator.getEndNanos()),
-                generator.getUnfinishedUploadBytes()));
+                generator.getUnfinishedUploadBytes(),
+                generator.getWriteCounts()));
   }
 
   private void awaitEndOfLoad(FaultScheduler faults, FaultContext context)

@@ -6,7 +6,6 @@ import io.crosscut.bench.link.LinkSettings;
 import io.crosscut.bench.link.LinkStatus;
 import io.crosscut.bench.workload.check.Interval;
 import java.util.Collection;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -95,27 +94,27 @@ final class LinkAnalysis {
   }
 
   /**
-   * Returns the worst loss window within the interval of an ideal sender. It has all bytes of an
-   * epoch at that epoch's start, sends the oldest first at the link's full rate, and has a cut
-   * saved half a round trip after both its last byte is sent and its epoch has ended.
+   * Returns the settings by the time from which they apply. A change happened somewhere between two
+   * samples, so that interval gets the better value of each setting.
    */
-  synchronized double computeBandwidthBoundMs(
-      List<EpochLoad> epochs, long fromNanos, long toNanos) {
-    long worstNanos = 0;
-    long idleAtNanos = Long.MIN_VALUE;
-    for (int index = 1; index < epochs.size(); index++) {
-      long openedNanos = epochs.get(index - 1).endedNanos();
-      EpochLoad epoch = epochs.get(index);
-      idleAtNanos =
-          Math.max(
-              epoch.endedNanos(),
-              computeTransmissionEnd(Math.max(idleAtNanos, openedNanos), epoch.compressedBytes()));
-      long savedNanos = idleAtNanos + Math.round(getSettingsAt(idleAtNanos).rttMs() / 2 * 1e6);
-      if (epoch.compressedBytes() > 0 && savedNanos >= fromNanos) {
-        worstNanos = Math.max(worstNanos, Math.min(savedNanos, toNanos) - openedNanos);
-      }
-    }
-    return worstNanos / 1e6;
+  synchronized NavigableMap<Long, LinkSettings> listBestSettings() {
+    NavigableMap<Long, LinkSettings> changes = new TreeMap<>();
+    samples.forEach(
+        (nanos, sample) -> {
+          LinkSettings first = sample.settings();
+          LinkSettings next = getSettingsAt(requireNonNullElse(samples.higherKey(nanos), nanos));
+          LinkSettings best =
+              new LinkSettings(
+                  Math.min(first.rttMs(), next.rttMs()),
+                  0,
+                  Math.max(first.mbitS(), next.mbitS()),
+                  first.bufferMs(),
+                  first.up() || next.up());
+          if (changes.isEmpty() || !changes.lastEntry().getValue().equals(best)) {
+            changes.put(nanos, best);
+          }
+        });
+    return changes;
   }
 
   /** Follows the changes of the link's rate. After the last sample, its rate continues. */

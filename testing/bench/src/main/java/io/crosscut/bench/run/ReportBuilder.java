@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import io.crosscut.admin.Cut;
 import io.crosscut.bench.fault.AppliedFault;
 import io.crosscut.bench.local.HostCounts;
-import io.crosscut.bench.run.BenchReport.BandwidthBound;
 import io.crosscut.bench.run.BenchReport.FaultResult;
 import io.crosscut.bench.run.BenchReport.FreshnessResult;
 import io.crosscut.bench.run.BenchReport.LinkFigures;
@@ -16,6 +15,7 @@ import io.crosscut.bench.workload.check.AnnouncedCutsCheck;
 import io.crosscut.bench.workload.check.CheckedCounts;
 import io.crosscut.bench.workload.check.Checker;
 import io.crosscut.bench.workload.check.CutContentCheck;
+import io.crosscut.bench.workload.check.CutWrites;
 import io.crosscut.bench.workload.check.DataLoss;
 import io.crosscut.bench.workload.check.Interval;
 import io.crosscut.bench.workload.check.LossWindow;
@@ -47,6 +47,7 @@ final class ReportBuilder {
   private final SkippedItems skipped;
   private final long fromNanos;
   private final long toNanos;
+  private long stallComparedWriteCount;
   private CheckedCounts checked = new CheckedCounts(0, 0, 0);
 
   /** The parts of the report that depend on the backup. */
@@ -54,7 +55,7 @@ final class ReportBuilder {
       @Nullable Percentiles lossWindowMs,
       @Nullable Percentiles reportedAgeMs,
       @Nullable Double secondsAbove1s,
-      @Nullable BandwidthBound bandwidthBound,
+      BenchReport.@Nullable Bound bandwidthBound,
       @Nullable LinkFigures link,
       List<FaultResult> faults,
       List<Requirement> requirements,
@@ -73,16 +74,17 @@ final class ReportBuilder {
 
   BenchReport buildReport(BenchOptions options, HostCounts hosts, @Nullable RunRecord baseline)
       throws IOException, InterruptedException {
-    run.hosts().addFindings(findings);
+    WriteCompletion completion = RunFailures.checkRun(run);
+    if (baseline != null) {
+      var _ = RunFailures.checkRun(baseline);
+      baseline
+          .findings()
+          .listErrors()
+          .forEach(error -> findings.addError("without backup, " + error));
+    }
     LoadReport load = run.hosts().mergeLoadReports();
     ResourceUsage resources = run.resources();
-    if (load.failedOperationCount() > 0) {
-      findings.addError(
-          "the services refused "
-              + load.failedOperationCount()
-              + " operations, first: "
-              + load.firstFailure());
-    }
+
     BackupObserver observer = run.context().observer();
     AccessTimes accessTimes = run.hosts().mergeAccessTimes();
     BackupFigures backup =
@@ -91,9 +93,12 @@ final class ReportBuilder {
         baseline == null
             ? List.of()
             : LatencyComparison.compareRuns(run, backup.faults(), baseline);
+    List<Requirement> requirements =
+        Stream.concat(completion.listRequirements().stream(), backup.requirements().stream())
+            .toList();
     boolean meetsRequirements =
         Stream.concat(
-                backup.requirements().stream(),
+                requirements.stream(),
                 backup.faults().stream().flatMap(fault -> fault.requirements().stream()))
             .allMatch(Requirement::passed);
     boolean passed =
@@ -111,11 +116,13 @@ final class ReportBuilder {
         passed,
         load.offeredPerS(),
         load.achievedPerS(),
+        completion,
         backup.lossWindowMs(),
         run.hosts().getLoadClockErrorNanos() / 1e6,
         backup.reportedAgeMs(),
         load.writeLatencyMs(),
         accessTimes,
+        stallComparedWriteCount,
         comparison,
         backup.secondsAbove1s(),
         backup.bandwidthBound(),
@@ -127,7 +134,7 @@ final class ReportBuilder {
         findings.listErrors(),
         checked,
         backup.faults(),
-        backup.requirements(),
+        requirements,
         observer == null ? 0 : observer.getStatuses().getLeaderChangeCount(),
         observer == null ? List.of() : observer.getCuts().listGaps(),
         observer == null ? List.of() : observer.getCuts().getRestorableCuts().breaks(),
@@ -212,7 +219,10 @@ final class ReportBuilder {
     NavigableMap<Long, LinkAnalysis.EpochLoad> epochs =
         collectEpochLoads(cuts, announced.endNanosByEpoch());
     double boundMs =
-        run.link().computeBandwidthBoundMs(List.copyOf(epochs.values()), fromNanos, toNanos);
+        BandwidthBound.computeMaxMs(
+            listCutLoads(cuts, loads),
+            run.link().listBestSettings(),
+            new Interval(fromNanos, toNanos));
     RunRequirements requirements = new RunRequirements(run);
     requirements.checkBurst(link, boundMs, freshness.listMaximaBySecond());
     requirements.checkGaps(observer.getCuts().listGaps());
@@ -226,7 +236,7 @@ final class ReportBuilder {
         summary.windowMs(),
         summarizeAges(observations.ages()),
         summary.secondsAbove1s(),
-        new BandwidthBound(boundMs),
+        new BenchReport.Bound(boundMs),
         run.hasLinkEmulator() ? link : null,
         run.faults().stream()
             .map(new FaultAnalysis(run, freshness, epochs, returnNanosByFault)::measureFault)
@@ -337,6 +347,10 @@ final class ReportBuilder {
     // The cut itself is already counted among the announced ones.
     addCheckedCounts(
         new CheckedCounts(0, result.checked().writes(), result.checked().dependencies()));
+    if (completed.content().markers() == null) {
+      skipped.addItem(
+          "comparison of cut " + result.epoch() + " with its markers", "the cut was never listed");
+    }
     RestoreCommandRunner.Summary summary = completed.summary();
     if (summary.epoch() != result.epoch()) {
       findings.addViolation(
@@ -407,6 +421,13 @@ final class ReportBuilder {
     if (accessTimes.accessCount() == 0) {
       skipped.addItem("write_stall check", "no stand-in reported its control-block accesses");
     }
+    stallComparedWriteCount =
+        loads.stream().mapToLong(load -> load.stalls().comparedWriteCount()).sum();
+    if (stallComparedWriteCount == 0) {
+      skipped.addItem(
+          "comparative write_stall check",
+          "no stream had enough writes both during and outside a fault of the backup alone");
+    }
     long stalledWriteCount =
         loads.stream().mapToLong(load -> load.stalls().stalledWriteCount()).sum();
     findings.addViolations(
@@ -437,6 +458,20 @@ final class ReportBuilder {
 
   private static double getQuantile(double[] sortedValues, double quantile) {
     return sortedValues[(int) Math.ceil(quantile * sortedValues.length) - 1];
+  }
+
+  private static List<BandwidthBound.CutLoad> listCutLoads(
+      List<Cut> cuts, List<LoadAnalysis.Result> loads) {
+    return cuts.stream()
+        .flatMap(
+            cut ->
+                loads.stream()
+                    .flatMap(
+                        load -> Stream.ofNullable(load.cuts().writesByEpoch().get(cut.epoch())))
+                    .reduce(CutWrites::merge)
+                    .map(writes -> new BandwidthBound.CutLoad(cut.compressedBytes(), writes))
+                    .stream())
+        .toList();
   }
 
   private static NavigableMap<Long, LinkAnalysis.EpochLoad> collectEpochLoads(

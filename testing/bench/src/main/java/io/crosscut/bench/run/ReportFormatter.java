@@ -23,6 +23,15 @@ public final class ReportFormatter {
     StringBuilder text =
         new StringBuilder(
             formatTraffic(report.offeredPerS(), report.achievedPerS(), report.writeLatencyMs()));
+    text.append(
+        formatRow(
+            "Completed",
+            String.format(
+                Locale.ROOT,
+                "%,d of the %,d writes that no fault targets; %,d were offered",
+                report.writes().completed(),
+                report.writes().untargeted(),
+                report.writes().offered())));
     appendMeasurements(text, report);
     appendEvents(text, report);
     appendChecks(text, report);
@@ -148,10 +157,12 @@ public final class ReportFormatter {
             "Checked",
             String.format(
                 Locale.ROOT,
-                "%,d cuts, %,d writes, %,d dependencies",
+                "%,d cuts, %,d writes, %,d dependencies; the latency of %,d writes in backup"
+                    + " faults",
                 report.checked().cuts(),
                 report.checked().writes(),
-                report.checked().dependencies())));
+                report.checked().dependencies(),
+                report.stallComparedWrites())));
     text.append(formatRow("Violations", formatByKey(report.violations(), String::valueOf)));
     report.violationExamples().forEach(example -> text.append(formatRow("Violation", example)));
     report.errors().forEach(error -> text.append(formatRow("Error", error)));
@@ -200,7 +211,7 @@ public final class ReportFormatter {
         valuesMs.max());
   }
 
-  private static String formatLink(LinkFigures link, BenchReport.@Nullable BandwidthBound bound) {
+  private static String formatLink(LinkFigures link, BenchReport.@Nullable Bound bound) {
     return String.format(
             Locale.ROOT,
             "%,.1f MB for %,.1f MB of compressed payload, %.2f ms late on average",

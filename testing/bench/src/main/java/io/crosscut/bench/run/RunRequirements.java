@@ -123,28 +123,32 @@ final class RunRequirements {
   }
 
   /**
-   * A backup that starts late must show its progress before its first cut, and save that during
-   * load.
+   * A backup that starts late must save its first cut during load. If that cut needs a snapshot,
+   * which it does not while the sources have their whole logs, status must show the progress first.
    */
   void checkSeeding(BackupObserver observer) {
     double startS = run.context().workload().getTopology().getBackupStartsAtS();
-    if (startS > 0) {
-      ScheduleClock clock = run.context().clock();
-      List<Interval> seeding =
-          observer
-              .getStatuses()
-              .findIntervals(
-                  new Interval(clock.toNanos(startS), run.loadEndNanos()),
-                  StatusLog.Entry::isSeeding);
-      boolean isSeeded =
-          !seeding.isEmpty()
-              && observer.getSavedEpochAt(seeding.getFirst().fromNanos()) == 0
-              && observer.getSavedEpochAt(run.loadEndNanos()) > 0;
+    if (startS == 0) {
+      return;
+    }
+    ScheduleClock clock = run.context().clock();
+    Long savedNanos = observer.findFirstAnnouncementNanos();
+    Double seedingS = savedNanos == null ? null : clock.toSeconds(savedNanos) - startS;
+    requirements.add(Requirement.requireAtMost("seeding_s", seedingS, getLoadS() - startS));
+    if (seedingS != null && observer.getCuts().hasSeededFirstCut()) {
       requirements.add(
           Requirement.requireAtMost(
-              "seeding_s",
-              isSeeded ? clock.toSeconds(seeding.getLast().toNanos()) - startS : null,
-              getLoadS() - startS));
+              "seeding_shown_s",
+              observer
+                  .getStatuses()
+                  .findIntervals(
+                      new Interval(clock.toNanos(startS), run.loadEndNanos()),
+                      StatusLog.Entry::isSeeding)
+                  .stream()
+                  .findFirst()
+                  .map(shown -> clock.toSeconds(shown.fromNanos()) - startS)
+                  .orElse(null),
+              seedingS));
     }
   }
 

@@ -122,7 +122,7 @@ final class WriteStallCheck {
   /**
    * A restarted service needs time to start, so its fault lasts until it has answered its backlog.
    */
-  static Interval extendToRecovery(History history, Interval fault) {
+  private static Interval extendToRecovery(History history, Interval fault) {
     if (fault.toNanos() == Long.MAX_VALUE) {
       return fault;
     }

@@ -6,6 +6,7 @@ import io.crosscut.bench.link.LinkSettings;
 import io.crosscut.bench.link.LinkStatus;
 import io.crosscut.bench.run.LinkAnalysis.EpochLoad;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,33 +16,20 @@ class LinkAnalysisTest {
   private final LinkAnalysis analysis = new LinkAnalysis();
 
   @Test
-  void boundWithHeadroomIsOneEpochPlusOneWayDelay() {
+  void intervalBetweenTwoSamplesHasTheBetterSettings() {
     addSample(0, 8, true, 0);
-    assertThat(analysis.computeBandwidthBoundMs(createEpochs(0, 50_000, 50_000), 0, 9000 * MS))
-        .isEqualTo(140);
-  }
-
-  @Test
-  void boundGrowsWithTheBacklog() {
-    addSample(0, 8, true, 0);
-    // The last epoch opens at 200 ms, and 900,000 bytes take until 900 ms.
-    assertThat(
-            analysis.computeBandwidthBoundMs(
-                createEpochs(0, 300_000, 300_000, 300_000), 0, 9000 * MS))
-        .isEqualTo(740);
-    assertThat(
-            analysis.computeBandwidthBoundMs(
-                createEpochs(0, 300_000, 300_000, 300_000), 0, 500 * MS))
-        .isEqualTo(400);
-  }
-
-  @Test
-  void boundFollowsOutagesAndChangesOfTheRate() {
-    addSample(0, 8, true, 0);
+    addSample(50, 8, false, 0);
     addSample(100, 8, false, 0);
-    addSample(600, 16, true, 0);
-    assertThat(analysis.computeBandwidthBoundMs(createEpochs(0, 300_000), 0, 9000 * MS))
-        .isEqualTo(740);
+    addSample(150, 16, true, 0);
+    assertThat(analysis.listBestSettings())
+        .isEqualTo(
+            Map.of(
+                0L,
+                new LinkSettings(80, 0, 8, 20, true),
+                50 * MS,
+                new LinkSettings(80, 0, 8, 20, false),
+                100 * MS,
+                new LinkSettings(80, 0, 16, 20, true)));
   }
 
   @Test

@@ -3,9 +3,12 @@ package io.crosscut.bench.workload.check;
 import io.crosscut.bench.workload.check.Observations.CutMarkers;
 import io.crosscut.bench.workload.history.History;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the writes of one history in every announced cut, from the cuts' marker positions. */
 public final class CutContentCheck {
@@ -15,9 +18,17 @@ public final class CutContentCheck {
   /** Fewer than two standbys ran during {@code time}, at whose end {@code savedEpoch} was saved. */
   public record QuorumOutage(Interval time, long savedEpoch) {}
 
-  /** Element i of {@code oldestMissingNanos} is the oldest acknowledgement that i cuts lack. */
+  /**
+   * The findings in one history.
+   *
+   * @param oldestMissingNanos element i is the oldest acknowledgement that the first i cuts lack
+   * @param writesByEpoch for each cut that adds a write of this history
+   */
   public record Result(
-      Violations violations, CheckedCounts checked, List<Long> oldestMissingNanos) {}
+      Violations violations,
+      CheckedCounts checked,
+      List<Long> oldestMissingNanos,
+      Map<Long, CutWrites> writesByEpoch) {}
 
   private final History history;
   private final HistoryIndex index;
@@ -41,12 +52,23 @@ public final class CutContentCheck {
         new ClosureCheck(history, index, epochs, write -> firstCuts[write], _ -> true, violations)
             .checkSteps();
 
-    long[] oldestMissingNanos = new long[cuts.size() + 1];
-    Arrays.fill(oldestMissingNanos, History.NEVER);
+    @Nullable CutWrites[] writesByCut = new CutWrites[cuts.size() + 1];
     for (int write = 0; write < firstCuts.length; write++) {
       if (firstCuts[write] != ClosureCheck.UNKNOWN) {
-        oldestMissingNanos[firstCuts[write]] =
-            Math.min(oldestMissingNanos[firstCuts[write]], history.getAcknowledgedNanos(write));
+        long issuedNanos = history.getIssuedNanos(write);
+        CutWrites added =
+            new CutWrites(issuedNanos, issuedNanos, history.getAcknowledgedNanos(write));
+        CutWrites earlier = writesByCut[firstCuts[write]];
+        writesByCut[firstCuts[write]] = earlier == null ? added : earlier.merge(added);
+      }
+    }
+    long[] oldestMissingNanos = new long[cuts.size() + 1];
+    Map<Long, CutWrites> writesByEpoch = new HashMap<>();
+    for (int cut = 0; cut <= cuts.size(); cut++) {
+      CutWrites writes = writesByCut[cut];
+      oldestMissingNanos[cut] = writes == null ? History.NEVER : writes.firstAcknowledgedNanos();
+      if (writes != null && cut < cuts.size()) {
+        writesByEpoch.put(epochs[cut], writes);
       }
     }
     for (int cut = cuts.size() - 1; cut >= 0; cut--) {
@@ -54,7 +76,8 @@ public final class CutContentCheck {
     }
 
     quorumOutages.forEach(outage -> checkQuorumOutage(outage, firstCuts));
-    return new Result(violations, checked, Arrays.stream(oldestMissingNanos).boxed().toList());
+    return new Result(
+        violations, checked, Arrays.stream(oldestMissingNanos).boxed().toList(), writesByEpoch);
   }
 
   private void checkContainment() {

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -235,10 +237,7 @@ public final class RestoredCutReader {
             .consume(consumer.topic(), partition, content.endOffset, 1, Duration.ZERO)
             .join()
             .startOffset();
-    long expectedCount = content.endOffset - Math.max(offset, retainedOffset);
-    long receivedCount =
-        received.longStream().filter(receivedOffset -> receivedOffset >= retainedOffset).count();
-    if (receivedCount != expectedCount) {
+    if (!isComplete(received, offset, retainedOffset, content.endOffset)) {
       content.skippedMessages.add(
           "group "
               + consumer.group()
@@ -249,10 +248,25 @@ public final class RestoredCutReader {
               + " at offset "
               + offset
               + " and receives "
-              + receivedCount
+              + received.size()
               + " messages up to the end at "
               + content.endOffset);
     }
+  }
+
+  /**
+   * Returns whether {@code received} has each retained offset from {@code offset} on, once and in
+   * order.
+   */
+  static boolean isComplete(
+      LongArrayList received, long offset, long retainedOffset, long endOffset) {
+    return offset <= endOffset
+        && Arrays.equals(
+            received
+                .longStream()
+                .filter(receivedOffset -> receivedOffset >= retainedOffset)
+                .toArray(),
+            LongStream.range(Math.max(offset, retainedOffset), endOffset).toArray());
   }
 
   /**

@@ -318,7 +318,7 @@ public final class LoadGenerator implements Closeable {
             worker.readStatistics(
                 statistics ->
                     counts.add(statistics.getWriteCounts(arrivals.getScheduledUntilS()))));
-    return counts.stream().reduce(WriteCounts::merge).orElseThrow();
+    return counts.stream().reduce(WriteCounts.NONE, WriteCounts::merge);
   }
 
   /** Returns the report of the load so far. */

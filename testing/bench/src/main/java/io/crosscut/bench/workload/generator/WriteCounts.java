@@ -15,6 +15,8 @@ import java.util.Arrays;
 public record WriteCounts(
     long[] offered, long[] completed, long[] completedDuringLoad, double scheduledUntilS) {
   public static final long SLOT_NANOS = 100_000_000;
+  public static final WriteCounts NONE =
+      new WriteCounts(new long[0], new long[0], new long[0], Double.MAX_VALUE);
 
   /** Returns the sum with the counts of another generator that has the same time zero. */
   public WriteCounts merge(WriteCounts other) {
