@@ -20,8 +20,7 @@ the later changes to `WaitTest`, `IdleConnectionsTest`, `TightDiskScenarioTest` 
 1. One standby with a capped network raises the window above 1 s: 4.7 s in `slow-standbys.toml` at a quarter of the peak, and 1.2 s in `SlowStandbyScenarioTest`.
 2. A compromised agent can stop the backup with a forged topology. It cannot redefine a saved cut.
 3. The statistical P5 checks fail now and then on noisy machines ([write-stall.md](write-stall.md), [outside-check.md](outside-check.md)). No direct wait was ever measured.
-4. One run at a load average of 90 saved no cut for 19 s after a power loss ([unseen-workloads.md](unseen-workloads.md)). That file also lists three misleading messages.
-   One of them, `seeding_s`, makes `overlapping-faults.toml` fail with `--strict`.
+4. One run at a load average of 90 saved no cut for 19 s after a power loss ([unseen-workloads.md](unseen-workloads.md)). That file also lists misleading messages.
 5. A congested network between standbys can look like a failure and start [direct frames](direct-frames.md), at up to 1.27 link bytes for each payload byte.
 6. Emulated power loss never reaches a [reused log segment](segment-reuse.md). The simulation and real power loss do.
 7. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes. Run it for hours, and try `TrimNativeHeapInterval` as for the other nodes.

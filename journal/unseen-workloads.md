@@ -55,6 +55,5 @@ The runner decides whether the CPUs are saturated from its own processes only, s
 
 ## Misleading output that remains
 
-- `seeding_s` is "not reached" when a late backup finds nothing to seed.
 - A reseed after an agent has lost its directory is logged with the cause `BACKLOG_DROPPED`.
 - A database with about 20 MB logged "seeding about 0 bytes".

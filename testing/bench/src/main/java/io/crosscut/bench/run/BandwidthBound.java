@@ -1,5 +1,7 @@
 package io.crosscut.bench.run;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.bench.link.LinkSettings;
 import io.crosscut.bench.workload.check.CutWrites;
 import io.crosscut.bench.workload.check.Interval;
@@ -82,7 +84,7 @@ final class BandwidthBound {
     for (Double next = usedRanges.ceilingKey(start);
         next != null && next <= end;
         next = usedRanges.ceilingKey(start)) {
-      end += usedRanges.remove(next) - next;
+      end += requireNonNull(usedRanges.remove(next)) - next;
     }
     if (end > start) {
       usedRanges.put(start, end);

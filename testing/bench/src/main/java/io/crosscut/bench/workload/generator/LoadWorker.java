@@ -121,14 +121,20 @@ final class LoadWorker {
         failure instanceof StandinException refusal
             && switch (refusal.getCode()) {
               case OVERLOADED, DOWNLOAD_LOST -> true;
-              case STORAGE_FAILURE ->
-                  context.workload.getSchedule().faults().stream()
-                      .anyMatch(fault -> fault.action() == Schedule.Action.FILL_DISK);
+              case STORAGE_FAILURE -> hasFault(Schedule.Action.FILL_DISK);
+              // A server without its disk cannot tell whether a write in flight was applied.
+              case UNAVAILABLE ->
+                  hasFault(Schedule.Action.WIPE) || hasFault(Schedule.Action.ROLLBACK);
               default -> false;
             };
     if (!isExpected) {
       updateRecords(counters -> counters.addFailure(failure));
     }
+  }
+
+  private boolean hasFault(Schedule.Action action) {
+    return context.workload.getSchedule().faults().stream()
+        .anyMatch(fault -> fault.action() == action);
   }
 
   private void runWaitingSteps() {
