@@ -42,7 +42,7 @@ Rejected on paper, because a correct node can violate them:
 - *Any check inside a replicated state machine.* A committed entry that failed it would stop all three members at every start.
 - *An agent's topologies only add generations.* That is a property of the coordinators, and stopping the agent would repair nothing.
 
-A mutant can now be stopped by an invariant before the simulator's checker sees its effect. Such a mutant no longer tests that checker.
+A mutant can now be stopped by an invariant before the simulator's checker sees its effect, and then no longer tests that checker. Of the 19 mutants of the standby, the coordinator and these agent classes, three are: `rule-10-save-without-one-group`, `rule-14-delete-held-base` and `rule-14-previous-group-deletes-early`.
 
 ## Unit tests
 

@@ -35,7 +35,7 @@ public final class AgentWatchdog {
   private static final Logger LOGGER = LoggerFactory.getLogger(AgentWatchdog.class);
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
-  /** Counted in the spare's own intervals, so that a pause of the whole host kills nobody. */
+  /** Counted in the spare's own intervals, so that a pause of the whole host causes no kill. */
   private static final int MAX_MISSED_HEARTBEATS = 6;
 
   /** How many of those intervals must find all threads of the active process blocked or stopped. */

@@ -17,7 +17,7 @@ final class Seeder implements StandbyLink.Listener {
   /** The share that seeding keeps on a full link. */
   private static final long MIN_WINDOW_BYTES = Frames.TARGET_BYTES;
 
-  /** The agent's heap also holds the window of the deltas. */
+  /** The agent's heap also contains the window of the deltas. */
   private static final long MAX_WINDOW_BYTES = SendWindow.MAX_BYTES / 2;
 
   /**

@@ -87,17 +87,17 @@ final class TransactionTable {
    * Waits for a transfer that is inserting {@code row}: its rows on other shards may be visible.
    */
   void awaitUnlocked(RowKey row) throws InterruptedException {
-    PendingPrepare holder = locks.get(row);
-    if (holder != null) {
-      holder.released().await();
+    PendingPrepare owner = locks.get(row);
+    if (owner != null) {
+      owner.released().await();
     }
   }
 
   /** Waits for the transfers that are prepared on a shard now. Later ones follow the read. */
   void awaitCurrentPrepares(int streamIndex) throws InterruptedException {
-    for (PendingPrepare holder :
+    for (PendingPrepare owner :
         locks.values().stream().filter(pending -> pending.streamIndex() == streamIndex).toList()) {
-      holder.released().await();
+      owner.released().await();
     }
   }
 

@@ -262,7 +262,7 @@ final class DiskFaultActions {
         exitedNodes.add(node);
       }
     }
-    nodeFaults.holdNodes(exitedNodes);
+    nodeFaults.suspendNodeRestarts(exitedNodes);
     return exitedNodes;
   }
 }

@@ -50,11 +50,12 @@ public final class NodeFaults {
   public synchronized void killNodes(List<LocalNode> nodes)
       throws IOException, InterruptedException {
     earlierCrashes.addAll(describeCrashes(nodes));
-    holdNodes(nodes);
+    suspendNodeRestarts(nodes);
   }
 
   /** Acts like {@link #killNodes} on nodes whose exit a fault has caused, which is no crash. */
-  synchronized void holdNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
+  synchronized void suspendNodeRestarts(List<LocalNode> nodes)
+      throws IOException, InterruptedException {
     stoppedNodes.addAll(nodes);
     selectClients(nodes).forEach(ClientProcess::killProcess);
     cluster.killNodes(nodes);

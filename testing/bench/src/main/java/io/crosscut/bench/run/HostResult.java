@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What one host has measured of its own processes. Times are on the observer's clock.
  *
  * @param faults those that hit this host, or no host in particular
- * @param quorumOutages when this host had applied faults that hold two standbys of a group
+ * @param quorumOutages when this host had applied faults that disable two standbys of a group
  * @param nanosByOpenEpoch when each epoch was first seen in a control block
  * @param load null on a host without load
  */

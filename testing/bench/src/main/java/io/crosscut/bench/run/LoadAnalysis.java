@@ -33,9 +33,9 @@ final class LoadAnalysis {
   /**
    * What the observer knows about the run.
    *
-   * @param backupOutages when a fault held a part of the backup and no service
+   * @param backupOutages when a fault affected a part of the backup and no service
    * @param saturatedOutages those of them in which a host had no idle CPU
-   * @param serviceFaults when a fault held a service or a client
+   * @param serviceFaults when a fault affected a service or a client
    */
   record Facts(
       Interval measured,

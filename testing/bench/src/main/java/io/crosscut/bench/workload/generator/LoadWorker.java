@@ -161,23 +161,23 @@ final class LoadWorker {
   /** One request and its retries. Without a fault, it allocates no task. */
   private final class Call<T> implements BiConsumer<T, @Nullable Throwable> {
     private final Channel channel;
-    private final long heldBytes;
+    private final long retainedBytes;
     private final Supplier<CompletableFuture<T>> request;
     private final Consumer<T> onReply;
 
     Call(
         Channel channel,
-        long heldBytes,
+        long retainedBytes,
         Supplier<CompletableFuture<T>> request,
         Consumer<T> onReply) {
       this.channel = channel;
-      this.heldBytes = heldBytes;
+      this.retainedBytes = retainedBytes;
       this.request = request;
       this.onReply = onReply;
     }
 
     void start() {
-      requestBytes.add(heldBytes);
+      requestBytes.add(retainedBytes);
       sendAttempt();
     }
 
@@ -197,10 +197,10 @@ final class LoadWorker {
     private void handleReply(T reply, @Nullable Throwable failure) {
       try {
         if (channel.client().isKilled()) {
-          requestBytes.add(-heldBytes);
+          requestBytes.add(-retainedBytes);
           channel.onKilled().run();
         } else if (failure == null) {
-          requestBytes.add(-heldBytes);
+          requestBytes.add(-retainedBytes);
           onReply.accept(reply);
         } else {
           recordFailure(
