@@ -226,6 +226,7 @@ final class FaultInjector {
                   : null;
           case ALL_COORDINATOR_DISKS_LOSS ->
               diskLosses.tryWipeAllCoordinators() ? cutPower(primary.coordinatorHosts) : null;
+          case ALL_COORDINATOR_DISKS_LOSS_WITH_IMAGE -> wipeCoordinatorsWithImage(source);
           case SOURCE_DISK_LOSS ->
               diskLosses.tryLoseSourceDisk(source)
                   ? createRestartFault(primary.getHost(source))
@@ -386,6 +387,41 @@ final class FaultInjector {
           } else {
             partition.undo().run();
             service.resume();
+          }
+        });
+  }
+
+  /**
+   * Lets only the agent of {@code source} accept epochs. When that ends, the coordinators lose
+   * their disks, and reach an image of the source instead of that agent.
+   */
+  private Fault wipeCoordinatorsWithImage(ExpectedSource source) {
+    PrimaryRegion primary = system.getPrimary();
+    List<String> host = List.of(primary.getHost(source).getName());
+    List<String> otherHosts =
+        primary.sources.stream()
+            .filter(other -> !other.equals(source))
+            .map(other -> primary.getHost(other).getName())
+            .toList();
+    Fault lag = partitionHosts(primary.coordinatorHosts, otherHosts);
+    Fault linkOutage = partitionHosts(host, system.getLayout().listStandbys());
+    return new Fault(
+        source.name,
+        () -> {
+          Fault image =
+              !stopped && primary.equals(system.getPrimary())
+                  ? diskLosses.bootSourceImage(source)
+                  : null;
+          if (image != null) {
+            activateFault(FaultType.SOURCE_IMAGE, image);
+            if (diskLosses.tryWipeAllCoordinators()) {
+              primary.coordinatorHosts.forEach(name -> restartHost(simulation.getHost(name)));
+            }
+          }
+          lag.undo().run();
+          linkOutage.undo().run();
+          if (image != null) {
+            activateFault(FaultType.HOST_ISOLATION, partitionHosts(host, system.listHosts()));
           }
         });
   }
