@@ -67,6 +67,9 @@ needs the votes of two coordinators that know the last writer, for 2 s. The lead
 If the writer is heard by no witness for 2 s, an image represents the source. That run cannot be told from a rollback of the host, in which the
 backup must go on. The absent writer's promise is then lost like that of an agent that loses its disk.
 
+Removing the seeds' exclusion was not enough: a mutant that counts any promise survived 400 seeds of independent faults. The compound fault
+`ALL_COORDINATOR_DISKS_LOSS_WITH_IMAGE` first leaves some epochs with one agent, and caught it at seed 42.
+
 ## Evidence
 
 `FailoverTest` with `-Dcrosscut.seeds=1000` gave 18,185 failovers with no duplicated, skipped or conflicting epoch. Of 3,000 seeds

@@ -25,7 +25,7 @@ the later changes to `WaitTest`, `IdleConnectionsTest`, `TightDiskScenarioTest` 
 6. Emulated power loss never reaches a [reused log segment](segment-reuse.md). The simulation and real power loss do.
 7. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes. Run it for hours, and try `TrimNativeHeapInterval` as for the other nodes.
 8. `UnreadRepliesTest` timed out once on two cores at a load average of 100, and then passed 62 times.
-9. A `restore` within 3 s after the standbys first hear of a break [can miss its flag](unreported-breaks.md#what-remains). A service that loses both files of its epoch key verifies no token until its agent returns.
+9. A `restore` within 3 s after the standbys first receive a claim with a break [can miss its flag](unreported-breaks.md#what-remains). A service that loses both files of its epoch key verifies no token until its agent returns.
 10. An agent whose source fails keeps the writer's votes, so a replacement host is refused until that agent is stopped. Every node needs each connector's jar, and shares
    Crosscut's library versions with it ([connector-api.md](connector-api.md)).
 
