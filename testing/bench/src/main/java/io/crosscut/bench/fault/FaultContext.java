@@ -1,5 +1,6 @@
 package io.crosscut.bench.fault;
 
+import io.crosscut.admin.ClusterStatus.NodeStatus;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.ScheduleClock;
 import io.crosscut.bench.emulation.EffectTable;
@@ -14,6 +15,7 @@ import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.standin.StandinConfig;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,12 +58,21 @@ public record FaultContext(
     return !cluster.getConfig().standbys().isEmpty();
   }
 
-  /** Of another host's node, this host knows only the faults, and whether that host is lost. */
+  /**
+   * Of another host's node, this host knows only the faults. If that host is lost, the user may
+   * have started the node again, which status shows.
+   */
   public boolean isRunning(LocalNode node) {
-    return cluster.isOwnNode(node)
-        ? cluster.findProcess(node).isPresent()
-        : !nodeFaults.isStopped(node)
-            && exchange.findLoss(exchange.getPlacement().getHost(node.name())).isEmpty();
+    if (cluster.isOwnNode(node)) {
+      return cluster.findProcess(node).isPresent();
+    }
+    if (exchange.findLoss(exchange.getPlacement().getHost(node.name())).isEmpty()) {
+      return !nodeFaults.isStopped(node);
+    }
+    return Optional.ofNullable(observer).flatMap(BackupObserver::findLatestStatus).stream()
+        .flatMap(status -> status.nodes().stream())
+        .anyMatch(
+            status -> status.name().equals(node.name()) && status.state().equals(NodeStatus.UP));
   }
 
   /** Returns the scheduled end of load, which the loss of the region can bring forward. */
