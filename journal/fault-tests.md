@@ -18,7 +18,7 @@ simulation. **Not repeated** means that it read the test, and that only the auth
 | A clone, an older image or a second agent | `OneWriterScenarioTest`, `OneWriterTest` | Mutants |
 | A snapshot with memory | `OneWriterScenarioTest.memorySnapshotIsABreak`, `OneWriterTest` | Reverted; mutant. The scenario passes if either the journal check or the stored tail remains |
 | A rollback while two coordinators are down | `OneWriterScenarioTest` | Reverted |
-| A process's token drops a write that a snapshot with memory has lost | `CausalContextTest`, `ClientEvidenceTest`, `ReplyObserverTest` | Mutants |
+| A process's token drops a write that a snapshot with memory has lost | `CausalContextTest`, `ClientEvidenceTest`, `ClonedServerTest` | Mutants |
 | A client's evidence is unused: the client is idle, the log is deleted, or a later break follows | `ClientEvidenceTest`, `ClientEvidenceScenarioTest`, `WaitTest` | Mutants |
 | A wait confirms a write that a rollback has lost | `WaitTest`, `TokenRulesTest`, `ProofCheckerTest` | Mutants |
 | A reboot without the agent's directory | `CutRulesTest` | Reverted; mutant |

@@ -69,11 +69,21 @@ Dropping a lost proof automatically would be the fault of `importToken` again.
 ### A wrong guess about TCP
 
 Two copies of a process *can* continue one stream. A snapshot has a pending read; the host answers it and is rolled back; the snapshot
-answers again with as many bytes, which the client's TCP discards as a retransmission. The next proof would replace the lost one. So each proof frame
-repeats its predecessor's fingerprint, and a mismatch starts a new connection id. This is reasoned, and tested only on frames.
+answers again with as many bytes, which the client's TCP discards as a retransmission. The next proof would replace the lost one. A clone can
+take over a stream in the same way, at any byte, and its replies then follow the other copy's proof.
 
-One case is left: a *clone* takes over a stream in that way, and the copy that it took it from is the one backed up. Until the clone's next commit, its
-replies follow the other copy's proof. Only a fingerprint in every reply would close it.
+| Option | Verdict |
+|---|---|
+| Each proof frame repeats its predecessor's fingerprint (7fe9e278) | Wrong until the clone's next commit, since no proof frame is sent before it |
+| The fingerprint in each reply | Not built: a reply can start with one copy's bytes and end with the other's |
+| A checksum for each flushed batch | Not built: the client would have to hold replies until it arrives |
+| **Each frame ends with the CRC32C of all frames since the first proof** | A reply is accepted only if its sender has sent every earlier byte. Otherwise the client reconnects and resends |
+
+The CRC excludes the earlier checksums, because data followed by its own CRC leaves a constant state. It has 32 bits, as the log's part of a fingerprint has.
+Requests are unchanged, and a 1.0.0 client gets no checksum. A write's reply grows from 49 to 53 bytes.
+
+`ClonedServerTest` splices two servers' replies. With the predecessor's fingerprint, the client returned the clone's row with the original's proof, or a
+value that was half of each.
 
 ## Batches
 

@@ -2,8 +2,10 @@ package io.crosscut.standinclient;
 
 import io.crosscut.client.CausalContext;
 import io.crosscut.client.WriteProof;
+import io.crosscut.standinclient.wire.FrameReader;
 import io.crosscut.standinclient.wire.ProofFrame;
 import io.crosscut.standinclient.wire.Reply;
+import io.crosscut.standinclient.wire.StreamChecksum;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -11,19 +13,27 @@ import org.jspecify.annotations.Nullable;
 final class ReplyObserver {
   private static final SecureRandom CONNECTION_IDS = new SecureRandom();
 
-  private long connectionId = CONNECTION_IDS.nextLong();
+  private final long connectionId = CONNECTION_IDS.nextLong();
+  private final StreamChecksum checksum = new StreamChecksum();
 
   /** Stays null with a server of release 1.0.0. */
   private @Nullable WriteProof proof;
 
+  /**
+   * Decodes the connection's next frame.
+   *
+   * @throws IllegalArgumentException unless the sender of the earlier frames has sent it
+   */
+  Reply decodeFrame(FrameReader frame) {
+    Reply reply = Reply.decode(frame);
+    if (proof != null || reply.sequence() == ProofFrame.SEQUENCE) {
+      checksum.verifyFrame(frame);
+    }
+    return reply;
+  }
+
   /** Keeps a {@link ProofFrame} for the replies that follow it, and returns its source. */
   String observeProof(Reply frame) {
-    long previousFingerprint = frame.fields().readLong();
-    if (proof != null && proof.fingerprint() != previousFingerprint) {
-      // A memory snapshot has answered a request again, and TCP has discarded that reply as a
-      // retransmission. The stream now continues with another history.
-      connectionId = CONNECTION_IDS.nextLong();
-    }
     proof = ProofFrame.readProof(frame.fields(), connectionId);
     return proof.source();
   }

@@ -336,7 +336,7 @@ final class ServerSession implements Closeable {
       awaitEnd(
           channel.receiveFrames(
               frame -> {
-                Reply reply = Reply.decode(frame);
+                Reply reply = observer.decodeFrame(frame);
                 if (reply.sequence() == ProofFrame.SEQUENCE) {
                   source = observer.observeProof(reply);
                   return true;

@@ -45,6 +45,18 @@ public final class FrameReader {
     return bytes.length;
   }
 
+  byte[] getArray() {
+    return bytes;
+  }
+
+  /** Returns the last four bytes, and excludes them from later reads. */
+  int removeLastInt() {
+    int offset = requireBytes(Integer.BYTES).limit() - Integer.BYTES;
+    int value = buffer.getInt(offset);
+    buffer.limit(offset);
+    return value;
+  }
+
   boolean hasRemaining() {
     return buffer.hasRemaining();
   }

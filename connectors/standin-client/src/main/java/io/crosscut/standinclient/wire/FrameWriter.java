@@ -92,6 +92,10 @@ public final class FrameWriter {
     return writeBoolean(false);
   }
 
+  byte[] getArray() {
+    return bytes;
+  }
+
   public int getSize() {
     return buffer.position();
   }

@@ -14,8 +14,8 @@ import java.util.UUID;
  * @param lastSentSequence the requests up to it may have been sent on an earlier connection
  * @param sentAfterPosition a position that the server's log had reached before any unanswered one
  *     of those writes was sent
- * @param requestsProofs the client reads {@link ProofFrame}s. Release 1.0.0 neither sends nor reads
- *     this field
+ * @param requestsProofs the client reads {@link ProofFrame}s and {@link StreamChecksum}s. Release
+ *     1.0.0 neither sends nor reads this field
  */
 public record Handshake(
     UUID clusterId,

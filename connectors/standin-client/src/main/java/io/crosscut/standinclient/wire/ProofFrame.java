@@ -18,13 +18,9 @@ public final class ProofFrame {
 
   private ProofFrame() {}
 
-  /**
-   * Starts the frame, which {@link Reply#finishFrame} completes.
-   *
-   * @param previousFingerprint that of the connection's previous proof, or 0
-   */
-  public static FrameWriter startFrame(long previousFingerprint, WriteProof proof) {
-    return writeProof(Reply.startSuccess(SEQUENCE).writeLong(previousFingerprint), proof);
+  /** Starts the frame, which {@link Reply#finishFrame} completes. */
+  public static FrameWriter startFrame(WriteProof proof) {
+    return writeProof(Reply.startSuccess(SEQUENCE), proof);
   }
 
   /** Omits the connection id. The client chooses it, because a server's copy would repeat one. */

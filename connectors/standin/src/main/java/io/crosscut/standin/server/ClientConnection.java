@@ -17,7 +17,9 @@ import io.crosscut.standinclient.wire.Operation;
 import io.crosscut.standinclient.wire.ProofFrame;
 import io.crosscut.standinclient.wire.Reply;
 import io.crosscut.standinclient.wire.Request;
+import io.crosscut.standinclient.wire.StreamChecksum;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -64,8 +66,8 @@ final class ClientConnection {
   /** The position of the last {@link ProofFrame}; -1 before the first. Guarded by this. */
   private long provenPosition = -1;
 
-  /** The fingerprint of the last {@link ProofFrame}. Guarded by this. */
-  private long provenFingerprint;
+  /** Guarded by this. */
+  private final StreamChecksum checksum = new StreamChecksum();
 
   ClientConnection(
       ServerContext server, FrameChannel socket, Handshake handshake, Runnable backlogListener) {
@@ -83,8 +85,9 @@ final class ClientConnection {
                 : null;
         ExecutorService readThreads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
-        queueReplies(
-            List.of(Reply.startSuccess(0).writeLong(server.log().getCheckpoint().position())));
+        FrameWriter acceptance =
+            Reply.startSuccess(0).writeLong(server.log().getCheckpoint().position());
+        socket.queueFrame(Reply.finishFrame(acceptance, server.log().readClock()));
         socket.flushFrames();
         while (true) {
           awaitCapacity();
@@ -234,9 +237,6 @@ final class ClientConnection {
    * after its data (rules 4 and 19).
    */
   void sendReplies(List<FrameWriter> replies) {
-    if (handshake.requestsProofs()) {
-      queueProofIfChanged();
-    }
     queueReplies(replies);
     socket.flushFrames();
     if (getUnsentBytes() > BACKLOG_BYTES) {
@@ -244,20 +244,20 @@ final class ClientConnection {
     }
   }
 
-  /** The lock keeps another thread's reply behind the proof that it has found unchanged. */
-  private synchronized void queueProofIfChanged() {
+  /** The lock keeps each reply behind its proof, and all frames in the order of their checksums. */
+  private synchronized void queueReplies(List<FrameWriter> replies) {
     WriteProof proof = server.log().readProof();
-    if (proof.position() != provenPosition) {
-      queueReplies(
-          List.of(ProofFrame.startFrame(provenFingerprint, server.evidence().signProof(proof))));
+    if (handshake.requestsProofs() && proof.position() != provenPosition) {
+      queueReply(ProofFrame.startFrame(server.evidence().signProof(proof)), HybridTimestamp.ZERO);
       provenPosition = proof.position();
-      provenFingerprint = proof.fingerprint();
     }
+    HybridTimestamp clock = server.log().readClock();
+    replies.forEach(reply -> queueReply(reply, clock));
   }
 
-  private void queueReplies(List<FrameWriter> replies) {
-    HybridTimestamp clock = server.log().readClock();
-    replies.forEach(reply -> socket.queueFrame(Reply.finishFrame(reply, clock)));
+  private void queueReply(FrameWriter reply, HybridTimestamp clock) {
+    ByteBuffer frame = Reply.finishFrame(reply, clock);
+    socket.queueFrame(handshake.requestsProofs() ? checksum.appendTo(reply).toFrame() : frame);
   }
 
   static FrameWriter startFailure(long sequence, Exception cause) {
