@@ -86,7 +86,7 @@ Only the first exists. The other two columns are a design, with no code or stub 
 
 **Replicated sources add** a capability by which the agent asks for the markers that the log already determines, each with the time of its entry, instead of
 placing and journaling them. `SourceConfig.getHost` becomes one host for each replica, and a source gets several agents. The writer election must then
-follow progress: today an agent whose source fails keeps its votes, as it does with a stalled disk.
+follow progress: today only an agent whose source fails [releases its votes](one-writer.md#a-writer-whose-source-fails), and one with a stalled disk keeps them.
 
 **External sources add** one capability with two methods: list the dependencies of the included records that lie beyond a proposal, and extend a proposal to
 cover given dependencies. Both take `Position`s, so the coordinators relay bytes, and the agent of the named stream compares and merges them. That is what lets an S3 position

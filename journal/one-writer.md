@@ -72,6 +72,21 @@ The control block was the evidence, and a snapshot with memory restores it. Now 
 reached. A journal behind it is lost; a journal that agrees with it, but not with the standbys, went back together with the service. An agent with a lost journal places no marker, which
 would erase that evidence. The first idea, comparing the standby's marker with `open_epoch`, fails: a rolled-back agent raises it within milliseconds.
 
+## A writer whose source fails
+
+An agent retries a failing source, and went on claiming meanwhile. A replacement host waited for ever, and one with an old disk was refused for having run
+beside a writer (`ReplacementHostScenarioTest`).
+
+| Option | Verdict |
+|---|---|
+| A priority below `OUTDATED` for a failing process | Not built: it changes the order on every witness, and the process cannot inspect its source to fill in a claim |
+| Send no claim whenever the source fails | Not built: only a writer can reseed past an unreadable log |
+| **Send none once the source has failed for 3 s without a saved cut, if a competitor is running** | To the witnesses this is a partition, so the fence is unchanged |
+
+From the first failure on, the writer lists no competitor as seen. The withdrawal lasts at least 5 s, because a failure of only the reads ends with it.
+Such a process then returns, and displaces a replacement that lacks history and has not been reseeded. An old image that boots during a long failure
+reports a break, as it does during a reboot, and the source withdraws that break. A disk that hangs without an error still keeps the votes.
+
 ## Wrong guesses
 
 - *A rival whose tail grows below the writer's has writes of its own.* Meant for memory clones at trimmed positions, where only the run id is compared. A second agent's

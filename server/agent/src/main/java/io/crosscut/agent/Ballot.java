@@ -58,12 +58,14 @@ final class Ballot implements Dialer.Listener {
         : vote.competitors().stream().filter(CompetingClaim::running).toList();
   }
 
-  WriterClaim createClaim(Candidate candidate, boolean hasBeenWriter, long topologyEpoch) {
+  /** With {@code isSourceFailing}, the claim refuses no competitor, which may be a replacement. */
+  WriterClaim createClaim(
+      Candidate candidate, boolean hasBeenWriter, boolean isSourceFailing, long topologyEpoch) {
     return new WriterClaim(
         candidate,
         round,
         hasBeenWriter && candidate.tail() != null && isGranted(),
-        candidate.priority() == Priority.WRITER
+        candidate.priority() == Priority.WRITER && !isSourceFailing
             ? listRunningCompetitors().stream().map(CompetingClaim::id).toList()
             : List.of(),
         listComparedTails(candidate),

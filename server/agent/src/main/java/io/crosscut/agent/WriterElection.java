@@ -63,6 +63,7 @@ final class WriterElection {
   private final Runnable listener;
   private final CopyTracker copies;
   private final EarlierLossDetector earlierLosses;
+  private final VoteWithdrawal withdrawal;
   private final @Nullable Marker startMarker;
   private final Map<Ballot, Consumer<Message>> coordinators = new LinkedHashMap<>();
   private @Nullable SourceHistory history;
@@ -95,6 +96,7 @@ final class WriterElection {
     clock = context.platform().clock();
     process = groups.getProcess();
     earlierLosses = new EarlierLossDetector(clock, groups);
+    withdrawal = new VoteWithdrawal(clock);
     copies = new CopyTracker(clock, context.source()::comparePositions);
     MarkerEntry lastEntry = context.journal().getLastEntry();
     startMarker = lastEntry == null ? null : lastEntry.marker();
@@ -238,6 +240,14 @@ final class WriterElection {
   }
 
   private void renewClaims() {
+    if (withdrawal.updateState(
+        isSourceFailing(),
+        groups.findSavedEpoch(),
+        listRunningCompetitors().anyMatch(other -> other.priority() != Priority.REFUSED))) {
+      listWitnesses().keySet().forEach(Ballot::releaseVote);
+      process.elected = false;
+      representsSource = false;
+    }
     if (inspecting) {
       // Renew the claims with the previous inspection, so that a stalled disk loses no vote.
       sendClaims();
@@ -245,6 +255,10 @@ final class WriterElection {
       claimsDue = true;
       inspectSource();
     }
+  }
+
+  private boolean isSourceFailing() {
+    return context.access().findFailure().isPresent();
   }
 
   private void handleVote() {
@@ -436,6 +450,7 @@ final class WriterElection {
 
   private void sendClaims() {
     createCandidate()
+        .filter(_ -> !withdrawal.isActive())
         .ifPresent(
             candidate ->
                 listWitnesses()
@@ -443,7 +458,10 @@ final class WriterElection {
                         (ballot, sender) ->
                             sender.accept(
                                 ballot.createClaim(
-                                    candidate, hasBeenWriter, context.progress().topologyEpoch))));
+                                    candidate,
+                                    hasBeenWriter,
+                                    isSourceFailing(),
+                                    context.progress().topologyEpoch))));
   }
 
   private Optional<Candidate> createCandidate() {

@@ -156,7 +156,12 @@ final class SourceCopy {
 
   /** Returns whether the agent is refused until it is restarted. */
   boolean isRefused() {
-    return agent != null && agent.createReport().state() == AgentState.REFUSED;
+    return getState() == AgentState.REFUSED;
+  }
+
+  /** Returns null until the agent has started. */
+  AgentState getState() {
+    return agent == null ? null : agent.createReport().state();
   }
 
   void stop() {
