@@ -35,3 +35,16 @@ to start instead of guessing.
 
 `CutRulesTest` replaces the block before each access of a marker placement and after the last. With the file's value
 ignored, that test and `newControlBlockStartsAboveMarkersThatAreNotJournaledYet` fail.
+
+## Two copies of a cluster on one host
+
+`StoredBackupTest` failed once, because an agent found its block replaced seconds after its start. The first guess was a race with the stand-in's start,
+but an agent attaches only after `READY`, which follows the write of `history`. The fixture has a fixed cluster id, so concurrent runs of the test
+shared `/dev/shm/crosscut-CLUSTER_ID`. Each stand-in took the other's block for an outdated one, and each `local down` deleted both. A user who starts
+a copy of a cluster's directory does the same to the original.
+
+| Option | Verdict |
+|---|---|
+| Put the data directory into the block's name | A new agent would not find a 1.0.0 stand-in's block, containers can have different paths, and the block would not reveal an empty directory |
+| Let the agent attach again instead of exiting | The original's stand-in still uses the deleted block, so the backup stops either way |
+| **A stand-in locks a file beside its block** | The copy refuses to start, and `local down` leaves a locked directory alone. The test sets its own `control_directory` |

@@ -9,7 +9,6 @@ Fix these before any restructuring or speed work. [fault-tests.md](fault-tests.m
 
 | | Fault | Next step |
 |---|---|---|
-| 1 | A clone with memory that takes over a client's TCP stream, with replies of equal length, is named by the other copy's proof until its next commit (by reasoning) | Put the fingerprint in every reply ([write-proofs.md](write-proofs.md#a-wrong-guess-about-tcp)) |
 | 2 | A wait refuses these lost writes, but no cut is flagged: a token that only a wait sees, a proof whose fingerprint has expired, and two rollbacks before the proof's epoch is saved | [client-evidence.md](client-evidence.md#what-remains) |
 
 The reviewer's own changes to the checkers, and
@@ -26,7 +25,7 @@ the later changes to `WaitTest`, `IdleConnectionsTest`, `TightDiskScenarioTest` 
 7. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes. Run it for hours, and try `TrimNativeHeapInterval` as for the other nodes.
 8. `UnreadRepliesTest` timed out once on two cores at a load average of 100, and then passed 62 times.
 9. A `restore` within 3 s after the standbys first receive a claim with a break [can miss its flag](unreported-breaks.md#what-remains). A service that loses both files of its epoch key verifies no token until its agent returns.
-10. An agent whose source fails keeps the writer's votes, so a replacement host is refused until that agent is stopped. Every node needs each connector's jar, and shares
+10. An agent whose disk hangs without an error keeps the writer's votes ([one-writer.md](one-writer.md#a-writer-whose-source-fails)). Every node needs each connector's jar, and shares
    Crosscut's library versions with it ([connector-api.md](connector-api.md)).
 
 ## Speed

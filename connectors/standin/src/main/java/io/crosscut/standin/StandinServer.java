@@ -2,6 +2,7 @@ package io.crosscut.standin;
 
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.PrivateFiles;
 import io.crosscut.platform.ResourceStack;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.DataDirectory;
@@ -43,7 +44,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class StandinServer implements Closeable {
   private static final int ACCEPT_BACKLOG = 1024;
   private static final long ADMISSION_INTERVAL_MS = 20;
-  private static final long SAVED_EPOCH_INTERVAL_MS = 100;
+  private static final long EVIDENCE_INTERVAL_MS = 100;
   private static final long PACER_INTERVAL_MS = 50;
   private static final long TRIM_INTERVAL_MS = 100;
   private static final long COLLECTOR_INTERVAL_MS = 1000;
@@ -77,6 +78,7 @@ public final class StandinServer implements Closeable {
     resources.add(DataDirectory.lock(disk, directory, config.getIdentity(standin)));
     ServerSocket serverSocket = resources.add(ServerSocketChannel.open().socket());
     bindSocket(serverSocket, standin);
+    resources.add(lockControlBlock());
     RoutingGuard.updateRouting(disk, standin, serviceDirectory);
     DirectoryLayout layout = DirectoryLayout.update(disk, standin);
     StateStore store = resources.add(layout.openStore(directory));
@@ -118,8 +120,8 @@ public final class StandinServer implements Closeable {
     ClientEvidence evidence = new ClientEvidence(config, name, clock, disk, log);
     resources.add(
         new PeriodicTask(
-            "standin-saved-epoch",
-            SAVED_EPOCH_INTERVAL_MS,
+            "standin-evidence",
+            EVIDENCE_INTERVAL_MS,
             evidence::storeSavedEpoch,
             failure::complete));
     resources.add(
@@ -135,6 +137,20 @@ public final class StandinServer implements Closeable {
                 commitThread,
                 log,
                 evidence)));
+  }
+
+  /**
+   * A copy of the cluster on the same host would otherwise replace or share this server's block.
+   */
+  private Closeable lockControlBlock() throws IOException {
+    PrivateFiles.createDirectories(config.getControlDirectory());
+    return disk.tryLock(config.getControlLockFile(name))
+        .orElseThrow(
+            () ->
+                new UsageException(
+                    ("another stand-in '%s' of cluster %s is running with control_directory %s;"
+                         + " stop it, or give this copy of the cluster another control_directory")
+                        .formatted(name, config.clusterId(), config.getControlDirectory())));
   }
 
   /** Locks and recovers the data directory, and returns once the server accepts requests. */

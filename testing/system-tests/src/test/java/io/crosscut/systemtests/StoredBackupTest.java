@@ -170,7 +170,8 @@ class StoredBackupTest {
           }
           addresses.appendReplacement(text, replacements.get(addresses.group()));
         }
-        Files.writeString(file, addresses.appendTail(text));
+        // Concurrent runs of this test have one cluster id, and so the same default directory.
+        Files.writeString(file, "control_directory = 'control'\n" + addresses.appendTail(text));
       }
     }
     return ConfigFiles.read(LocalCluster.getConfigFile(clusters[clusters.length - 1]));

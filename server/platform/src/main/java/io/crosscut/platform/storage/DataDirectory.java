@@ -96,7 +96,11 @@ public final class DataDirectory {
 
   /** Locks {@code directory} whatever its identity; empty if a process is using it. */
   public static Optional<Closeable> tryLock(Disk disk, Path directory) throws IOException {
-    return disk.tryLock(directory.resolve(LOCK_FILE));
+    return disk.tryLock(getLockFile(directory));
+  }
+
+  public static Path getLockFile(Path directory) {
+    return directory.resolve(LOCK_FILE);
   }
 
   /** Returns whether another process is using {@code directory}, which may be read-only. */

@@ -133,6 +133,11 @@ public record ClusterConfig(
     return requireNonNullElse(controlDirectory, Path.of("/dev/shm", name));
   }
 
+  /** Returns the file that the service of {@code sourceName} locks while it uses that directory. */
+  public Path getControlLockFile(String sourceName) {
+    return getControlDirectory().resolve(sourceName + "-" + clusterId + ".lock");
+  }
+
   /** Returns the sources whose service is a {@code crosscut} process. */
   public List<NodeConfig> listSourceNodes() {
     return sources.stream()

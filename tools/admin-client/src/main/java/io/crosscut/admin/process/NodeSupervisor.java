@@ -207,13 +207,16 @@ public class NodeSupervisor {
     if (config.controlDirectory() != null) {
       return;
     }
+    List<Path> lockFiles = new ArrayList<>();
+    Stream.<NodeConfig>concat(config.listSourceNodes().stream(), config.agents().stream())
+        .forEach(node -> lockFiles.add(DataDirectory.getLockFile(node.dataDirectory())));
+    // A copy of this cluster has other data directories, and the same control directory.
+    config.listSourceNodes().forEach(node -> lockFiles.add(config.getControlLockFile(node.name())));
     List<Closeable> locks = new ArrayList<>();
     try {
-      for (NodeConfig node :
-          Stream.<NodeConfig>concat(config.listSourceNodes().stream(), config.agents().stream())
-              .toList()) {
-        if (Files.isDirectory(node.dataDirectory())) {
-          Optional<Closeable> lock = DataDirectory.tryLock(new SystemDisk(), node.dataDirectory());
+      for (Path file : lockFiles) {
+        if (Files.exists(file)) {
+          Optional<Closeable> lock = new SystemDisk().tryLock(file);
           if (lock.isEmpty()) {
             return;
           }
