@@ -190,6 +190,15 @@ They have had no second reader.
 This change has had no second reader. The check for two durable copies took it for a second loss:
 see [Expiry can delete a damaged frame](log-damage.md#expiry-can-delete-a-damaged-frame).
 
+### Protocol Buffers
+
+These changes follow [schemas.md](schemas.md), and have had no second reader.
+
+- `FrameStoreTest.deletesOnlyExpiredDeltasAndAbandonedUploads` required 40 to 70% of the bytes to remain, which depended on where segments ended; larger entries
+  gave 72%. It now requires the bytes from the first needed frame on, and at most one segment more: a range of 28% instead of 30.
+- `DecoderFuzzTest` accepts any `IOException` from the codec, which now has two kinds of refusal, and fuzzes the stored types in their new and old encodings.
+- `BinaryCodecTest` is rewritten for the new encoding. A message may now end after any optional field.
+
 ### Proofs without runs
 
 These changes follow [write-proofs.md](write-proofs.md#the-first-design-which-confirmed-lost-writes), and have had no second reader.

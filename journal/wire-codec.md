@@ -1,5 +1,7 @@
 # A positional codec for messages
 
+[Protocol Buffers](schemas.md) have replaced this codec.
+
 ## Problem
 
 A profile of the peak showed Jackson's CBOR in 19% of the samples of the standbys' socket threads and in about 23% of

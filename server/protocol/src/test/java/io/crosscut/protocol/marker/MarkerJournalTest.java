@@ -7,8 +7,12 @@ import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.codec.BinaryCodec;
+import io.crosscut.platform.codec.UnsupportedFormatException;
+import io.crosscut.platform.storage.RecordLog;
 import io.crosscut.platform.system.SystemDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -110,6 +114,22 @@ class MarkerJournalTest {
     }
     assertThat(retainedRanges)
         .containsOnly(List.of(1L, 4L), List.of(3L, 4L), List.of(4L, 4L), List.of(1L, 0L));
+  }
+
+  @Test
+  void refusesAnEntryOfALaterReleaseWithoutTakingItForDamage() throws IOException {
+    byte[] known = BinaryCodec.encode(createSmallEntry(1, 1), MarkerEntry.class);
+    try (RecordLog log = new RecordLog(disk, directory.resolve("markers"), 1 << 20, 0, _ -> {})) {
+      // The field 15, with the value 1.
+      log.append(
+          ByteBuffer.allocate(known.length + 2).put(known).put((byte) 0x78).put((byte) 1).array());
+      log.sync();
+    }
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> new MarkerJournal(disk, directory))
+          .isInstanceOf(UnsupportedFormatException.class);
+    }
   }
 
   private static MarkerEntry createSmallEntry(long generation, long epoch) {
