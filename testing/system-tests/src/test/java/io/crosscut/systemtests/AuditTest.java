@@ -41,7 +41,6 @@ import io.crosscut.protocol.config.TlsConfig;
 import io.crosscut.protocol.tls.CertificateAuthority;
 import io.crosscut.protocol.tls.TlsDirectory;
 import io.crosscut.standin.ServiceDirectories;
-import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.service.ReservedKey;
 import io.crosscut.standin.store.StateStore;
 import io.crosscut.standinclient.StandinClient;
@@ -530,11 +529,7 @@ class AuditTest {
   }
 
   private String getSourceName(String service) {
-    return config.listSources(StandinConfig.class).stream()
-        .filter(standin -> standin.service().equals(service))
-        .findFirst()
-        .orElseThrow()
-        .name();
+    return SampleData.findStandin(config, service).name();
   }
 
   private static void replaceText(Path file, String pattern, String replacement)

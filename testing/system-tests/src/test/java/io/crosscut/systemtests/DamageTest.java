@@ -1,26 +1,19 @@
 package io.crosscut.systemtests;
 
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
+import static io.crosscut.systemtests.TestFiles.flipBit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.admin.CatalogClient;
-import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.LocalNode;
-import io.crosscut.bench.local.LocalCluster;
-import io.crosscut.bench.local.Workspace;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.topology.Generation;
-import io.crosscut.standin.ServiceDirectories;
 import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.store.BlobFiles;
-import io.crosscut.standinclient.StandinClient;
 import io.crosscut.systemtests.CrosscutProcess.Result;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,53 +24,31 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Damages a source's files, and then every copy of saved data, in one cluster of real processes.
  */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-@Timeout(value = 10, unit = MINUTES)
-class DamageTest {
+class DamageTest extends ClusterTestBase {
   private static final int BLOB_BYTES = 3_000_000;
   private static final long DAMAGED_OFFSET = 2_000_000;
 
   private final Random random = new Random(1);
-  private Workspace workspace;
-  private LocalCluster cluster;
-  private StandinClient client;
-  private CatalogClient catalog;
   private StandinConfig objectStore;
 
   @BeforeAll
-  void startCluster(@TempDir Path directory) throws Exception {
-    workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
-    cluster = workspace.createCluster(SampleData.PLAN, true);
-    ClusterReadiness.startAndAwait(cluster);
-    client = new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()));
-    catalog = new CatalogClient(cluster.getConfig());
-    objectStore =
-        cluster.getConfig().listSources(StandinConfig.class).stream()
-            .filter(standin -> standin.service().equals("objects"))
-            .findFirst()
-            .orElseThrow();
+  void startCluster(@TempDir Path temporaryDirectory) throws Exception {
+    createCluster(temporaryDirectory, SampleData.PLAN);
+    startNodesAndConnect(cluster.listNodes());
+    objectStore = SampleData.findStandin(cluster.getConfig(), "objects");
   }
 
   @AfterAll
-  void stopCluster() throws IOException {
-    List<LocalNode> crashedNodes = cluster.listCrashedNodes();
-    client.close();
-    catalog.close();
-    workspace.close();
-    assertThat(crashedNodes).isEmpty();
+  void verifyNoCrash() {
+    assertThat(cluster.listCrashedNodes()).isEmpty();
   }
 
   @Test
@@ -248,15 +219,6 @@ class DamageTest {
     return bytes;
   }
 
-  private static void flipBit(Path file, long offset) throws IOException {
-    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
-      content.seek(offset);
-      int value = content.read();
-      content.seek(offset);
-      content.write(value ^ 1);
-    }
-  }
-
   private void awaitBlockingReason(String text) throws Exception {
     waitUntil(
         "status says: " + text,
@@ -265,18 +227,8 @@ class DamageTest {
                 .anyMatch(stream -> stream.reason().contains(text)));
   }
 
-  private void awaitEarlierWrites() throws Exception {
-    CrosscutProcess.awaitSavedCut(
-        catalog, Math.max(1, client.getCausalContext().getTimestamp().epoch()));
-  }
-
   private Generation getLastGeneration() throws IOException {
-    return catalog
-        .getTopology()
-        .findSource(1, objectStore.name())
-        .orElseThrow()
-        .generations()
-        .getLast();
+    return getHistory(objectStore).generations().getLast();
   }
 
   private Result runRestore(Object cut) throws IOException {
@@ -284,8 +236,6 @@ class DamageTest {
   }
 
   private Result runCommand(Object... arguments) {
-    return CrosscutProcess.runInProcess(
-        Stream.concat(
-            Stream.of(arguments), Stream.of("--config", cluster.getConfigFile(), "--json")));
+    return CrosscutProcess.runInProcess(appendConfig(arguments, "--json"));
   }
 }

@@ -1,10 +1,9 @@
 package io.crosscut.systemtests;
 
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
-import static java.util.concurrent.TimeUnit.MINUTES;
+import static io.crosscut.systemtests.TestFiles.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.Verifier;
 import io.crosscut.admin.decision.DecisionClient;
 import io.crosscut.admin.decision.Lease;
@@ -13,24 +12,17 @@ import io.crosscut.admin.process.LocalNode;
 import io.crosscut.admin.process.Signal;
 import io.crosscut.audit.drill.DrillReport;
 import io.crosscut.bench.local.ClusterPlan;
-import io.crosscut.bench.local.LocalCluster;
-import io.crosscut.bench.local.Workspace;
 import io.crosscut.bench.workload.Workload;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.codec.Json;
-import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.topology.Generation;
-import io.crosscut.standin.ServiceDirectories;
 import io.crosscut.standin.StandinConfig;
-import io.crosscut.standin.log.ControlBlockDirectory;
-import io.crosscut.standinclient.StandinClient;
 import io.crosscut.systemtests.CrosscutProcess.Result;
 import java.io.File;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,81 +33,56 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Takes one cluster of real processes through seeding, expiry, damage, an outage and a break. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-@Timeout(value = 10, unit = MINUTES)
-class LifeCycleTest {
+class LifeCycleTest extends ClusterTestBase {
   private static final long BACKLOG_LIMIT_BYTES = 16_000_000;
   private static final long DISK_LIMIT_BYTES = 200_000_000;
   private static final int CHURN_BYTES = 200_000;
 
   private final SampleData data = new SampleData();
   private final Random random = new Random(1);
-  private Path directory;
-  private Workspace workspace;
-  private LocalCluster cluster;
-  private StandinClient client;
-  private CatalogClient catalog;
   private StandinConfig objectStore;
   private long heldEpoch;
   private String heldDigest;
 
   @BeforeAll
   void startServicesWithoutBackup(@TempDir Path temporaryDirectory) throws Exception {
-    directory = temporaryDirectory;
-    workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
     ClusterPlan plan = SampleData.PLAN;
-    cluster =
-        workspace.createCluster(
-            new ClusterPlan(
-                plan.shardCount(),
-                plan.topics(),
-                plan.objectPartitionCount(),
-                plan.hosts(),
-                new Workload.TopologySpec(
-                    null,
-                    Map.of(),
-                    null,
-                    null,
-                    null,
-                    1.0,
-                    null,
-                    (double) DISK_LIMIT_BYTES,
-                    (double) BACKLOG_LIMIT_BYTES,
-                    null,
-                    null,
-                    null),
-                plan.link(),
+    createCluster(
+        temporaryDirectory,
+        new ClusterPlan(
+            plan.shardCount(),
+            plan.topics(),
+            plan.objectPartitionCount(),
+            plan.hosts(),
+            new Workload.TopologySpec(
+                null,
+                Map.of(),
+                null,
+                null,
+                null,
+                1.0,
+                null,
+                (double) DISK_LIMIT_BYTES,
+                (double) BACKLOG_LIMIT_BYTES,
+                null,
+                null,
                 null),
-            true);
+            plan.link(),
+            null));
     cluster.setBackupHidden(true);
-    ClusterReadiness.startAndAwait(cluster, cluster.listNodes(Role.STANDIN));
-    client = new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()));
-    catalog = new CatalogClient(cluster.getConfig());
-    objectStore =
-        cluster.getConfig().listSources(StandinConfig.class).stream()
-            .filter(standin -> standin.service().equals("objects"))
-            .findFirst()
-            .orElseThrow();
+    startNodesAndConnect(cluster.listNodes(Role.STANDIN));
+    objectStore = SampleData.findStandin(cluster.getConfig(), "objects");
   }
 
   @AfterAll
-  void stopCluster() throws IOException {
-    List<LocalNode> crashedNodes = cluster.listCrashedNodes();
-    client.close();
-    catalog.close();
-    workspace.close();
-    assertThat(crashedNodes).allMatch(node -> node.role() == Role.AGENT);
+  void verifyNoCrash() {
+    assertThat(cluster.listCrashedNodes()).allMatch(node -> node.role() == Role.AGENT);
   }
 
   @Test
@@ -303,10 +270,6 @@ class LifeCycleTest {
                 + expectedBreak.required("last_closed_epoch").asLong());
   }
 
-  private List<LocalNode> listNodesNamed(String name) {
-    return cluster.listNodes().stream().filter(node -> node.name().equals(name)).toList();
-  }
-
   /**
    * Empties the object store's agent directory, and reboots {@code services} without their record
    * of the markers.
@@ -317,14 +280,7 @@ class LifeCycleTest {
     cluster.killNodes(services);
     new SystemDisk().deleteRecursively(agent.dataDirectory());
     for (LocalNode service : services) {
-      Files.delete(service.dataDirectory().resolve("placed-epoch"));
-      Files.delete(
-          cluster
-              .getConfig()
-              .getControlDirectory()
-              .resolve(
-                  ControlBlockDirectory.getBlockName(
-                      cluster.getConfig(), service.name(), new SystemClock())));
+      deleteMarkerRecords(service.name());
     }
     ClusterReadiness.startAndAwait(cluster, services);
     cluster.startNodes(listNodesNamed(agent.name()));
@@ -340,23 +296,13 @@ class LifeCycleTest {
     client.getObjectStore().delete("temporary").join();
   }
 
-  private void awaitEarlierWrites() throws Exception {
-    long epoch = client.getCausalContext().getTimestamp().epoch();
-    CrosscutProcess.awaitSavedCut(catalog, epoch);
-  }
-
   private long holdCutWithEarlierWrites() throws Exception {
     awaitEarlierWrites();
     return runCommand("cuts", "hold", "latest").parseJson().required("epoch").asLong();
   }
 
   private Generation getLastGeneration() throws IOException {
-    return catalog
-        .getTopology()
-        .findSource(1, objectStore.name())
-        .orElseThrow()
-        .generations()
-        .getLast();
+    return getHistory(objectStore).generations().getLast();
   }
 
   private Path getHeldSegment(int standbyIndex) throws IOException {
@@ -365,13 +311,7 @@ class LifeCycleTest {
 
   /** Lists the segments of the object store's base at the held cut, oldest first. */
   private List<Path> listHeldSegments(int standbyIndex) throws IOException {
-    SequenceId base =
-        catalog
-            .getTopology()
-            .findSource(1, objectStore.name())
-            .orElseThrow()
-            .getSequenceAt(heldEpoch)
-            .getBaseAt(heldEpoch);
+    SequenceId base = getHistory(objectStore).getSequenceAt(heldEpoch).getBaseAt(heldEpoch);
     return listSegments(
             cluster
                 .listNodes(Role.STANDBY)
@@ -392,25 +332,10 @@ class LifeCycleTest {
                 file.getName().endsWith(".log") ? Stream.of(file) : listSegments(file.toPath()));
   }
 
-  private static void flipBit(Path file, long offset) throws IOException {
-    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
-      content.seek(offset);
-      int value = content.read();
-      content.seek(offset);
-      content.write(value ^ 1);
-    }
-  }
-
   private JsonNode restoreAndVerify(Object cut) throws Exception {
     Path outputDirectory = workspace.createRestoreDirectory();
     JsonNode result = runCommand("restore", "--output", outputDirectory, "--cut", cut).parseJson();
-    LocalCluster restored = workspace.openRestoredCluster(outputDirectory);
-    ClusterReadiness.startAndAwait(restored);
-    try (StandinClient restoredClient =
-        new StandinClient(ServiceDirectories.fromConfig(restored.getConfig()))) {
-      data.verifyServices(restoredClient);
-    }
-    workspace.discardCluster(restored);
+    verifyRestoredServices(outputDirectory, data);
     return result;
   }
 
@@ -419,10 +344,6 @@ class LifeCycleTest {
   }
 
   private Result runCommand(Object... arguments) throws Exception {
-    return CrosscutProcess.runCommand(
-        directory,
-        Stream.concat(
-                Stream.of(arguments), Stream.of("--config", cluster.getConfigFile(), "--json"))
-            .toArray());
+    return CrosscutProcess.runCommand(directory, appendConfig(arguments, "--json").toArray());
   }
 }

@@ -1,73 +1,39 @@
 package io.crosscut.systemtests;
 
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.admin.process.Signal;
-import io.crosscut.bench.local.LocalCluster;
-import io.crosscut.bench.local.Workspace;
-import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.standin.ServiceDirectories;
-import io.crosscut.standin.StandinConfig;
-import io.crosscut.standin.log.ControlBlockDirectory;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.systemtests.CrosscutProcess.Result;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** What the commands tell an operator, and what they refuse, on one cluster of real processes. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-@Timeout(value = 10, unit = MINUTES)
-class OperatorCommandsTest {
-  private Path directory;
-  private Workspace workspace;
-  private LocalCluster cluster;
+class OperatorCommandsTest extends ClusterTestBase {
   private List<LocalNode> nodes;
-  private CatalogClient catalog;
   private String source;
 
   @BeforeAll
   void startCluster(@TempDir Path temporaryDirectory) throws Exception {
-    directory = temporaryDirectory;
-    workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
-    cluster = workspace.createCluster(SampleData.PLAN, true);
+    createCluster(temporaryDirectory, SampleData.PLAN);
     nodes = cluster.listNodes().stream().filter(node -> node.instance() == 0).toList();
-    ClusterReadiness.startAndAwait(cluster, nodes);
-    catalog = new CatalogClient(cluster.getConfig());
-    source =
-        cluster.getConfig().listSources(StandinConfig.class).stream()
-            .filter(standin -> standin.service().equals("database"))
-            .findFirst()
-            .orElseThrow()
-            .name();
-  }
-
-  @AfterAll
-  void stopCluster() throws IOException {
-    catalog.close();
-    workspace.close();
+    startNodesAndConnect(nodes);
+    source = SampleData.findStandin(cluster.getConfig(), "database").name();
   }
 
   @Test
@@ -227,19 +193,7 @@ class OperatorCommandsTest {
     cluster.killNodes(listNodesNamed(agent.name()));
     cluster.killNodes(listNodesNamed(source));
     new SystemDisk().deleteRecursively(agent.dataDirectory());
-    Files.delete(
-        cluster
-            .getConfig()
-            .getSource(source, StandinConfig.class)
-            .dataDirectory()
-            .resolve("placed-epoch"));
-    Files.delete(
-        cluster
-            .getConfig()
-            .getControlDirectory()
-            .resolve(
-                ControlBlockDirectory.getBlockName(
-                    cluster.getConfig(), source, new SystemClock())));
+    deleteMarkerRecords(source);
     ClusterReadiness.startAndAwait(cluster, listNodesNamed(source));
     cluster.startNodes(listNodesNamed(agent.name()));
     waitUntil(
@@ -265,8 +219,10 @@ class OperatorCommandsTest {
     }
   }
 
-  private List<LocalNode> listNodesNamed(String name) {
-    return nodes.stream().filter(node -> node.name().equals(name)).toList();
+  /** Omits the spare agents, which this cluster does not run. */
+  @Override
+  List<LocalNode> listNodesNamed(String... names) {
+    return super.listNodesNamed(names).stream().filter(nodes::contains).toList();
   }
 
   private JsonNode planRestore(long epoch) {
@@ -280,7 +236,6 @@ class OperatorCommandsTest {
   }
 
   private Result runTextCommand(Object... arguments) {
-    return CrosscutProcess.runInProcess(
-        Stream.concat(Stream.of(arguments), Stream.of("--config", cluster.getConfigFile())));
+    return CrosscutProcess.runInProcess(appendConfig(arguments));
   }
 }

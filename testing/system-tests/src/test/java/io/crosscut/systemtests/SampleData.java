@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.bench.local.ClusterPlan;
 import io.crosscut.bench.local.HostCounts;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standinclient.DatabaseClient;
 import io.crosscut.standinclient.ObjectInfo;
 import io.crosscut.standinclient.ObjectStoreClient;
@@ -157,5 +159,13 @@ final class SampleData {
     byte[] bytes = new byte[sizeBytes];
     random.nextBytes(bytes);
     return bytes;
+  }
+
+  /** Returns the first stand-in of {@code service}. */
+  static StandinConfig findStandin(ClusterConfig config, String service) {
+    return config.listSources(StandinConfig.class).stream()
+        .filter(standin -> standin.service().equals(service))
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -1,16 +1,12 @@
 package io.crosscut.systemtests;
 
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.admin.process.Signal;
-import io.crosscut.bench.local.LocalCluster;
-import io.crosscut.bench.local.Workspace;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.standin.ServiceDirectories;
@@ -22,54 +18,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Moves, deletes and damages the directories of the database's host, on real processes. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-@Timeout(value = 10, unit = MINUTES)
-class SourceHostTest {
+class SourceHostTest extends ClusterTestBase {
   private final SystemDisk disk = new SystemDisk();
-  private Path directory;
   private Path controlDirectory;
-  private Workspace workspace;
-  private LocalCluster cluster;
-  private StandinClient client;
-  private CatalogClient catalog;
   private StandinConfig database;
   private List<LocalNode> agents;
 
   @BeforeAll
   void startCluster(@TempDir Path temporaryDirectory) throws Exception {
-    directory = temporaryDirectory;
+    createCluster(temporaryDirectory, SampleData.PLAN);
     controlDirectory = directory.resolve("control");
-    workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
-    cluster = workspace.createCluster(SampleData.PLAN, true);
-    ClusterReadiness.startAndAwait(cluster);
-    client = new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()));
-    catalog = new CatalogClient(cluster.getConfig());
-    database =
-        cluster.getConfig().listSources(StandinConfig.class).stream()
-            .filter(standin -> standin.service().equals("database"))
-            .findFirst()
-            .orElseThrow();
+    startNodesAndConnect(cluster.listNodes());
+    database = SampleData.findStandin(cluster.getConfig(), "database");
     agents = listNodesNamed(cluster.getConfig().findAgentOf(database.name()).orElseThrow().name());
-  }
-
-  @AfterAll
-  void stopCluster() throws IOException {
-    client.close();
-    catalog.close();
-    workspace.close();
   }
 
   @Test
@@ -175,12 +142,7 @@ class SourceHostTest {
     disk.deleteRecursively(Files.move(controlDirectory, directory.resolve("deleted")));
   }
 
-  private List<LocalNode> listNodesNamed(String name) {
-    return cluster.listNodes().stream().filter(node -> node.name().equals(name)).toList();
-  }
-
   private Result runCommand(Object... arguments) {
-    return CrosscutProcess.runInProcess(
-        Stream.concat(Stream.of(arguments), Stream.of("--config", cluster.getConfigFile())));
+    return CrosscutProcess.runInProcess(appendConfig(arguments));
   }
 }

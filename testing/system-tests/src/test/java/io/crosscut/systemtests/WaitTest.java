@@ -1,6 +1,7 @@
 package io.crosscut.systemtests;
 
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
+import static io.crosscut.systemtests.TestFiles.copyDirectory;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,11 +59,7 @@ class WaitTest {
     workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
     cluster = workspace.createCluster(SampleData.PLAN, true);
     config = cluster.getConfig();
-    database =
-        config.listSources(StandinConfig.class).stream()
-            .filter(standin -> standin.service().equals("database"))
-            .findFirst()
-            .orElseThrow();
+    database = SampleData.findStandin(config, "database");
     ClusterReadiness.startAndAwait(cluster, listNodes().toList());
     backup =
         new SavedCutClient(
@@ -248,14 +245,6 @@ class WaitTest {
     for (String name : new SystemDisk().listNames(config.getControlDirectory())) {
       if (name.startsWith(database.name() + ".")) {
         Files.delete(config.getControlDirectory().resolve(name));
-      }
-    }
-  }
-
-  private static void copyDirectory(Path source, Path target) throws IOException {
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
       }
     }
   }

@@ -23,23 +23,7 @@ final class AbandonedUploadScenarioTest extends Scenario {
   void storedChunksAddNothingToTheAcknowledgements() {
     system =
         new SimulatedSystem(
-            simulation,
-            new SystemParameters(
-                100,
-                2,
-                2,
-                false,
-                false,
-                2,
-                50,
-                100,
-                1,
-                100_000_000,
-                null,
-                null,
-                null,
-                false,
-                false));
+            simulation, SystemParameters.createBuilder().withMaxThinkTimeMs(50).build());
     system.runUntilReplicated(5, TIMEOUT);
     long normalBytes = measureReturnBytes();
 

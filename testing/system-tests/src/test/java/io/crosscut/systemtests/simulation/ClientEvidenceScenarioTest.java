@@ -27,11 +27,7 @@ final class ClientEvidenceScenarioTest extends Scenario {
 
   @BeforeEach
   void bootClone() {
-    startSystem(
-        new SystemParameters(
-            100, 2, 2, false, false, 2, 20, 100, 1, 100_000_000, null, null, null, false, false),
-        ClusterLayout.ONE_GROUP,
-        70);
+    startSystem(SystemParameters.DEFAULT, ClusterLayout.ONE_GROUP, 70);
     region = system.getPrimary();
     source = getSource(0);
     source.receivesEvidence = true;

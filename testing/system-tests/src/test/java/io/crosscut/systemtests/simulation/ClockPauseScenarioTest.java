@@ -20,8 +20,7 @@ final class ClockPauseScenarioTest extends Scenario {
   @BeforeEach
   void startSystem() {
     startSystem(
-        new SystemParameters(
-            100, 2, 2, false, false, 2, 20, 8, 5, 100_000_000, null, null, null, false, false),
+        SystemParameters.createBuilder().withValueBytes(8).withMaxAnnouncementDelayMs(5).build(),
         ClusterLayout.ONE_GROUP,
         5);
   }

@@ -28,8 +28,7 @@ final class CoordinatorLogLossScenarioTest extends Scenario {
   @BeforeEach
   void startSystem() {
     startSystem(
-        new SystemParameters(
-            100, 2, 1, false, false, 1, 20, 100, 1, 100_000_000, null, null, null, false, false),
+        SystemParameters.createBuilder().withActiveSourceCount(1).withClientCount(1).build(),
         ClusterLayout.ONE_GROUP,
         5);
     region = system.getPrimary();

@@ -272,22 +272,12 @@ final class DamageScenarioTest extends Scenario {
 
   private void startSystem(ClusterLayout layout, int clientCount) {
     startSystem(
-        new SystemParameters(
-            100,
-            2,
-            2,
-            false,
-            false,
-            clientCount,
-            28,
-            100,
-            1,
-            100_000_000,
-            0.5,
-            50_000_000L,
-            null,
-            false,
-            false),
+        SystemParameters.createBuilder()
+            .withClientCount(clientCount)
+            .withMaxThinkTimeMs(28)
+            .withRetentionS(0.5)
+            .withDiskLimitBytes(50_000_000L)
+            .build(),
         layout,
         5);
   }

@@ -22,8 +22,7 @@ final class FileDamageScenarioTest extends Scenario {
   @BeforeEach
   void startSystem() {
     startSystem(
-        new SystemParameters(
-            100, 2, 2, false, false, 2, 20, 100, 5, 100_000_000, null, null, null, false, false),
+        SystemParameters.createBuilder().withMaxAnnouncementDelayMs(5).build(),
         ClusterLayout.ONE_GROUP,
         5);
   }

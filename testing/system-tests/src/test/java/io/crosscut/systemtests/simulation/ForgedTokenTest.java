@@ -23,8 +23,11 @@ final class ForgedTokenTest {
   private final SimulatedSystem system =
       new SimulatedSystem(
           simulation,
-          new SystemParameters(
-              100, 2, 2, false, false, 2, 5, 8, 5, 100_000_000, null, null, null, false, false));
+          SystemParameters.createBuilder()
+              .withMaxThinkTimeMs(5)
+              .withValueBytes(8)
+              .withMaxAnnouncementDelayMs(5)
+              .build());
   private final PrimaryRegion primary = system.getPrimary();
   private final ExpectedSource source = primary.sources.getFirst();
 

@@ -114,22 +114,15 @@ final class FullStandbyScenarioTest extends Scenario {
   /** Returns a held cut from before the outage of the first agent. */
   private long startOutage(ClusterLayout layout, Long backlogLimitBytes, int sourceCount) {
     startSystem(
-        new SystemParameters(
-            100,
-            sourceCount,
-            1,
-            false,
-            false,
-            2,
-            28,
-            1000,
-            1,
-            100_000_000,
-            0.5,
-            2_000_000L,
-            backlogLimitBytes,
-            false,
-            false),
+        SystemParameters.createBuilder()
+            .withSourceCount(sourceCount)
+            .withActiveSourceCount(1)
+            .withMaxThinkTimeMs(28)
+            .withValueBytes(1000)
+            .withRetentionS(0.5)
+            .withDiskLimitBytes(2_000_000L)
+            .withBacklogLimitBytes(backlogLimitBytes)
+            .build(),
         layout,
         5);
     long heldEpoch = system.checker.getAnnouncedEpoch();

@@ -128,22 +128,11 @@ final class GroupScenarioTest extends Scenario {
 
   private void startSystem(Double retentionS, ClusterLayout layout, boolean growsTopology) {
     startSystem(
-        new SystemParameters(
-            100,
-            2,
-            2,
-            false,
-            false,
-            2,
-            20,
-            100,
-            1,
-            100_000_000,
-            retentionS,
-            retentionS == null ? null : 2_000_000L,
-            null,
-            false,
-            growsTopology),
+        SystemParameters.createBuilder()
+            .withRetentionS(retentionS)
+            .withDiskLimitBytes(retentionS == null ? null : 2_000_000L)
+            .withGrowingTopology(growsTopology)
+            .build(),
         layout,
         10);
   }

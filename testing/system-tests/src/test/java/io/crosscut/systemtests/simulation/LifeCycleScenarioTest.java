@@ -215,22 +215,16 @@ final class LifeCycleScenarioTest extends Scenario {
 
   private void startSystem(double retentionS) {
     startSystem(
-        new SystemParameters(
-            100,
-            3,
-            3,
-            false,
-            false,
-            2,
-            40,
-            16_000,
-            1,
-            4_000_000,
-            retentionS,
-            DISK_LIMIT_BYTES,
-            BACKLOG_LIMIT_BYTES,
-            false,
-            false),
+        SystemParameters.createBuilder()
+            .withSourceCount(3)
+            .withActiveSourceCount(3)
+            .withMaxThinkTimeMs(40)
+            .withValueBytes(16_000)
+            .withLinkBytesPerSecond(4_000_000)
+            .withRetentionS(retentionS)
+            .withDiskLimitBytes(DISK_LIMIT_BYTES)
+            .withBacklogLimitBytes(BACKLOG_LIMIT_BYTES)
+            .build(),
         ClusterLayout.ONE_GROUP,
         20);
   }

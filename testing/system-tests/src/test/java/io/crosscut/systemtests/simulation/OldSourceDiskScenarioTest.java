@@ -96,22 +96,12 @@ final class OldSourceDiskScenarioTest extends Scenario {
   @Test
   void basesDetectAnOldDisk() throws IOException {
     startSystem(
-        new SystemParameters(
-            100,
-            2,
-            1,
-            false,
-            false,
-            1,
-            20,
-            100,
-            1,
-            100_000_000,
-            0.2,
-            2_000_000L,
-            null,
-            false,
-            false),
+        SystemParameters.createBuilder()
+            .withActiveSourceCount(1)
+            .withClientCount(1)
+            .withRetentionS(0.2)
+            .withDiskLimitBytes(2_000_000L)
+            .build(),
         ClusterLayout.ONE_GROUP,
         5);
     region = system.getPrimary();
@@ -203,8 +193,7 @@ final class OldSourceDiskScenarioTest extends Scenario {
   /** No model client uses {@link #source}, so no token raises its epoch. */
   private void startSystem(int group) {
     startSystem(
-        new SystemParameters(
-            100, 2, 1, false, false, 1, 20, 100, 1, 100_000_000, null, null, null, false, false),
+        SystemParameters.createBuilder().withActiveSourceCount(1).withClientCount(1).build(),
         ClusterLayout.create(group, group, 1),
         5);
     region = system.getPrimary();

@@ -40,11 +40,7 @@ final class OneWriterScenarioTest extends Scenario {
 
   @BeforeEach
   void startSystem() {
-    startSystem(
-        new SystemParameters(
-            100, 2, 2, false, false, 2, 20, 100, 1, 100_000_000, null, null, null, false, false),
-        ClusterLayout.ONE_GROUP,
-        15);
+    startSystem(SystemParameters.DEFAULT, ClusterLayout.ONE_GROUP, 15);
     region = system.getPrimary();
     source = getSource(0);
     host = region.getHost(source);

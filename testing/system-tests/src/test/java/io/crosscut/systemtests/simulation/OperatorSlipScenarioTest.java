@@ -135,22 +135,10 @@ final class OperatorSlipScenarioTest extends Scenario {
 
   private void startSystem(double retentionS, int group) {
     startSystem(
-        new SystemParameters(
-            100,
-            2,
-            2,
-            false,
-            false,
-            2,
-            20,
-            100,
-            1,
-            100_000_000,
-            retentionS,
-            2_000_000L,
-            null,
-            false,
-            false),
+        SystemParameters.createBuilder()
+            .withRetentionS(retentionS)
+            .withDiskLimitBytes(2_000_000L)
+            .build(),
         ClusterLayout.create(group, group, 1),
         5);
   }

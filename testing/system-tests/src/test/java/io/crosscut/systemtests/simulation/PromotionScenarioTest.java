@@ -26,8 +26,7 @@ final class PromotionScenarioTest extends Scenario {
   @BeforeEach
   void startSystem() {
     startSystem(
-        new SystemParameters(
-            100, 2, 2, false, false, 2, 20, 100, 1, 100_000_000, null, null, null, false, true),
+        SystemParameters.createBuilder().withGrowingTopology(true).build(),
         ClusterLayout.ONE_GROUP,
         10);
   }

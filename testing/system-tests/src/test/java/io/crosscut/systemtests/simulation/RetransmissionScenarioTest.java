@@ -17,8 +17,10 @@ final class RetransmissionScenarioTest extends Scenario {
   @BeforeEach
   void startSystemWithBacklogLimit() {
     startSystem(
-        new SystemParameters(
-            100, 2, 2, false, false, 2, 28, 100, 1, 100_000_000, null, null, 40_000L, false, false),
+        SystemParameters.createBuilder()
+            .withMaxThinkTimeMs(28)
+            .withBacklogLimitBytes(40_000L)
+            .build(),
         ClusterLayout.ONE_GROUP,
         5);
   }

@@ -59,22 +59,13 @@ final class ScaleRun extends Scenario {
         hostCount,
         groupCount);
     startSystem(
-        new SystemParameters(
-            100,
-            hostCount,
-            hostCount,
-            false,
-            false,
-            groupCount,
-            10,
-            100,
-            1,
-            10_000_000_000L,
-            null,
-            null,
-            null,
-            false,
-            false),
+        SystemParameters.createBuilder()
+            .withSourceCount(hostCount)
+            .withActiveSourceCount(hostCount)
+            .withClientCount(groupCount)
+            .withMaxThinkTimeMs(10)
+            .withLinkBytesPerSecond(10_000_000_000L)
+            .build(),
         layout,
         3);
     hostsByRole.put("coordinator", system.getPrimary().coordinatorHosts);

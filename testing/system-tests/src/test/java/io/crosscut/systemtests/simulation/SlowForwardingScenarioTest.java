@@ -40,22 +40,13 @@ final class SlowForwardingScenarioTest extends Scenario {
     system =
         new SimulatedSystem(
             simulation,
-            new SystemParameters(
-                100,
-                4,
-                4,
-                false,
-                false,
-                4,
-                20,
-                8 << 10,
-                1,
-                bytesPerSecond,
-                null,
-                null,
-                null,
-                false,
-                false));
+            SystemParameters.createBuilder()
+                .withSourceCount(4)
+                .withActiveSourceCount(4)
+                .withClientCount(4)
+                .withValueBytes(8 << 10)
+                .withLinkBytesPerSecond(bytesPerSecond)
+                .build());
     system.runUntilReplicated(20, TIMEOUT);
     system.checker.resetMaxLossWindow();
   }

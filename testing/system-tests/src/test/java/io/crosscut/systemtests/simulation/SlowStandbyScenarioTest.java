@@ -71,22 +71,12 @@ final class SlowStandbyScenarioTest extends Scenario {
 
   private void startUnderLoad() {
     startSystem(
-        new SystemParameters(
-            100,
-            4,
-            4,
-            false,
-            false,
-            4,
-            20,
-            16 << 10,
-            1,
-            100_000_000,
-            null,
-            null,
-            null,
-            false,
-            false),
+        SystemParameters.createBuilder()
+            .withSourceCount(4)
+            .withActiveSourceCount(4)
+            .withClientCount(4)
+            .withValueBytes(16 << 10)
+            .build(),
         ClusterLayout.ONE_GROUP,
         60);
     system.checker.resetMaxLossWindow();

@@ -19,10 +19,7 @@ final class SourceFailureScenarioTest extends Scenario {
   @BeforeEach
   void startSystem() {
     startSystem(
-        new SystemParameters(
-            100, 2, 2, false, true, 2, 20, 100, 1, 100_000_000, null, null, null, false, false),
-        ClusterLayout.ONE_GROUP,
-        10);
+        SystemParameters.createBuilder().withBlobs(true).build(), ClusterLayout.ONE_GROUP, 10);
     source = getSource(0);
     failures = system.getPrimary().getFailures(source);
   }

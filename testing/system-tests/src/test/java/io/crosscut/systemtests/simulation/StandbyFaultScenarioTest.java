@@ -20,22 +20,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class StandbyFaultScenarioTest {
   private static final int VALUE_BYTES = 8 << 10;
   private static final SystemParameters PARAMETERS =
-      new SystemParameters(
-          100,
-          3,
-          3,
-          false,
-          false,
-          4,
-          20,
-          VALUE_BYTES,
-          1,
-          100_000_000,
-          null,
-          null,
-          null,
-          false,
-          false);
+      SystemParameters.createBuilder()
+          .withSourceCount(3)
+          .withActiveSourceCount(3)
+          .withClientCount(4)
+          .withValueBytes(VALUE_BYTES)
+          .build();
   private static final Duration FAULT_DURATION = Duration.ofSeconds(3);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 

@@ -29,7 +29,13 @@ record SystemParameters(
     Long backlogLimitBytes,
     boolean hasExistingData,
     boolean growsTopology) {
+  static final SystemParameters DEFAULT = createBuilder().build();
+
   private static final int RECORD_OVERHEAD_BYTES = 60;
+
+  static Builder createBuilder() {
+    return new Builder();
+  }
 
   static SystemParameters createRandom(RandomGenerator random, int epochIntervalMs) {
     int sourceCount = random.nextInt(2, 4);
@@ -59,5 +65,106 @@ record SystemParameters(
             : null,
         random.nextInt(6) == 0,
         random.nextInt(3) == 0);
+  }
+
+  /** Sets the parameters in which a scenario differs from {@link #DEFAULT}. */
+  static final class Builder {
+    private int sourceCount = 2;
+    private int activeSourceCount = 2;
+    private boolean hasSpare;
+    private boolean hasBlobs;
+    private int clientCount = 2;
+    private int maxThinkTimeMs = 20;
+    private int valueBytes = 100;
+    private int maxAnnouncementDelayMs = 1;
+    private long linkBytesPerSecond = 100_000_000;
+    private Double retentionS;
+    private Long diskLimitBytes;
+    private Long backlogLimitBytes;
+    private boolean growsTopology;
+
+    Builder withSourceCount(int value) {
+      sourceCount = value;
+      return this;
+    }
+
+    Builder withActiveSourceCount(int value) {
+      activeSourceCount = value;
+      return this;
+    }
+
+    Builder withSpare(boolean value) {
+      hasSpare = value;
+      return this;
+    }
+
+    Builder withBlobs(boolean value) {
+      hasBlobs = value;
+      return this;
+    }
+
+    Builder withClientCount(int value) {
+      clientCount = value;
+      return this;
+    }
+
+    Builder withMaxThinkTimeMs(int value) {
+      maxThinkTimeMs = value;
+      return this;
+    }
+
+    Builder withValueBytes(int value) {
+      valueBytes = value;
+      return this;
+    }
+
+    Builder withMaxAnnouncementDelayMs(int value) {
+      maxAnnouncementDelayMs = value;
+      return this;
+    }
+
+    Builder withLinkBytesPerSecond(long value) {
+      linkBytesPerSecond = value;
+      return this;
+    }
+
+    Builder withRetentionS(Double value) {
+      retentionS = value;
+      return this;
+    }
+
+    Builder withDiskLimitBytes(Long value) {
+      diskLimitBytes = value;
+      return this;
+    }
+
+    Builder withBacklogLimitBytes(Long value) {
+      backlogLimitBytes = value;
+      return this;
+    }
+
+    Builder withGrowingTopology(boolean value) {
+      growsTopology = value;
+      return this;
+    }
+
+    SystemParameters build() {
+      return new SystemParameters(
+          /* epochIntervalMs= */ 100,
+          sourceCount,
+          activeSourceCount,
+          hasSpare,
+          hasBlobs,
+          clientCount,
+          maxThinkTimeMs,
+          valueBytes,
+          maxAnnouncementDelayMs,
+          linkBytesPerSecond,
+          retentionS,
+          diskLimitBytes,
+          backlogLimitBytes,
+          /* hasExistingData= */ false,
+          growsTopology);
+    }
   }
 }

@@ -34,9 +34,6 @@ final class TakeoverScenarioTest extends Scenario {
 
   private void startSystem() {
     startSystem(
-        new SystemParameters(
-            100, 2, 2, true, false, 2, 20, 100, 1, 100_000_000, null, null, null, false, false),
-        ClusterLayout.ONE_GROUP,
-        15);
+        SystemParameters.createBuilder().withSpare(true).build(), ClusterLayout.ONE_GROUP, 15);
   }
 }

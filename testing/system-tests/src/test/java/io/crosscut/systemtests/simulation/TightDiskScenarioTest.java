@@ -122,22 +122,13 @@ final class TightDiskScenarioTest extends Scenario {
   private void startSystem(
       int clientCount, int valueBytes, int maxThinkTimeMs, Long diskLimitBytes, double retentionS) {
     startSystem(
-        new SystemParameters(
-            100,
-            2,
-            2,
-            false,
-            false,
-            clientCount,
-            maxThinkTimeMs,
-            valueBytes,
-            1,
-            100_000_000,
-            retentionS,
-            diskLimitBytes,
-            null,
-            false,
-            false),
+        SystemParameters.createBuilder()
+            .withClientCount(clientCount)
+            .withMaxThinkTimeMs(maxThinkTimeMs)
+            .withValueBytes(valueBytes)
+            .withRetentionS(retentionS)
+            .withDiskLimitBytes(diskLimitBytes)
+            .build(),
         ClusterLayout.ONE_GROUP,
         2);
   }

@@ -117,11 +117,7 @@ final class UnreportedBreakScenarioTest extends Scenario {
   }
 
   private void startSystem(int group) {
-    startSystem(
-        new SystemParameters(
-            100, 2, 2, false, false, 2, 20, 100, 1, 100_000_000, null, null, null, false, false),
-        ClusterLayout.create(group, group, 1),
-        15);
+    startSystem(SystemParameters.DEFAULT, ClusterLayout.create(group, group, 1), 15);
     region = system.getPrimary();
     source = getSource(0);
     oldDisk = copyDisk(source);
