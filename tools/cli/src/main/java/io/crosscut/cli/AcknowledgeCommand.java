@@ -18,7 +18,6 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut acknowledge}. */
@@ -28,9 +27,8 @@ import picocli.CommandLine.Option;
         "States that production's data is consistent again after its breaks, so that new cuts are"
             + " no longer flagged. Earlier cuts stay flagged, and holds stay. Run it after"
             + " 'crosscut reseed' and the repair.",
-    footerHeading = "%nExample:%n",
     footer = "  crosscut acknowledge --config crosscut.toml --dry-run")
-final class AcknowledgeCommand implements Callable<Integer> {
+final class AcknowledgeCommand extends ClusterCommand implements Callable<Integer> {
   /**
    * The report.
    *
@@ -44,9 +42,6 @@ final class AcknowledgeCommand implements Callable<Integer> {
       boolean dryRun) {}
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-
-  @Mixin ConfigOption configOption;
-  @Mixin ReportOption reportOption;
 
   @Option(names = "--dry-run", description = "Lists the breaks, and changes nothing.")
   boolean dryRun;

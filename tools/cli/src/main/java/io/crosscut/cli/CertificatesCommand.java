@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut certificates}. */
@@ -38,11 +37,8 @@ final class CertificatesCommand {
 
   private CertificatesCommand() {}
 
-  @Command(footerHeading = "%nExample:%n", footer = "  ${COMMAND-FULL-NAME} --config crosscut.toml")
-  abstract static class AuthorityCommand implements Callable<Integer> {
-    @Mixin ConfigOption configOption;
-    @Mixin ReportOption reportOption;
-  }
+  @Command(footer = "  ${COMMAND-FULL-NAME} --config crosscut.toml")
+  abstract static class AuthorityCommand extends ClusterCommand implements Callable<Integer> {}
 
   /** Changes files under the authority's lock, and reports them with the operator's next step. */
   abstract static class ChangeCommand extends AuthorityCommand {

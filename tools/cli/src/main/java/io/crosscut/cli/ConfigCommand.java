@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut config}. */
@@ -35,13 +34,9 @@ final class ConfigCommand {
       description =
           "Validates a configuration file, names standbys or coordinators that share a host, and"
               + " contacts no node.",
-      footerHeading = "%nExample:%n",
       footer = "  crosscut config check --config crosscut.toml")
-  static final class Check implements Runnable {
+  static final class Check extends ClusterCommand implements Runnable {
     record Summary(int nodeCount, int streamCount, List<String> warnings) {}
-
-    @Mixin ConfigOption configOption;
-    @Mixin ReportOption reportOption;
 
     @Override
     public void run() {
@@ -64,12 +59,8 @@ final class ConfigCommand {
   }
 
   /** Prints one line for each item that the nodes of one host need. */
-  @Command(
-      footerHeading = "%nExample:%n",
-      footer = "  ${COMMAND-FULL-NAME} --config crosscut.toml --host s1")
-  abstract static class HostListing implements Runnable {
-    @Mixin ConfigOption configOption;
-    @Mixin ReportOption reportOption;
+  @Command(footer = "  ${COMMAND-FULL-NAME} --config crosscut.toml --host s1")
+  abstract static class HostListing extends ClusterCommand implements Runnable {
 
     @Option(
         names = "--host",

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -60,12 +59,9 @@ final class CutsCommand {
       description =
           "Removes a hold. A cut that is older than the retention expires an hour later, or after"
               + " the retention if that is shorter. Until then it can be held again.",
-      footerHeading = "%nExample:%n",
       footer = "  crosscut cuts release 1200 --config crosscut.toml")
-  static final class ReleaseCut implements Callable<Integer> {
+  static final class ReleaseCut extends ClusterCommand implements Callable<Integer> {
     private static final Duration MAX_GRACE_PERIOD = Duration.ofHours(1);
-    @Mixin ConfigOption configOption;
-    @Mixin ReportOption reportOption;
 
     @Parameters(paramLabel = "EPOCH", description = "The epoch of a held cut.")
     long epoch;

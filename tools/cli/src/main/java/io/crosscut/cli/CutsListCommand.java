@@ -19,16 +19,14 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut cuts list}. */
 @Command(
     name = "list",
     description = "Shows the restorable range with its gaps and holds, and the newest cuts.",
-    footerHeading = "%nExample:%n",
     footer = "  crosscut cuts list --config crosscut.toml --limit 50")
-final class CutsListCommand implements Callable<Integer> {
+final class CutsListCommand extends ClusterCommand implements Callable<Integer> {
   private static final int MAX_LIMIT = 10_000;
 
   record Summary(
@@ -60,9 +58,6 @@ final class CutsListCommand implements Callable<Integer> {
       List<Long> leases,
       List<Flag> breaks,
       List<Summary> cuts) {}
-
-  @Mixin ConfigOption configOption;
-  @Mixin ReportOption reportOption;
 
   @Option(
       names = "--limit",

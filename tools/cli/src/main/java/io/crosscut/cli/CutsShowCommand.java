@@ -10,7 +10,6 @@ import picocli.CommandLine.Command;
 @Command(
     name = "show",
     description = "Shows one cut with the marker position and hash chain of each stream.",
-    footerHeading = "%nExample:%n",
     footer = "  crosscut cuts show 1200 --config crosscut.toml")
 final class CutsShowCommand extends SingleCutCommand {
   @Override

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut drill}. */
@@ -23,11 +22,8 @@ import picocli.CommandLine.Option;
         "Restores a cut to scratch space while backup goes on, starts the services on it, verifies"
             + " them, prints a report for an auditor, and deletes the copy. Exits with 1 if a check"
             + " fails.",
-    footerHeading = "%nExample:%n",
     footer = "  crosscut drill --config crosscut.toml --scratch /var/tmp | tee drill.md")
-final class DrillCommand implements Callable<Integer> {
-  @Mixin ConfigOption configOption;
-  @Mixin ReportOption reportOption;
+final class DrillCommand extends ClusterCommand implements Callable<Integer> {
 
   @Option(
       names = "--cut",

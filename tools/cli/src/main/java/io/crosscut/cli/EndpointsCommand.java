@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 
 /** {@code crosscut endpoints}. */
 @Command(
@@ -16,11 +15,8 @@ import picocli.CommandLine.Mixin;
     description =
         "Lists where each node serves metrics and health, and each standby the dashboard. With"
             + " --json, prints a Prometheus target file.",
-    footerHeading = "%nExample:%n",
     footer = "  crosscut endpoints --config crosscut.toml --json")
-final class EndpointsCommand implements Callable<Integer> {
-  @Mixin ConfigOption configOption;
-  @Mixin ReportOption reportOption;
+final class EndpointsCommand extends ClusterCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut follow}. */
@@ -28,9 +27,8 @@ import picocli.CommandLine.Option;
     description =
         "Keeps a warm copy of the three services at the newest saved cut, until 'crosscut promote'"
             + " takes it over. Run it again to continue after a stop.",
-    footerHeading = "%nExample:%n",
     footer = "  crosscut follow --config crosscut.toml --output warm")
-final class FollowCommand implements Callable<Integer> {
+final class FollowCommand extends ClusterCommand implements Callable<Integer> {
   /**
    * One progress report.
    *
@@ -39,9 +37,6 @@ final class FollowCommand implements Callable<Integer> {
    * @param maxApplyMs the longest time that applying a new cut took since the previous report
    */
   record Report(long epoch, long bytes, long maxApplyMs, @JsonUnwrapped CutCaveats caveats) {}
-
-  @Mixin ConfigOption configOption;
-  @Mixin ReportOption reportOption;
 
   @Option(
       names = "--output",

@@ -15,7 +15,6 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut promote}. */
@@ -24,12 +23,8 @@ import picocli.CommandLine.Option;
     description =
         "Fails over: makes the standbys refuse the primary region permanently, and starts writable"
             + " services at the newest saved cut. Needs only two standbys.",
-    footerHeading = "%nExample:%n",
     footer = "  crosscut promote --config crosscut.toml --output warm-copy")
-final class PromoteCommand implements Callable<Integer> {
-
-  @Mixin ConfigOption configOption;
-  @Mixin ReportOption reportOption;
+final class PromoteCommand extends ClusterCommand implements Callable<Integer> {
 
   @Option(
       names = "--output",

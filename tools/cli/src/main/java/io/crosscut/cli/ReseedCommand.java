@@ -18,14 +18,11 @@ import picocli.CommandLine.Option;
     description =
         "Backs up a source again from a new snapshot, as after 'diverged' in status. No new cut is"
             + " saved until the standbys have the snapshot. Earlier cuts stay restorable.",
-    footerHeading = "%nExample:%n",
     footer = "  crosscut reseed --config crosscut.toml --source database-0")
-final class ReseedCommand implements Callable<Integer> {
+final class ReseedCommand extends ClusterCommand implements Callable<Integer> {
   record Summary(String source, long topologyEpoch) {}
 
-  @Mixin ConfigOption configOption;
   @Mixin CoordinatorOptions coordinatorOptions;
-  @Mixin ReportOption reportOption;
 
   @Option(
       names = "--source",

@@ -27,7 +27,6 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut restore}. */
@@ -36,9 +35,8 @@ import picocli.CommandLine.Option;
     description =
         "Writes a saved cut into new data directories for the three services. Needs only two"
             + " standbys. Run the same command again to continue an interrupted restore.",
-    footerHeading = "%nExample:%n",
     footer = "  crosscut restore --config crosscut.toml --cut latest --output restored")
-final class RestoreCommand implements Callable<Integer> {
+final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
   static final class Selection {
     @Option(names = "--cut", paramLabel = "latest|EPOCH", description = "The cut to restore.")
     CutArgument cut = new CutArgument(null);
@@ -72,9 +70,6 @@ final class RestoreCommand implements Callable<Integer> {
       double durationS,
       boolean resumed,
       @JsonUnwrapped CutCaveats caveats) {}
-
-  @Mixin ConfigOption configOption;
-  @Mixin ReportOption reportOption;
 
   @ArgGroup(multiplicity = "1")
   Selection selection;

@@ -19,7 +19,6 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -51,11 +50,8 @@ final class RetentionCommand {
       description =
           "Applies a lower retention, which every standby's file must already have. Older cuts then"
               + " expire, unless they are held. This cannot be undone.",
-      footerHeading = "%nExample:%n",
       footer = "  crosscut retention lower 7d --config crosscut.toml --dry-run")
-  static final class LowerRetention implements Callable<Integer> {
-    @Mixin ConfigOption configOption;
-    @Mixin ReportOption reportOption;
+  static final class LowerRetention extends ClusterCommand implements Callable<Integer> {
 
     @Parameters(paramLabel = "DURATION", description = "The new retention, as in the file.")
     Duration retention;

@@ -5,13 +5,10 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.restore.directory.CutSelection;
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** A command whose parameter names a restorable cut. */
-abstract class SingleCutCommand implements Callable<Integer> {
-  @Mixin ConfigOption configOption;
-  @Mixin ReportOption reportOption;
+abstract class SingleCutCommand extends ClusterCommand implements Callable<Integer> {
 
   @Parameters(paramLabel = "EPOCH", description = "An epoch number, or latest.")
   CutArgument cutArgument;

@@ -16,7 +16,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut status}. */
@@ -25,15 +24,11 @@ import picocli.CommandLine.Option;
     description =
         "Shows the newest saved cut, its age, and what blocks the next one. Needs only the"
             + " standbys.",
-    footerHeading = "%nExample:%n",
     footer = "  crosscut status --config crosscut.toml --max-age 1s")
-final class StatusCommand implements Callable<Integer> {
+final class StatusCommand extends ClusterCommand implements Callable<Integer> {
 
   private static final String CLEAR_SCREEN = "\033[H\033[J";
   private static final Duration SLOW_READ_INTERVAL = Duration.ofMillis(1500);
-
-  @Mixin ConfigOption configOption;
-  @Mixin ReportOption reportOption;
 
   @Option(
       names = "--max-age",

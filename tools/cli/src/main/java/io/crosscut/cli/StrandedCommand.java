@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut stranded}. */
@@ -23,11 +22,8 @@ import picocli.CommandLine.Option;
         "After a failover, lists the writes that the old primary committed after the final cut."
             + " Only reads its data directories, which may be in use. Exits with 1 if the list is"
             + " incomplete.",
-    footerHeading = "%nExample:%n",
     footer = "  crosscut stranded --config crosscut.toml --output stranded --values")
-final class StrandedCommand implements Callable<Integer> {
-  @Mixin ConfigOption configOption;
-  @Mixin ReportOption reportOption;
+final class StrandedCommand extends ClusterCommand implements Callable<Integer> {
 
   @Option(
       names = "--output",

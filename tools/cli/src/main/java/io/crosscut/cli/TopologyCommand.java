@@ -33,12 +33,9 @@ final class TopologyCommand {
   @Command(
       name = "show",
       description = "Shows the topology that the coordinators have committed.",
-      footerHeading = "%nExample:%n",
       footer = "  crosscut topology show --config crosscut.toml --json")
-  static final class Show implements Callable<Integer> {
-    @Mixin ConfigOption configOption;
+  static final class Show extends ClusterCommand implements Callable<Integer> {
     @Mixin CoordinatorOptions coordinatorOptions;
-    @Mixin ReportOption reportOption;
 
     @Override
     public Integer call() throws IOException {
@@ -106,9 +103,8 @@ final class TopologyCommand {
           "Adds the configuration's new sources and appended streams to the backup, and starts to"
               + " move each source whose group has changed. First copy the file to all hosts, and"
               + " start the new stand-ins and agents.",
-      footerHeading = "%nExample:%n",
       footer = "  crosscut topology apply --config crosscut.toml")
-  static final class Apply implements Callable<Integer> {
+  static final class Apply extends ClusterCommand implements Callable<Integer> {
     record Summary(
         long topologyEpoch,
         List<String> addedStreams,
@@ -135,9 +131,7 @@ final class TopologyCommand {
       }
     }
 
-    @Mixin ConfigOption configOption;
     @Mixin CoordinatorOptions coordinatorOptions;
-    @Mixin ReportOption reportOption;
 
     @Override
     public Integer call() throws IOException {

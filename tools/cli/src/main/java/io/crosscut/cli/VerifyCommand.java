@@ -8,7 +8,6 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 
 /** {@code crosscut verify}. */
 @Command(
@@ -16,11 +15,8 @@ import picocli.CommandLine.Mixin;
     description =
         "Reads all stored data on every standby, and repairs damage from a peer. Exits with 1"
             + " unless all are then intact. Backup continues meanwhile.",
-    footerHeading = "%nExample:%n",
     footer = "  crosscut verify --config crosscut.toml")
-final class VerifyCommand implements Callable<Integer> {
-  @Mixin ConfigOption configOption;
-  @Mixin ReportOption reportOption;
+final class VerifyCommand extends ClusterCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {

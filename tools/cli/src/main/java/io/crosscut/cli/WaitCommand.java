@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut wait}. */
@@ -24,13 +23,9 @@ import picocli.CommandLine.Option;
       "2:It is corrupt, empty, or of another cluster or a restored copy; or the usage is wrong.",
       "3:It will never be confirmed, because its writes are lost or cannot be proven."
     },
-    footerHeading = "%nExample:%n",
     footer = "  crosscut wait --config crosscut.toml --token \"$TOKEN\" --timeout 5s")
-final class WaitCommand implements Callable<Integer> {
+final class WaitCommand extends ClusterCommand implements Callable<Integer> {
   private static final int EXIT_NEVER_SAVED = 3;
-
-  @Mixin ConfigOption configOption;
-  @Mixin ReportOption reportOption;
 
   @Option(
       names = "--token",
