@@ -1,6 +1,5 @@
 package io.crosscut.protocol.message;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.IntervalSet;
@@ -25,11 +24,9 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
   record Reply(long id, Answer answer) implements CatalogProtocol {}
 
   /** The content of a request. */
-  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
   sealed interface Query {}
 
   /** The content of a reply. */
-  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
   sealed interface Answer {}
 
   /**

@@ -1,6 +1,5 @@
 package io.crosscut.protocol.message;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.crosscut.protocol.topology.HistoryBreak;
 import java.time.Duration;
 import java.util.List;
@@ -41,7 +40,6 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
       int timeline, Watermark finalWatermark, UUID ownerId, String location, boolean sealed) {}
 
   /** The content of a request. */
-  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
   sealed interface Operation {}
 
   /** Passes through the catalog log. Only the leader answers it, with a {@link CatalogView}. */
@@ -121,7 +119,6 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
   record CancelSeal(long requesterId) implements Operation {}
 
   /** The content of a reply. */
-  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
   sealed interface Outcome {}
 
   /** The committed state after a {@link LogOperation}. */

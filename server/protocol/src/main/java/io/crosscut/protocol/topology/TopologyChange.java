@@ -1,12 +1,10 @@
 package io.crosscut.protocol.topology;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.protocol.config.ClusterConfig;
 import java.util.List;
 
 /** A request to change the {@link Topology}. Repeating one has no effect. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface TopologyChange {
   /** A source, the name of its agent, and the replica group that is to save it. */
   record SourceDefinition(SourceTopology source, String agent, int group) {}

@@ -1,6 +1,5 @@
 package io.crosscut.standby.catalog;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
 import io.crosscut.protocol.message.Retention;
 import java.util.List;
@@ -10,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * An entry of the catalog log. The leader proposes one at a time, so a command applies to the state
  * against which it was validated.
  */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 sealed interface CatalogCommand {
   /** Returns the {@link CatalogClock} time of the proposal. */
   long timeMs();

@@ -1,6 +1,5 @@
 package io.crosscut.standby.store;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.SequenceId;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.util.List;
 
 /** The entries of a standby's logs. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface StoreEntry {
   static StoreEntry decode(byte[] body) throws IOException {
     return BinaryCodec.decode(body, StoreEntry.class);

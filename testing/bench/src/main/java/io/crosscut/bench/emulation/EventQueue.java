@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
-import io.crosscut.platform.codec.Cbor;
-import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.message.ProtocolMessage;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -40,7 +40,7 @@ final class EventQueue {
       destination.accept(message);
       return;
     }
-    byte[] encoded = Cbor.encode(message);
+    byte[] encoded = BinaryCodec.encode((ProtocolMessage) message, ProtocolMessage.class);
     delayEvent(encoded.length, () -> destination.accept(decodeMessage(encoded)));
   }
 
@@ -101,8 +101,8 @@ final class EventQueue {
 
   private static Message decodeMessage(byte[] encoded) {
     try {
-      return Cbor.decode(encoded, ProtocolMessage.class);
-    } catch (CorruptDataException e) {
+      return BinaryCodec.decode(encoded, ProtocolMessage.class);
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
