@@ -1,12 +1,16 @@
 package io.crosscut.platform;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
-/** Turns the results of asynchronous I/O into blocking calls. */
+/** Combines and awaits the results of asynchronous I/O. */
 public final class Futures {
   private Futures() {}
 
@@ -23,6 +27,17 @@ public final class Futures {
         case null, default -> throw new IOException(e.getCause());
       }
     }
+  }
+
+  /** Completes when all {@code futures} have, with their results in order or with a failure. */
+  public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Returns the message of the cause that {@code failure} wraps, or else its own. */
+  public static String describeFailure(Throwable failure) {
+    return String.valueOf(requireNonNullElse(failure.getCause(), failure).getMessage());
   }
 
   /** Restores the thread's interrupt status, and returns the exception to throw for it. */

@@ -4,7 +4,6 @@ import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Address;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
@@ -90,10 +89,6 @@ public final class SimulatedClusters {
             .toList(),
         null,
         /* tls= */ null);
-  }
-
-  public static String getHostName(NodeConfig node) {
-    return node instanceof AgentConfig agent ? agent.source() : node.name();
   }
 
   /** Returns the hosts of the coordinators and the sources. */

@@ -1,7 +1,6 @@
 package io.crosscut.admin;
 
-import static java.util.Objects.requireNonNullElse;
-
+import io.crosscut.platform.Futures;
 import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
 import io.crosscut.protocol.message.CatalogProtocol.Proof;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
@@ -60,7 +59,7 @@ public record ProofReader(IntFunction<List<StandbyClient>> nodesByGroup) {
     synchronized void addAnswer(
         StandbyClient node, @Nullable Verdicts answer, @Nullable Throwable failure) {
       if (failure != null) {
-        failures.add(String.valueOf(requireNonNullElse(failure.getCause(), failure).getMessage()));
+        failures.add(Futures.describeFailure(failure));
       } else if (answer == null || answer.verdicts().size() != query.proofs().size()) {
         failures.add(node.getName() + ": does not store the cut");
       } else {

@@ -1,8 +1,8 @@
 package io.crosscut.admin;
 
 import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
-import static java.util.Objects.requireNonNullElse;
 
+import io.crosscut.platform.Futures;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig;
@@ -242,7 +242,7 @@ public final class WatermarkReader {
                 .whenComplete(
                     (report, failure) -> {
                       if (failure != null) {
-                        failures.add(requireNonNullElse(failure.getCause(), failure).getMessage());
+                        failures.add(Futures.describeFailure(failure));
                       } else if (report.recovering()
                           || !report.watermark().includes(query.knownWatermark())) {
                         failures.add(node.getName() + ": " + RECOVERING_DETAIL);

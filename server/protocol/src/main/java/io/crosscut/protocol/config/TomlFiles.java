@@ -76,11 +76,6 @@ public final class TomlFiles {
 
   private TomlFiles() {}
 
-  /** Returns the content of {@code file}, or throws a {@link UsageException} that names the key. */
-  public static <T> T read(Path file, Class<T> type) {
-    return read(file, type, _ -> {});
-  }
-
   /**
    * Returns the content of {@code file}, or throws a {@link UsageException} that names the line and
    * the key.

@@ -3,6 +3,7 @@ package io.crosscut.protocol.epoch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.platform.EventLoop;
+import io.crosscut.platform.Futures;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.UsageException;
@@ -25,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** One request of an operator to the coordinators' leader, repeated until it is committed. */
@@ -67,15 +67,9 @@ public final class TopologyClient {
       throws IOException {
     try (SystemEventLoop loop = new SystemEventLoop()) {
       Platform platform = loop.createOperatorPlatform(config);
-      return CompletableFuture.completedFuture(factory)
-          .thenComposeAsync(_ -> submitChange(platform, config, timeout, factory), loop)
-          .join();
-    } catch (CompletionException e) {
-      switch (e.getCause()) {
-        case UsageException invalid -> throw invalid;
-        case IOException failure -> throw failure;
-        case null, default -> throw e;
-      }
+      return Futures.awaitResult(
+          CompletableFuture.completedFuture(factory)
+              .thenComposeAsync(_ -> submitChange(platform, config, timeout, factory), loop));
     }
   }
 

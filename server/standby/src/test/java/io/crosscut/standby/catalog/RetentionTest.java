@@ -66,8 +66,8 @@ class RetentionTest {
     catalog.runUntilFloorReaches(60, TIMEOUT);
     assertThat(catalog.getRetention().listBaseEpochs()).contains(10L);
 
-    assertThat(operator.<Boolean>runCall(session -> session.releaseHold(10))).isTrue();
-    assertThat(operator.<Boolean>runCall(session -> session.releaseHold(10))).isFalse();
+    assertThat(operator.<Boolean>runCall(session -> session.releaseHold(10, null))).isTrue();
+    assertThat(operator.<Boolean>runCall(session -> session.releaseHold(10, null))).isFalse();
     assertThatThrownBy(() -> operator.runCall(session -> session.holdCut(10)))
         .hasCauseInstanceOf(UsageException.class)
         .hasMessageContaining("cut 10 has expired");
@@ -131,7 +131,7 @@ class RetentionTest {
     catalog.runUntilFloorReaches(60, TIMEOUT);
     assertThat(catalog.getRetention().heldEpochs()).containsExactly(10L);
 
-    catalog.startOperator().runCall(session -> session.releaseHold(10));
+    catalog.startOperator().runCall(session -> session.releaseHold(10, null));
     catalog.restartWithRetention(RETENTION);
     simulation.runFor(ofSeconds(10));
 
@@ -170,7 +170,7 @@ class RetentionTest {
     operator.runCall(session -> session.holdCut(10));
     catalog.runUntilFloorReaches(60, TIMEOUT);
     operator.runCall(session -> session.acquireLease(10, "restore"));
-    operator.runCall(session -> session.releaseHold(10));
+    operator.runCall(session -> session.releaseHold(10, null));
     long floorEpoch = catalog.getRetention().floorEpoch();
 
     simulation.runFor(DecisionProtocol.LEASE_DURATION.multipliedBy(2));

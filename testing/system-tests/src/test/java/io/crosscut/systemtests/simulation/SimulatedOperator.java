@@ -75,7 +75,7 @@ final class SimulatedOperator {
         () -> getDecisions().holdCut(epoch),
         _ -> {
           system.checker.breaks.releasedEpochs.add(epoch);
-          return getDecisions().releaseHold(epoch);
+          return getDecisions().releaseHold(epoch, null);
         });
   }
 
@@ -83,7 +83,7 @@ final class SimulatedOperator {
   void releaseHold(long epoch) {
     system.checker.heldEpochs.remove(epoch);
     system.checker.breaks.releasedEpochs.add(epoch);
-    repeatUntilSuccess(() -> getDecisions().releaseHold(epoch));
+    repeatUntilSuccess(() -> getDecisions().releaseHold(epoch, null));
   }
 
   /** Confirms the edit of the standbys' files. */

@@ -3,6 +3,7 @@ package io.crosscut.admin.decision;
 import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.platform.Futures;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
@@ -72,11 +73,6 @@ public final class DecisionSession {
 
   public CompletableFuture<CatalogView> holdCut(long epoch) {
     return commitOperation(new PlaceHold(epoch));
-  }
-
-  /** Removes the hold on cut {@code epoch}, and returns whether there was one. */
-  public CompletableFuture<Boolean> releaseHold(long epoch) {
-    return releaseHold(epoch, null);
   }
 
   /** See {@link ReleaseHold} for {@code gracePeriodMs}. */
@@ -214,8 +210,8 @@ public final class DecisionSession {
                             QUORUM)
                         .collectOutcomes(timeout))
             .toList();
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> calls.stream().flatMap(call -> call.join().stream()).toList());
+    return Futures.collectResults(calls)
+        .thenApply(groupOutcomes -> groupOutcomes.stream().flatMap(List::stream).toList());
   }
 
   /** Calls the catalog nodes. */

@@ -26,11 +26,6 @@ public final class Lease implements Closeable {
     loop.execute(() -> renewer.advanceLease(epoch));
   }
 
-  /** Returns whether data that the lease covered has expired because renewals failed. */
-  public boolean isLapsed() {
-    return renewer.isLapsed();
-  }
-
   /** Releases the lease. Call it before the client is closed. */
   @Override
   public void close() {

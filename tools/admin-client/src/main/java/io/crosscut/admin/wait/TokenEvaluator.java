@@ -1,13 +1,13 @@
 package io.crosscut.admin.wait;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.admin.ProofReader;
 import io.crosscut.admin.SavedHistory;
 import io.crosscut.client.CausalToken;
 import io.crosscut.client.WriteProof;
 import io.crosscut.client.wait.WaitResult;
+import io.crosscut.platform.Futures;
 import io.crosscut.protocol.message.CatalogProtocol.Proof;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import java.util.HashMap;
@@ -93,13 +93,11 @@ public final class TokenEvaluator {
         rules.getToken().proofs().stream()
             .map(proof -> requireNonNull(verdicts.get(ProofKey.create(rules.getToken(), proof))))
             .toList();
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+    return Futures.collectResults(answers)
         .handle(
-            (_, failure) ->
+            (results, failure) ->
                 failure == null
-                    ? rules.evaluateVerdicts(answers.stream().map(CompletableFuture::join).toList())
-                    : rules.createPendingResult(
-                        String.valueOf(
-                            requireNonNullElse(failure.getCause(), failure).getMessage())));
+                    ? rules.evaluateVerdicts(results)
+                    : rules.createPendingResult(Futures.describeFailure(failure)));
   }
 }

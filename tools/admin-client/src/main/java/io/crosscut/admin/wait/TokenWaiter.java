@@ -6,6 +6,7 @@ import io.crosscut.client.CausalToken;
 import io.crosscut.client.InvalidTokenException;
 import io.crosscut.client.wait.WaitResult;
 import io.crosscut.client.wait.WaitResult.State;
+import io.crosscut.platform.Futures;
 import io.crosscut.protocol.config.ClusterConfig;
 import java.io.Closeable;
 import java.io.IOException;
@@ -149,9 +150,8 @@ public final class TokenWaiter implements Closeable {
       List<CompletableFuture<WaitResult>> results =
           wait.tokens().stream().map(_ -> evaluations.next()).toList();
       var _ =
-          CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-              .thenRun(
-                  () -> wait.offerResults(results.stream().map(CompletableFuture::join).toList()))
+          Futures.collectResults(results)
+              .thenAccept(wait::offerResults)
               .exceptionally(
                   failure -> {
                     wait.result().completeExceptionally(failure);
