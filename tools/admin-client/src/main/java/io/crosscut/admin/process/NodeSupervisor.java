@@ -203,7 +203,7 @@ public class NodeSupervisor {
    * absent control blocks look like a reboot.
    */
   public final void deleteControlBlocks() throws IOException {
-    // A directory that the user configured may hold other files.
+    // A directory that the user configured may contain other files.
     if (config.controlDirectory() != null) {
       return;
     }
