@@ -18,6 +18,9 @@ final class ClockSamples {
   /** Below this, the noise of two samples would outweigh the drift between them. */
   private static final long MIN_DRIFT_BASELINE_NANOS = SECONDS.toNanos(5);
 
+  /** Linux slews each monotonic clock by at most 500 ppm. */
+  private static final double MAX_RELATIVE_DRIFT = 0.001;
+
   private record Sample(long midpointNanos, long offsetNanos, long halfRoundTripNanos) {}
 
   /** The sample with the shortest round trip in each window, oldest first. */
@@ -44,9 +47,7 @@ final class ClockSamples {
   /**
    * Returns the line through the best samples of the first and the last third.
    *
-   * <p>Its error is the greatest distance from the line to the far end of a sample's interval, over
-   * all windows. A sample that was delayed more than twice as long as the median, as in a
-   * partition, says little about the clock, and counts only if its interval excludes the line.
+   * <p>Its error is the greatest of {@link #boundErrorNanos} over all windows.
    */
   synchronized ClockMapping fitMapping() {
     int thirdCount = Math.ceilDiv(samples.size(), 3);
@@ -57,23 +58,39 @@ final class ClockSamples {
     Sample anchor = fitsDrift ? first : findBestSample(samples);
     double drift =
         fitsDrift ? (double) (last.offsetNanos() - first.offsetNanos()) / baselineNanos : 0;
-    long medianNanos =
-        samples.stream()
-            .mapToLong(Sample::halfRoundTripNanos)
-            .sorted()
-            .toArray()[samples.size() / 2];
-    long errorNanos = 0;
-    for (Sample sample : samples) {
-      long residualNanos =
-          Math.abs(
-              anchor.offsetNanos()
-                  + Math.round(drift * (sample.midpointNanos() - anchor.midpointNanos()))
-                  - sample.offsetNanos());
-      if (sample.halfRoundTripNanos() <= Math.max(2 * medianNanos, residualNanos)) {
-        errorNanos = Math.max(errorNanos, residualNanos + sample.halfRoundTripNanos());
-      }
-    }
+    ClockMapping line = new ClockMapping(anchor.midpointNanos(), anchor.offsetNanos(), drift, 0);
+    long errorNanos =
+        samples.stream().mapToLong(sample -> boundErrorNanos(line, sample)).max().orElseThrow();
     return new ClockMapping(anchor.midpointNanos(), anchor.offsetNanos(), drift, errorNanos);
+  }
+
+  /**
+   * Returns the distance from {@code line} to the far end of the interval of {@code sample}. If
+   * that sample was delayed, another one can give a tighter bound despite the drift between them,
+   * unless {@code sample} contradicts it.
+   */
+  private long boundErrorNanos(ClockMapping line, Sample sample) {
+    long boundNanos = Long.MAX_VALUE;
+    for (Sample other : samples) {
+      long distanceNanos = Math.abs(other.midpointNanos() - sample.midpointNanos());
+      boundNanos =
+          Math.min(
+              boundNanos,
+              computeResidualNanos(line, other)
+                  + other.halfRoundTripNanos()
+                  + Math.round((MAX_RELATIVE_DRIFT + Math.abs(line.drift())) * distanceNanos));
+    }
+    long residualNanos = computeResidualNanos(line, sample);
+    return residualNanos - sample.halfRoundTripNanos() > boundNanos
+        ? residualNanos + sample.halfRoundTripNanos()
+        : boundNanos;
+  }
+
+  private static long computeResidualNanos(ClockMapping line, Sample sample) {
+    return Math.abs(
+        line.toObserverNanos(sample.midpointNanos())
+            - sample.midpointNanos()
+            - sample.offsetNanos());
   }
 
   private static Sample findBestSample(List<Sample> candidates) {

@@ -9,6 +9,7 @@ import io.crosscut.bench.hosts.ClockMapping;
 import io.crosscut.bench.local.Directories;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.platform.Role;
+import io.crosscut.platform.system.SystemClock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /** Samples the CPU time, memory and disk use of this host's processes, by role. */
 final class ResourceSampler {
@@ -34,9 +36,11 @@ final class ResourceSampler {
   /**
    * The samples of one host.
    *
+   * @param bootId equal on hosts that share a machine
    * @param stolenCpuShare the share of its CPU time that a hypervisor withheld
    */
   record Samples(
+      UUID bootId,
       int coreCount,
       double stolenCpuShare,
       NavigableMap<Long, Map<String, Long>> cpuNanosByTime,
@@ -133,6 +137,7 @@ final class ResourceSampler {
     cpuNanosByTime.forEach(
         (nanos, cpuNanos) -> converted.put(clock.toObserverNanos(nanos), cpuNanos));
     return new Samples(
+        new SystemClock().getBootId(),
         Runtime.getRuntime().availableProcessors(),
         stolenCpuShare,
         converted,

@@ -1,11 +1,13 @@
 package io.crosscut.bench.run;
 
 import io.crosscut.bench.run.ResourceSampler.Samples;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The CPU time, memory and disk use on all hosts, by role. */
@@ -13,20 +15,22 @@ record ResourceUsage(List<Samples> hosts) {
   private static final double SATURATED_CPU_SHARE = 0.75;
 
   int getCoreCount() {
-    return hosts.stream().mapToInt(Samples::coreCount).sum();
+    return groupByMachine().stream().mapToInt(machine -> machine.getFirst().coreCount()).sum();
   }
 
   Map<String, Double> computeCpuCores(long fromNanos, long toNanos) {
     return mergeByRole(host -> host.computeCpuCores(fromNanos, toNanos), Double::sum);
   }
 
-  /** Returns whether the run's processes left almost no CPU of some host idle in the interval. */
+  /** Returns whether the run's processes left almost no CPU of some machine idle. */
   boolean isSaturated(long fromNanos, long toNanos) {
-    return hosts.stream()
+    return groupByMachine().stream()
         .anyMatch(
-            host ->
-                host.computeTotalCores(fromNanos, toNanos)
-                    > SATURATED_CPU_SHARE * host.coreCount());
+            machine ->
+                machine.stream()
+                        .mapToDouble(host -> host.computeTotalCores(fromNanos, toNanos))
+                        .sum()
+                    > SATURATED_CPU_SHARE * machine.getFirst().coreCount());
   }
 
   Map<String, Long> getPeakRssBytes() {
@@ -39,6 +43,10 @@ record ResourceUsage(List<Samples> hosts) {
 
   Map<String, List<Long>> listDiskBytesBySecond() {
     return mergeByRole(Samples::diskBytesBySecond, ResourceUsage::mergeMaxima);
+  }
+
+  private Collection<List<Samples>> groupByMachine() {
+    return hosts.stream().collect(Collectors.groupingBy(Samples::bootId)).values();
   }
 
   private <T> Map<String, T> mergeByRole(

@@ -35,6 +35,16 @@ class ClockSamplesTest {
     assertThat(findMaxErrorNanos(mapping, observerClock)).isBetween(100 * MS, mapping.errorNanos());
   }
 
+  @Test
+  void delayedWindowsHardlyWidenTheBound() {
+    ClockSamples samples = new ClockSamples();
+    for (long second = 0; second < 60; second++) {
+      long arrivalNanos = second * 1000 * MS + (second / 6 == 5 ? 110 : 40) * MS;
+      samples.addSample(second * 1000 * MS, arrivalNanos, arrivalNanos + 40 * MS);
+    }
+    assertThat(samples.fitMapping().errorNanos()).isBetween(40 * MS, 46 * MS);
+  }
+
   /** Each direction has up to 10 ms of queueing. */
   private ClockMapping fitMapping(
       LongUnaryOperator observerClock, long outboundNanos, long inboundNanos) {
