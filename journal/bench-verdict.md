@@ -21,6 +21,11 @@ Two results were wrong in the other direction. `seeding_s` took the last time at
 had their whole logs, or a later reseed. It is now the time to the first cut. And the wipe of a busy queue failed the run, because 300 writes in flight were
 refused with an unknown outcome before their retries succeeded; a duplicate would still be a violation.
 
+With `--strict`, `overlapping-faults.toml` then passed two of four runs at load averages of 40 to 65. The others counted 52 and 119 writes in the comparative
+stall check. The 119 were one queue partition's, while a standby was cut off just after the sources' power loss: [the known surge](write-stall.md). The check was left as it is.
+
+The main test of `BenchTest` now really compares writes after its service's kill. It counted 382 in one run at a load average of 100, without a direct wait.
+
 An exit on the error of `fill_disk` still counts as scheduled: the runner restarts that node when the fault ends.
 
 ## Completion
@@ -53,7 +58,9 @@ Three uploads of 20 MB that take 8 s each, on 40 Mbit/s; one run each:
 | 1.0.0 | 12.0 s | 6.3 s |
 | New bound | 4.1 s | 6.1 s, which misses the requirement of 4.7 s |
 
-By hand: 60 MB need 12 s of the link from the start of the uploads, which commit after 8 s, so 4 s is right.
+Without paced uploads little changes: `burst.toml` at `--scale 0.05` had a bound of 28.0 s in 1.0.0 and 27.9 s now, for windows of 29.5 and 29.1 s.
+
+By hand, for the uploads: 60 MB need 12 s of the link from the start of the uploads, which commit after 8 s, so 4 s is right.
 
 The bound is loose where one long upload shares a cut with many later bytes, because the history has no size for each write. It assumes
 that a write without an acknowledgement started no earlier than the others of its cut, and takes the product's compression as given.

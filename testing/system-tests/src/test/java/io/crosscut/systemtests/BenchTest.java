@@ -97,7 +97,13 @@ class BenchTest {
     assertThat(restores.at("/0/digest"))
         .isEqualTo(restores.at("/1/digest"))
         .isNotEqualTo(restores.at("/2/digest"));
-    assertThat(listSkipped(report)).isSubsetOf("link.mtu", SKIPPED_ON_SATURATED_CPUS);
+    // On saturated CPUs, the killed service can outlast all later faults.
+    if (listSkipped(report).contains(SKIPPED_ON_SATURATED_CPUS)) {
+      assertThat(listSkipped(report))
+          .isSubsetOf("link.mtu", SKIPPED_ON_SATURATED_CPUS, "comparative write_stall check");
+    } else {
+      assertThat(listSkipped(report)).isSubsetOf("link.mtu");
+    }
     assertNothingIsLeft();
   }
 
@@ -129,6 +135,7 @@ class BenchTest {
     JsonNode report = readReport();
     JsonNode faults = report.path("faults");
     assertThat(faults).hasSize(8);
+    assertThat(report.path("stall_compared_writes").asLong()).isPositive();
     assertThat(faults.at("/2/max_loss_window_ms").asDouble())
         .as("a host that is cut off blocks the cut")
         .isGreaterThan(2000);
