@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Role;
-import io.crosscut.platform.codec.Cbor;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.session.Acceptor;
@@ -44,7 +43,7 @@ final class SimulatedGroup {
       next[state.length] =
           command.length == GroupMember.MAX_COMMAND_BYTES
               ? LARGE_COMMAND
-              : Cbor.decode(command, Long.class);
+              : ByteBuffer.wrap(command).getLong();
       return next;
     }
 
@@ -149,7 +148,9 @@ final class SimulatedGroup {
                           MILLISECONDS.toNanos(20),
                           () -> {
                             if (node.status.isLeader()) {
-                              node.member.propose(node.status.term(), Cbor.encode(nextCommand++));
+                              node.member.propose(
+                                  node.status.term(),
+                                  ByteBuffer.allocate(Long.BYTES).putLong(nextCommand++).array());
                             }
                           });
                 });

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Platform;
-import io.crosscut.platform.codec.Cbor;
+import io.crosscut.platform.codec.Json;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -60,12 +60,12 @@ class FailoverBenchmark {
   @TempDir Path directory;
 
   /**
-   * Runs the coordinator {@code arguments[1]} of the CBOR configuration file {@code arguments[0]}.
+   * Runs the coordinator {@code arguments[1]} of the JSON configuration file {@code arguments[0]}.
    */
   public static void main(String[] arguments) throws Exception {
     ClusterConfig config =
         ConfigTrees.fromTree(
-            Cbor.decode(Files.readAllBytes(Path.of(arguments[0])), ObjectNode.class));
+            Json.MAPPER.readValue(Files.readAllBytes(Path.of(arguments[0])), ObjectNode.class));
     SystemEventLoop loop = new SystemEventLoop();
     Platform platform =
         loop.createPlatform(
@@ -93,7 +93,8 @@ class FailoverBenchmark {
     ClusterConfig config = createConfig().withTls(new TlsConfig(directory.resolve("tls"), null));
     CertificateAuthority.issueMissing(config);
     Files.createDirectories(config.getAgent("agent").dataDirectory());
-    Files.write(directory.resolve("config"), Cbor.encode(ConfigTrees.toTree(config)));
+    Files.write(
+        directory.resolve("config"), Json.MAPPER.writeValueAsBytes(ConfigTrees.toTree(config)));
     try (SystemEventLoop loop = new SystemEventLoop()) {
       Function<String, Platform> platforms =
           name -> loop.createPlatform(clock, new SystemDisk(), Credentials.loadNode(config, name));

@@ -3,6 +3,7 @@ package io.crosscut.systemtests;
 import static io.crosscut.systemtests.CrosscutProcess.listProcessesUsing;
 import static io.crosscut.systemtests.CrosscutProcess.runCommand;
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,7 +13,7 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Role;
-import io.crosscut.platform.codec.Cbor;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemClock;
@@ -50,7 +51,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -227,8 +227,13 @@ class SecurityTest {
     assertPrivate(output);
 
     byte[] source =
-        Cbor.encode(Map.of("name", "../escaped", "service", "objects", "streams", List.of()));
-    assertThatThrownBy(() -> Cbor.decode(source, SourceTopology.class))
+        new String(
+                BinaryCodec.encode(
+                    new SourceTopology("xx-escaped", "objects", List.of()), SourceTopology.class),
+                UTF_8)
+            .replace("xx-", "../")
+            .getBytes(UTF_8);
+    assertThatThrownBy(() -> BinaryCodec.decode(source, SourceTopology.class))
         .isInstanceOf(CorruptDataException.class)
         .hasMessageContaining("'../escaped' is invalid");
   }

@@ -2,7 +2,7 @@ package io.crosscut.protocol.frame;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.platform.codec.Cbor;
+import io.crosscut.platform.codec.BinaryCodec;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Random;
@@ -17,7 +17,9 @@ class IntervalSetTest {
     for (int step = 0; step < 300; step++) {
       int value = random.nextInt(64);
       expected.set(value);
-      set = Cbor.decode(Cbor.encode(set.add(value)), IntervalSet.class);
+      set =
+          BinaryCodec.decode(
+              BinaryCodec.encode(set.add(value), IntervalSet.class), IntervalSet.class);
       for (int start = 0; start < 66; start++) {
         assertThat(set.contains(start)).isEqualTo(expected.get(start));
         assertThat(set.findFirstAbsent(start)).isEqualTo(expected.nextClearBit(start));

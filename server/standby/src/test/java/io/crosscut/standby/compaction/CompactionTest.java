@@ -9,7 +9,6 @@ import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.ByteWriter;
-import io.crosscut.platform.codec.Cbor;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -101,7 +100,7 @@ class CompactionTest {
 
     assertThat(readRecords(direct)).isEqualTo(expectedStates.get((long) EPOCH_COUNT));
     assertThat(direct).anyMatch(frame -> frame.set().kind() == FrameSetId.Kind.BLOB);
-    assertThat(Cbor.encode(buildBase(EPOCH_COUNT, runBytes))).isEqualTo(Cbor.encode(direct));
+    assertThat(buildBase(EPOCH_COUNT, runBytes)).usingRecursiveComparison().isEqualTo(direct);
   }
 
   @Test

@@ -2,7 +2,7 @@ package io.crosscut.bench.emulation;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.crosscut.platform.codec.Cbor;
+import io.crosscut.bench.Cbor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;

@@ -1,6 +1,6 @@
 package io.crosscut.bench.emulation;
 
-import io.crosscut.platform.codec.Cbor;
+import io.crosscut.bench.Cbor;
 import io.crosscut.platform.system.SystemDisk;
 import java.io.BufferedInputStream;
 import java.io.Closeable;

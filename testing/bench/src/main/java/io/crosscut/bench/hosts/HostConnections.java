@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.bench.Cbor;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.UsageException;
-import io.crosscut.platform.codec.Cbor;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.TlsConfig;
 import io.crosscut.protocol.tls.Credentials;

@@ -2,7 +2,7 @@ package io.crosscut.bench.hosts;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crosscut.platform.codec.Cbor;
+import io.crosscut.bench.Cbor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;

@@ -3,10 +3,10 @@ package io.crosscut.bench.hosts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.bench.Cbor;
 import io.crosscut.bench.local.ClusterPlan;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.UsageException;
-import io.crosscut.platform.codec.Cbor;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.config.TlsConfig;

@@ -1,7 +1,9 @@
-package io.crosscut.platform.codec;
+package io.crosscut.bench;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.codec.RecordComponents;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectReader;
@@ -12,9 +14,9 @@ import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
- * Encodes Java records that are seldom written as CBOR; see also {@link BinaryCodec}. Decoding
- * refuses a null or absent component, and null elements in it, unless the component is {@code
- * Nullable}.
+ * Encodes the records that the processes of one run exchange. They run one build, so these need no
+ * schema. Decoding refuses a null or absent component, and null elements in it, unless the
+ * component is {@code Nullable}.
  */
 public final class Cbor {
   private static final CBORMapper MAPPER = createMapperBuilder().build();
