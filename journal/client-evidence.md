@@ -82,11 +82,32 @@ without the question to the standbys. The mutants are `rule-12-client-evidence-f
 
 `peak.toml` at `--scale 0.1` passed once with these checks, at a load average near 50. Their cost at the full peak was not measured.
 
+## A token that only a wait sees
+
+A standby that answers `ABSENT` has seen evidence, but cannot verify it: it has no key, and any application can send a token.
+
+| Option | Verdict |
+|---|---|
+| The wait client imports a refused token | Not built: `crosscut wait` and HTTP callers have no connection to the service |
+| The agent verifies the proof and reports it | Not built: it needs a second store of detection epochs, or each repeated wait would undo an `acknowledge` |
+| **The standby adds the proof to its votes, and the writer leaves it in a file for the service** | The service's check and its `lost-writes` apply unchanged, also if it is down at that time |
+
+The agent checks the MAC first, so an invented proof costs no fsync. A standby keeps 16 proofs of a source, because any proof of a lost history
+has a saved epoch before all of its lost writes. `WaitTest` flags once through a client, and once through a wait alone.
+
 ## What remains
 
 No protocol can flag a loss whose last proof is gone: the execution in which the client's request never arrived leaves every node in the same state.
-These could be closed:
+In two more cases the proof arrives, and nothing is left to compare it with:
 
-- A token that only a wait sees. The standby would have to pass the proof and its MAC to the service.
-- A proof whose fingerprint the service, or after a later break the standbys, no longer have.
-- Two rollbacks, the second before any cut of the first one's proof epoch is saved. The proof does not say which unsaved markers it follows.
+- **The fingerprint has expired.** Take a snapshot with memory that loses a write at position p, and an execution without it. Both have one run id, and differ
+  only in the fingerprint at p. Once the service has discarded it, both present a valid MAC for an unknown value. Bounded state must discard it some
+  time; flagging both would flag every healthy cluster for each old token.
+- **A later break hides the loss.** Its last closed cut c precedes the proof's epoch. In one execution the proof's history forked before c, and in the other it
+  continued c and was lost by the later rollback. The log between c and the proof is gone in both, and one fingerprint does not reveal its predecessors. A proof
+  would need the fingerprint of each unsaved marker, of which an outage has any number. Flagging both is the first option of [A later break](#a-later-break).
+
+These could be closed, for a token that no running client has:
+
+- A wait that gets `UNKNOWN` forwards nothing, although the service may still have the fingerprint. Each old healthy token would cost the agent an fsync.
+- A wait compares no proof of a token that is incomplete, precedes a reseed, or is beyond a final cut. After a rollback nearly all of those proofs are absent, so 16 would not be a sufficient sample.

@@ -9,7 +9,7 @@ Fix these before any restructuring or speed work. [fault-tests.md](fault-tests.m
 
 | | Fault | Next step |
 |---|---|---|
-| 2 | A wait refuses these lost writes, but no cut is flagged: a token that only a wait sees, a proof whose fingerprint has expired, and two rollbacks before the proof's epoch is saved | [client-evidence.md](client-evidence.md#what-remains) |
+| 1 | A wait refuses a lost write, but flags no cut if it ends as `UNPROVEN` or `LOST`, or if the token precedes a reseed. A running client with that token does, except after a promotion | [client-evidence.md](client-evidence.md#what-remains) |
 
 The reviewer's own changes to the checkers, and
 the later changes to `WaitTest`, `IdleConnectionsTest`, `TightDiskScenarioTest` and the P1 checker (f21b572c), have no second reader. The [outside check](outside-check.md) predates all of these fixes.

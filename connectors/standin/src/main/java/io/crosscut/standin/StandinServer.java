@@ -122,7 +122,10 @@ public final class StandinServer implements Closeable {
         new PeriodicTask(
             "standin-evidence",
             EVIDENCE_INTERVAL_MS,
-            evidence::storeSavedEpoch,
+            () -> {
+              evidence.checkForwardedProofs();
+              evidence.storeSavedEpoch();
+            },
             failure::complete));
     resources.add(
         new ConnectionListener(

@@ -14,6 +14,7 @@ import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MarkerProgressStore;
 import io.crosscut.connector.source.Position;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.Sealing;
 import io.crosscut.connector.source.Source;
@@ -294,6 +295,11 @@ public final class StandinSource
     if (savedMarker != null) {
       getLog().setSavedEpoch(savedMarker.epoch());
     }
+  }
+
+  @Override
+  public void forwardProofs(List<Proof> proofs) throws IOException {
+    getLog().forwardProofs(config.get().clusterId(), config.get().getTimeline(), proofs);
   }
 
   @Override

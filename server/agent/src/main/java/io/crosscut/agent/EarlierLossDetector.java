@@ -3,9 +3,9 @@ package io.crosscut.agent;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.connector.source.LostWrites;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Clock;
 import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
-import io.crosscut.protocol.message.CatalogProtocol.Proof;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import io.crosscut.protocol.message.CatalogProtocol.Verdicts;

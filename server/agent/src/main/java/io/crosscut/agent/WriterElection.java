@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Message;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
@@ -295,11 +296,20 @@ final class WriterElection {
         groups.listResponsibleGroups().stream()
             .anyMatch(group -> group.canDetectRollback(source.getCurrentSequence().generation()));
     long knownSavedEpoch = Math.max(0, groups.findSavedEpoch());
+    List<Proof> absentProofs =
+        streamVotes()
+            .filter(_ -> priority == Priority.WRITER)
+            .flatMap(vote -> vote.absentProofs().stream())
+            .distinct()
+            .toList();
     inspecting = true;
     context
         .access()
         .submitDespiteDivergence(
-            () -> SourceInspection.inspectSource(context, source, markers, votes.values()),
+            () -> {
+              context.source().forwardProofs(absentProofs);
+              return SourceInspection.inspectSource(context, source, markers, votes.values());
+            },
             result -> {
               inspecting = false;
               inspection = result;

@@ -173,7 +173,13 @@ final class FakeCluster {
     if (message instanceof WriterClaim claim) {
       connection.send(
           new WriterVote(
-              claim.round(), grantsVotes ? 1 : 0, markerAtGrant, null, List.of(), seenByWriter));
+              claim.round(),
+              grantsVotes ? 1 : 0,
+              markerAtGrant,
+              null,
+              List.of(),
+              seenByWriter,
+              List.of()));
     }
     if (message instanceof WriterClaim || message instanceof AgentReport) {
       connection.send(

@@ -3,6 +3,7 @@ package io.crosscut.standby;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
@@ -30,6 +31,7 @@ import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.store.DurableState;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -161,6 +163,15 @@ final class AgentService {
       return findSourceOf(agent)
           .map(writer.getDurableState()::getNewestMarker)
           .orElse(NewestMarker.NONE);
+    }
+
+    @Override
+    public List<Proof> listAbsentProofs(Hello agent) {
+      return findSourceOf(agent)
+          .map(
+              source ->
+                  readService.getAbsentProofs().listProofs(source.timeline(), source.getName()))
+          .orElse(List.of());
     }
 
     @Override

@@ -2,10 +2,10 @@ package io.crosscut.standby;
 
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.frame.CommitIndex;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.SequenceId;
-import io.crosscut.protocol.message.CatalogProtocol.Proof;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import io.crosscut.standby.store.SequenceSnapshot;
 import io.crosscut.standby.store.StoreReader;

@@ -99,6 +99,7 @@ public final class ReadService {
 
   private final Clock clock;
   private final StoreWriter writer;
+  private final AbsentProofs absentProofs = new AbsentProofs();
   private final Scrubber scrubber;
   private final List<ReaderThread> threads;
 
@@ -223,7 +224,15 @@ public final class ReadService {
           reply.addItem(
               new Verdicts(delta.manifest().getChain(), checker.checkProofs(query.proofs())), 0);
         },
-        answers -> callback.accept(answers.isEmpty() ? noVerdicts : answers.getFirst()));
+        answers -> {
+          Verdicts answer = answers.isEmpty() ? noVerdicts : answers.getFirst();
+          absentProofs.recordVerdicts(query, answer.verdicts());
+          callback.accept(answer);
+        });
+  }
+
+  AbsentProofs getAbsentProofs() {
+    return absentProofs;
   }
 
   void readFrames(ReadFrames query, Consumer<Answer> callback) {

@@ -3,13 +3,13 @@ package io.crosscut.standby;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.DeltaEncoder;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.frame.Transfer.FrameTransfer;
 import io.crosscut.protocol.marker.MarkerEntry;
-import io.crosscut.protocol.message.CatalogProtocol.Proof;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.Simulation;

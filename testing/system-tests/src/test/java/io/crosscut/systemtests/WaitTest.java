@@ -39,6 +39,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Waits for tokens on real processes, also after a loss of writes that nobody notices. */
 @Timeout(value = 10, unit = MINUTES)
@@ -75,13 +77,16 @@ class WaitTest {
     workspace.close();
   }
 
-  @Test
-  void refusesTheTokensOfAnUnnoticedRollbackAndFlagsCutsOnceAClientHasAProof() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesTheTokensOfAnUnnoticedRollbackAndFlagsCutsOnceAClientOrAWaitHasAProof(
+      boolean waitsFirst) throws Exception {
     try (StandinClient writer = createClient();
         StandinClient reader = createClient();
         StandinClient importer = createClient();
         StandinClient witness = createClient();
         CatalogClient catalog = new CatalogClient(config)) {
+      int earlierBreakCount = listBreaks(catalog, 0).size();
       String savedToken = writeRow(writer.createScope(), "saved", 1);
       backup.awaitSaved(savedToken, TIMEOUT);
       waitUntil(
@@ -116,19 +121,25 @@ class WaitTest {
       // No client with a proof of the lost write is running.
       assertThat(saveNewRow(importer).flagged()).isFalse();
       backup.awaitSaved(savedToken, TIMEOUT);
-      List.of(lostToken, relay.exportToken(), reader.getCausalContext().exportToken())
-          .forEach(this::assertRefusedAsLost);
       StandinClient publisher = importer.createScope();
       publisher.getQueue().publish(SampleData.TOPIC, "lost", new byte[1]).join();
       long dependentEpoch =
           backup.awaitSaved(publisher.getCausalContext().exportToken(), TIMEOUT).epoch();
 
-      // This client sends no request of its own.
-      witness.getCausalContext().importToken(lostToken);
+      List<String> lostTokens =
+          List.of(lostToken, relay.exportToken(), reader.getCausalContext().exportToken());
+      if (waitsFirst) {
+        lostTokens.forEach(this::assertRefusedAsLost);
+      } else {
+        // This client sends no request of its own.
+        witness.getCausalContext().importToken(lostToken);
+      }
 
-      waitUntil("the loss is reported", () -> !listBreaks(catalog).isEmpty());
+      waitUntil("the loss is reported", () -> !listBreaks(catalog, earlierBreakCount).isEmpty());
+      lostTokens.forEach(this::assertRefusedAsLost);
+      witness.getCausalContext().importToken(lostToken);
       assertRefusedAsLost(writeRow(witness, "at-a-higher-position", 10_000));
-      HistoryBreak loss = listBreaks(catalog).getFirst();
+      HistoryBreak loss = listBreaks(catalog, earlierBreakCount).getFirst();
       assertThat(loss.lastClosedEpoch())
           .isPositive()
           .isLessThan(CausalToken.parse(lostToken).timestamp().epoch());
@@ -148,7 +159,7 @@ class WaitTest {
       cluster.startNodes(agent);
       CrosscutProcess.awaitSavedCut(catalog, saveNewRow(witness).epoch() + 20);
       assertThat(saveNewRow(witness).flagged()).isFalse();
-      assertThat(listBreaks(catalog)).containsExactly(loss);
+      assertThat(listBreaks(catalog, earlierBreakCount)).containsExactly(loss);
     }
   }
 
@@ -164,8 +175,11 @@ class WaitTest {
         .hasMessageContaining("lacks the token's writes");
   }
 
-  private List<HistoryBreak> listBreaks(CatalogClient catalog) throws IOException {
-    return catalog.getTopology().findSource(1, database.name()).orElseThrow().breaks();
+  private List<HistoryBreak> listBreaks(CatalogClient catalog, int skippedCount)
+      throws IOException {
+    return catalog.getTopology().findSource(1, database.name()).orElseThrow().breaks().stream()
+        .skip(skippedCount)
+        .toList();
   }
 
   @Test

@@ -1,8 +1,8 @@
 package io.crosscut.admin;
 
+import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Futures;
 import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
-import io.crosscut.protocol.message.CatalogProtocol.Proof;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import io.crosscut.protocol.message.CatalogProtocol.Verdicts;
 import io.crosscut.protocol.topology.SourceHistory;

@@ -16,6 +16,12 @@ public interface LossEvidence {
   void retainUnsavedFrom(@Nullable Marker savedMarker) throws IOException;
 
   /**
+   * Passes {@code proofs} to the service, as a client presents its own. Waits have refused them,
+   * and anybody can have invented them. The agent repeats the call ten times a second.
+   */
+  void forwardProofs(List<Proof> proofs) throws IOException;
+
+  /**
    * Lists the losses that the service has learned of from its clients. An element stays unchanged,
    * also after a restart, until a client proves a further lost write.
    */

@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Signs the proofs that a service sends, checks those that clients return, and stores those that
- * its log lacks. One thread calls {@link #storeSavedEpoch}. Any thread may call the other methods.
- * See journal/client-evidence.md.
+ * its log lacks. One thread calls {@link #storeSavedEpoch} and {@link #checkForwardedProofs}. Any
+ * thread may call the other methods. See journal/client-evidence.md.
  */
 public final class ClientEvidence {
   /** Keeps {@link WriteProof#savedEpoch} for a reboot after which the agent stays down. */
@@ -49,6 +49,7 @@ public final class ClientEvidence {
   private volatile @Nullable WriteProof lastSignedProof;
   private volatile long storedSavedEpoch;
   private long nextStoreAtNanos;
+  private ForwardedProofsFile checkedProofs = ForwardedProofsFile.EMPTY;
 
   /** Guarded by this. */
   private LostWritesFile lostWrites;
@@ -107,6 +108,19 @@ public final class ClientEvidence {
       recordLostProofs(lostProofs);
     }
     return results;
+  }
+
+  /** Checks the proofs that the agent has forwarded from waits. Can be repeated after a failure. */
+  public void checkForwardedProofs() throws IOException {
+    ForwardedProofsFile file = ForwardedProofsFile.read(disk, dataDirectory);
+    if (!file.equals(checkedProofs) && EpochKeyStore.findKey(control) != null) {
+      var _ =
+          checkProofs(
+              file.proofs().stream()
+                  .map(proof -> ForwardedProofsFile.convertProof(name, proof))
+                  .toList());
+      checkedProofs = file;
+    }
   }
 
   /** Copies the saved epoch from the control block to disk. Can be repeated after a failure. */

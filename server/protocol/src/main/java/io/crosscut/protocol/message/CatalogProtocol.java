@@ -1,5 +1,6 @@
 package io.crosscut.protocol.message;
 
+import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.IntervalSet;
@@ -79,9 +80,6 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
 
   /** Answered by {@link Verdicts}, for cut {@code epoch} of a generation. */
   record CheckProofs(SequenceId sequence, long epoch, List<Proof> proofs) implements Query {}
-
-  /** Names the writes of a source up to {@code position}, as a causal token does. */
-  record Proof(long position, long fingerprint) {}
 
   /** Whether a cut has the writes of a {@link Proof}; the most conclusive first. */
   enum Verdict {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import java.util.Comparator;
@@ -158,6 +159,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param newestMarker what the witness had of the source at the grant, or else has now
    * @param predecessor the last claim of a writer, at the same time
    * @param seenByWriter the claim that has the vote lists this connection
+   * @param absentProofs from a standby, the proofs of this source that waits have refused
    */
   record WriterVote(
       long round,
@@ -165,6 +167,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       NewestMarker newestMarker,
       @Nullable LastWriter predecessor,
       List<CompetingClaim> competitors,
-      boolean seenByWriter)
+      boolean seenByWriter,
+      List<Proof> absentProofs)
       implements WriterProtocol {}
 }

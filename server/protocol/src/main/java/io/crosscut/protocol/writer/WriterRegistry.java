@@ -3,6 +3,7 @@ package io.crosscut.protocol.writer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Message;
@@ -42,6 +43,11 @@ public final class WriterRegistry {
     /** Returns what this node stores of the source of {@code agent}. */
     default NewestMarker getNewestMarker(Hello agent) {
       return NewestMarker.NONE;
+    }
+
+    /** See {@link WriterVote#absentProofs}. */
+    default List<Proof> listAbsentProofs(Hello agent) {
+      return List.of();
     }
 
     default boolean hasTopology(TopologyVersion version) {
@@ -274,7 +280,8 @@ public final class WriterRegistry {
               state.newestMarker(),
               state.predecessor(),
               listCompetitors(),
-              grantee != null && grantee.getClaim().seenCompetitorIds().contains(id));
+              grantee != null && grantee.getClaim().seenCompetitorIds().contains(id),
+              witness.listAbsentProofs(election.agent));
       if (!vote.equals(sentVote) && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
         sentVote = vote;
         connection.send(vote);

@@ -61,6 +61,9 @@ final class ServiceMaintenance implements TrimmableState {
               backedUp ? standin.streams().size() : ClusterLayout.ONE_GROUP.streamsPerSource(),
               backedUp);
           trimmer.trimBacklog(backedUp, standin.getBacklogLimitBytes());
+          if (source.receivesEvidence) {
+            evidence.checkForwardedProofs();
+          }
           evidence.storeSavedEpoch();
           return true;
         },

@@ -7,8 +7,8 @@ import io.crosscut.admin.SavedHistory;
 import io.crosscut.client.CausalToken;
 import io.crosscut.client.WriteProof;
 import io.crosscut.client.wait.WaitResult;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Futures;
-import io.crosscut.protocol.message.CatalogProtocol.Proof;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,7 +31,12 @@ public final class TokenEvaluator {
     static ProofKey create(CausalToken token, WriteProof proof) {
       return new ProofKey(
           new SourceKey(token.timeline(), proof.source()),
-          new Proof(proof.position(), proof.fingerprint()));
+          new Proof(
+              proof.position(),
+              proof.fingerprint(),
+              proof.epoch(),
+              proof.savedEpoch(),
+              proof.mac()));
     }
   }
 
