@@ -102,11 +102,14 @@ public final class CommitLog implements Closeable {
       history = recoverHistory(checkpoint);
       archive = new FingerprintArchive(disk, dataDirectory, history.trimPosition());
       log.reuseSegments();
-      control = openControlBlock(config, name, controlBlocks, reader);
+      control =
+          new ControlBlockRecovery(
+                  name, disk, dataDirectory, reader, history.trimPosition(), log.getEndPosition())
+              .openBlock(controlBlocks, ControlBlockDirectory.getBlockName(config, name, clock));
       seal = new Seal(disk, dataDirectory, control);
       epochKeys = new EpochKeyStore(disk, dataDirectory, control);
       authenticator = new EpochAuthenticator(config.clusterId(), config.getTimeline(), epochKeys);
-      published = startRun(config, name);
+      published = startRun(config);
       publishedProof = createProof();
       reader.scanEntries(checkpoint.position(), entry -> visitBlock(entry, replayVisitor));
     } catch (IOException | RuntimeException e) {
@@ -399,35 +402,8 @@ public final class CommitLog implements Closeable {
         .reduce(blockRunId, Hashes::extendChain);
   }
 
-  /**
-   * Returns this boot's block. Replaces one that a run with another control directory has left
-   * outdated, and keeps one that proves a loss.
-   */
-  private ControlBlock openControlBlock(
-      ClusterConfig config, String name, ControlBlockDirectory controlBlocks, LogReader reader)
-      throws IOException {
-    String blockName = ControlBlockDirectory.getBlockName(config, name, clock);
-    ControlBlock block = controlBlocks.openOrCreateBlock(blockName);
-    if (block.load(Field.READY) == 0) {
-      return block;
-    }
-    boolean isIntact = containsPublishedHistory(block, reader);
-    boolean isOutdated = !LogHistory.isLastRunOf(disk, dataDirectory, block);
-    if (isOutdated
-        && block.load(Field.HISTORY_VERSION) == block.load(Field.ACCEPTED_HISTORY_VERSION)
-        && (isIntact || block.load(Field.COMMITTED_POSITION) < history.trimPosition())) {
-      controlBlocks.deleteBlock(blockName);
-      return controlBlocks.openOrCreateBlock(blockName);
-    }
-    if (isOutdated || !isIntact) {
-      LOGGER.error("{} has lost records that it had acknowledged; its backup has diverged", name);
-      block.store(Field.HISTORY_VERSION, block.load(Field.HISTORY_VERSION) | 1);
-    }
-    return block;
-  }
-
   /** Publishes the recovered log under a new run id. */
-  private Checkpoint startRun(ClusterConfig config, String name) throws IOException {
+  private Checkpoint startRun(ClusterConfig config) throws IOException {
     long runId = createRunId(history.getLastRunId(), control.load(Field.RUN_ID));
     boolean continuesBlock =
         control.load(Field.READY) != 0 && LogHistory.isLastRunOf(disk, dataDirectory, control);
@@ -441,8 +417,7 @@ public final class CommitLog implements Closeable {
     if (!continuesBlock) {
       // An agent with another block stores its epoch and then reads the history. So either it
       // finds this run and returns no marker, or the epoch that is read here covers that marker.
-      control.raise(
-          Field.OPEN_EPOCH, Math.max(admission.epoch(), readLastMarkerEpoch(config, name) + 1));
+      control.raise(Field.OPEN_EPOCH, Math.max(admission.epoch(), readLastMarkerEpoch(config) + 1));
       seal.initializeField();
     }
     control.store(Field.RUN_ID, runId);
@@ -475,7 +450,7 @@ public final class CommitLog implements Closeable {
   /**
    * Returns an epoch at or above that of every marker which the agent has journaled or still can.
    */
-  private long readLastMarkerEpoch(ClusterConfig config, String name) throws IOException {
+  private long readLastMarkerEpoch(ClusterConfig config) throws IOException {
     long placedEpoch = new PlacedEpochFile(disk, dataDirectory).readProgress().placedEpoch();
     Optional<AgentConfig> agent = config.findAgentOf(name);
     try {
@@ -507,27 +482,6 @@ public final class CommitLog implements Closeable {
     control.store(Field.COMMITTED_POSITION, log.getEndPosition());
     endWrites();
     return new Checkpoint(log.getEndPosition(), lastTimestamp);
-  }
-
-  /** Also leaves the matching fingerprint in the field that the next publication preserves. */
-  private boolean containsPublishedHistory(ControlBlock block, LogReader reader)
-      throws IOException {
-    long position = block.load(Field.COMMITTED_POSITION);
-    if (position > log.getEndPosition()) {
-      return false;
-    }
-    try {
-      long fingerprint = reader.readFingerprint(position);
-      boolean isMatch =
-          fingerprint == block.load(Field.FINGERPRINT)
-              || fingerprint == block.load(Field.PREVIOUS_FINGERPRINT);
-      if (isMatch) {
-        block.store(Field.FINGERPRINT, fingerprint);
-      }
-      return isMatch;
-    } catch (CorruptDataException absent) {
-      return false;
-    }
   }
 
   /** Closes the log; records that were not synced may be lost. */
