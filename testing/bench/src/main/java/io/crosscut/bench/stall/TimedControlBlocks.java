@@ -116,6 +116,7 @@ public final class TimedControlBlocks implements ControlBlockDirectory, Closeabl
       // The JVM generates classes during its first accesses, which takes milliseconds.
       for (int count = 0; count < WARM_UP_ACCESS_COUNT; count++) {
         block.store(Field.READY, block.load(Field.READY));
+        block.raise(Field.UNUSED, block.load(Field.UNUSED) + 1);
       }
     }
 
@@ -133,6 +134,14 @@ public final class TimedControlBlocks implements ControlBlockDirectory, Closeabl
       AccessTimer timer = currentTimer.get();
       timer.beginAccess();
       block.store(field, value);
+      timer.endAccess();
+    }
+
+    @Override
+    public void raise(Field field, long value) {
+      AccessTimer timer = currentTimer.get();
+      timer.beginAccess();
+      block.raise(field, value);
       timer.endAccess();
     }
 

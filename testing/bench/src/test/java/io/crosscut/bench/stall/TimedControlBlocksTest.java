@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,21 @@ class TimedControlBlocksTest {
     }
   }
 
+  /** A load and a store could undo the agent's concurrent raise of the same field. */
+  @Test
+  void forwardsRaiseAsOneAtomicAccess() throws IOException {
+    AtomicInteger storeCount = new AtomicInteger();
+    try (TimedControlBlocks blocks =
+        new TimedControlBlocks(new DelayedBlock(storeCount::incrementAndGet), directory)) {
+      ControlBlock block = blocks.openOrCreateBlock("block");
+      storeCount.set(0);
+      block.raise(ControlBlock.Field.OPEN_EPOCH, 1);
+    }
+
+    assertThat(storeCount).hasValue(0);
+    assertThat(AccessTimes.readTotal(directory).accessCount()).isEqualTo(1);
+  }
+
   private AccessTimes timeAccesses(Runnable delay, LongPredicate continuesAtCount)
       throws IOException {
     try (TimedControlBlocks blocks = new TimedControlBlocks(new DelayedBlock(delay), directory)) {
@@ -94,6 +110,9 @@ class TimedControlBlocksTest {
     public void store(Field field, long value) {
       delay.run();
     }
+
+    @Override
+    public void raise(Field field, long value) {}
 
     @Override
     public boolean isCurrent() {
