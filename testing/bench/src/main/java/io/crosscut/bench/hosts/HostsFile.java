@@ -1,8 +1,8 @@
 package io.crosscut.bench.hosts;
 
+import static io.crosscut.connector.config.KeyConstraints.require;
 import static java.util.Objects.requireNonNullElse;
 
-import io.crosscut.platform.InvalidKeyException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.TomlFiles;
 import java.nio.file.Path;
@@ -58,37 +58,32 @@ public record HostsFile(
   }
 
   private void validateKeys() {
-    requireKey(
+    require(
         !load.isEmpty() && Set.copyOf(load).size() == load.size(),
         "load",
         "must list at least one host, and each only once");
-    requireKey(
+    require(
         coordinators.size() == ClusterConfig.GROUP_SIZE,
         "coordinators",
         "has " + coordinators.size() + " entries; list " + ClusterConfig.GROUP_SIZE);
-    requireKey(
+    require(
         !standbys.isEmpty() && standbys.size() % ClusterConfig.GROUP_SIZE == 0,
         "standbys",
         "has " + standbys.size() + " entries; list 3 for each replica group");
-    requireKey(
+    require(
         getPort() >= 1 && getPort() <= MAX_PORT,
         "port",
         "is " + port + "; use a port from 1 to " + MAX_PORT);
-    requireKey(
+    require(
         timeoutS == null || (timeoutS >= 1 && timeoutS <= 3600),
         "timeout_s",
         "is " + timeoutS + "; use 1 to 3600");
     for (String host : externalFaults) {
-      requireKey(
+      require(
           listHosts().contains(host) && !host.equals(observer) && !load.contains(host),
           "external_faults",
-          "has '" + host + "'; list only hosts that run nodes, and neither observe nor send load");
-    }
-  }
-
-  private static void requireKey(boolean condition, String key, String problem) {
-    if (!condition) {
-      throw new InvalidKeyException(key, problem);
+          "has '%s'; list only hosts that run nodes, and neither observe nor send load",
+          host);
     }
   }
 }
