@@ -13,6 +13,7 @@ import io.crosscut.platform.Message;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.codec.UnsupportedFormatException;
 import io.crosscut.protocol.frame.BlobExtent;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.FrameSetId;
@@ -45,6 +46,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Fuzzes the decoders of byte arrays. No checksum precedes them here, unless it is their own. */
 class DecoderFuzzTest {
+  /** Recovery treats any other {@link IOException} as a failing disk, and stops the node. */
+  private static boolean isCodecRefusal(Exception failure) {
+    return failure instanceof CorruptDataException || failure instanceof UnsupportedFormatException;
+  }
+
   static List<Class<?>> listBinaryTypes() {
     return EncodedTypes.ROOTS;
   }
@@ -55,7 +61,7 @@ class DecoderFuzzTest {
     fuzzDecoder(
         "values of release 1.0.0",
         600,
-        IOException.class,
+        DecoderFuzzTest::isCodecRefusal,
         random -> {
           OldValue value = values.get(random.nextInt(values.size()));
           return new Sample(value.oldBytes(), value::decodeValue);
@@ -66,7 +72,10 @@ class DecoderFuzzTest {
   @MethodSource("listBinaryTypes")
   void fuzzBinaryRecords(Class<?> type) {
     fuzzDecoder(
-        type.getSimpleName(), 100, IOException.class, random -> createBinarySample(type, random));
+        type.getSimpleName(),
+        100,
+        DecoderFuzzTest::isCodecRefusal,
+        random -> createBinarySample(type, random));
   }
 
   private static <T> Sample createBinarySample(Class<T> type, RandomGenerator random)
@@ -82,7 +91,7 @@ class DecoderFuzzTest {
     fuzzDecoder(
         "messages",
         600,
-        IOException.class,
+        DecoderFuzzTest::isCodecRefusal,
         random -> {
           Message message = new RecordGenerator(random).createValue(ProtocolMessage.class);
           ByteBuf encoded =
@@ -106,7 +115,7 @@ class DecoderFuzzTest {
     fuzzDecoder(
         "frames",
         200,
-        IOException.class,
+        DecoderFuzzTest::isCodecRefusal,
         random -> {
           RecordGenerator generator = new RecordGenerator(random);
           byte[] content = Arrays.copyOf(createMutations(random), random.nextInt(1, 500));
@@ -130,7 +139,7 @@ class DecoderFuzzTest {
     fuzzDecoder(
         "manifests",
         200,
-        IOException.class,
+        DecoderFuzzTest::isCodecRefusal,
         random ->
             new Sample(
                 BinaryCodec.encode(
@@ -149,7 +158,7 @@ class DecoderFuzzTest {
     fuzzDecoder(
         "interval sets",
         50,
-        IOException.class,
+        DecoderFuzzTest::isCodecRefusal,
         random ->
             new Sample(
                 BinaryCodec.encode(

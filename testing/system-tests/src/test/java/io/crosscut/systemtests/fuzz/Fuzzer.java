@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -37,6 +38,11 @@ final class Fuzzer {
 
   static void fuzzDecoder(
       String name, int seedCount, Class<? extends Exception> refusal, SampleFactory factory) {
+    fuzzDecoder(name, seedCount, refusal::isInstance, factory);
+  }
+
+  static void fuzzDecoder(
+      String name, int seedCount, Predicate<Exception> refusal, SampleFactory factory) {
     long firstSeed = Long.getLong("fuzz.seed", 1);
     long scaledSeedCount = seedCount * Long.getLong("fuzz.scale", 1);
     long refusalCount = 0;
@@ -53,7 +59,7 @@ final class Fuzzer {
   }
 
   private static int countRefusals(
-      RandomGenerator random, Class<? extends Exception> refusal, SampleFactory factory)
+      RandomGenerator random, Predicate<Exception> refusal, SampleFactory factory)
       throws Exception {
     Sample sample = factory.createSample(random);
     sample.decoder().decodeInput(sample.validInput());
@@ -64,7 +70,7 @@ final class Fuzzer {
       try {
         sample.decoder().decodeInput(input);
       } catch (Exception e) {
-        if (!refusal.isInstance(e)) {
+        if (!refusal.test(e)) {
           throw e;
         }
         refusalCount++;

@@ -32,10 +32,7 @@ final class ExpectedSource {
   /** The checker cannot read the last marker of such a journal, so it allows no later loss. */
   boolean journalDamaged;
 
-  /**
-   * Otherwise proofs arrive without their MACs. Applications can exit, so the backup must also
-   * detect what it can without their evidence.
-   */
+  /** See {@link #receivesMacs}. */
   boolean receivesEvidence;
 
   private final List<Lineage.Prefix> snapshots = new ArrayList<>();
@@ -82,6 +79,15 @@ final class ExpectedSource {
 
     clones.add(clone);
     return clone;
+  }
+
+  /**
+   * Returns whether the clients' proofs arrive with their MACs. Applications can exit, so the
+   * backup must also detect a loss without their evidence. Before any loss, evidence would be
+   * false.
+   */
+  boolean receivesMacs() {
+    return receivesEvidence || (!mayHaveBreak() && clones.isEmpty());
   }
 
   boolean isWrittenByClone(Write write) {

@@ -69,6 +69,11 @@ final class Lineage {
           && lineage.writes.get(write.logIndex).equals(write);
     }
 
+    /** Returns whether a later write of the lineage ends at or before {@code position}. */
+    boolean endsBefore(long position) {
+      return count < lineage.writes.size() && lineage.writes.get(count).position <= position;
+    }
+
     boolean endsAt(long position) {
       List<Write> writes = lineage.writes;
       return (count == lineage.restoredCount || writes.get(count - 1).position <= position)

@@ -145,7 +145,7 @@ final class ModelService {
     runIfReady(
         () ->
             checkThread.submit(
-                () -> evidence.checkProofs(history.receivesEvidence ? proofs : removeMacs(proofs)),
+                () -> evidence.checkProofs(history.receivesMacs() ? proofs : removeMacs(proofs)),
                 results ->
                     callback.accept(
                         IntStream.range(0, proofs.size())

@@ -79,12 +79,13 @@ final class TokenChecker {
       Sample sample = samples.get(index);
       CompletableFuture<WaitResult> result = results.get(index);
       if (result.isDone()) {
-        checkResult(sample, result.join());
+        checkResult(sample, history, result.join());
       } else {
         // The check runs in a task of its own, because the future would swallow its exception.
         var _ =
             result.whenComplete(
-                (_, _) -> platform.loop().execute(() -> checkResult(sample, result.join())));
+                (_, _) ->
+                    platform.loop().execute(() -> checkResult(sample, history, result.join())));
       }
     }
   }
@@ -161,7 +162,7 @@ final class TokenChecker {
         proofs.size() > 1);
   }
 
-  private void checkResult(Sample sample, WaitResult result) {
+  private void checkResult(Sample sample, SavedHistory history, WaitResult result) {
     int timeline = sample.token().timeline();
     if (result.state() == State.SAVED) {
       requireTrue(
@@ -184,23 +185,42 @@ final class TokenChecker {
         && checker.expected.getSources().stream().noneMatch(ExpectedSource::mayHaveBreak)) {
       requireTrue(
           result.state() != State.HISTORY_BREAK
-              && (result.state() != State.UNPROVEN || mayMissEvidence(result.epoch())),
+              && (result.state() != State.UNPROVEN
+                  || sample.token().proofs().stream()
+                      .anyMatch(proof -> mayBeInBase(timeline, proof, history))),
           "wait: no write is lost, but the token of %s is refused: %s",
           sample.writes().getFirst(),
           result.detail());
     }
   }
 
-  /** Returns whether a token can be unproven although its writes are in cut {@code cutEpoch}. */
-  private boolean mayMissEvidence(long cutEpoch) {
-    return mayHaveBase() || checker.expected.getRetention().floorEpoch() >= cutEpoch;
-  }
-
-  /** A base has no fingerprints of the commits in it. */
-  private boolean mayHaveBase() {
-    return checker.expected.getRetention().floorEpoch() > 0
-        || checker.expected.getTopology().sources().stream()
-            .anyMatch(source -> source.generations().getLast().firstEpoch() > 1);
+  /**
+   * Returns whether {@code proof} can name a commit in a compacted or seeded base, which has no
+   * fingerprints. Standbys may have advanced beyond {@code history}.
+   */
+  private boolean mayBeInBase(int timeline, WriteProof proof, SavedHistory history) {
+    long floorEpoch = checker.expected.getRetention().floorEpoch();
+    long generation =
+        checker
+            .expected
+            .getTopology()
+            .findSource(timeline, proof.source())
+            .map(source -> source.generations().getLast().firstEpoch())
+            .orElse(0L);
+    if (floorEpoch == 0 && generation <= 1) {
+      return false;
+    }
+    long baseEpoch =
+        history.watermark().savedEpochs().findFirstPresent(Math.max(floorEpoch, generation));
+    if (baseEpoch >= history.findNewestEpoch(timeline)) {
+      return true;
+    }
+    Lineage.Prefix base =
+        checker
+            .savedCuts
+            .getContent(baseEpoch)
+            .get(checker.expected.getSource(timeline, proof.source()));
+    return base == null || !base.endsBefore(proof.position());
   }
 
   private List<StandbyClient> getNodes(int group) {
