@@ -112,8 +112,11 @@ final class ServerSession implements Closeable {
   private boolean isThreadRunning;
   private boolean isClosed;
 
-  /** When the server last answered or the thread started. Used by the session's thread only. */
-  private long lastContactNanos;
+  /** The sequence of the last {@link #checkProofs}, of which at most one is pending. */
+  private long checkSequence;
+
+  /** When the server last answered, or the oldest pending request of the application was made. */
+  private volatile long lastContactNanos;
 
   /**
    * The last sequence that an earlier connection may have carried. The session's thread writes it
@@ -203,8 +206,7 @@ final class ServerSession implements Closeable {
       throw createClosedError();
     }
     // The request that opens a stream with deferred requests does not count.
-    int pendingCount =
-        pendingWrites.size() + otherRequests.size() + deferredCount - deferredRequests.size();
+    int pendingCount = countSentRequests() + deferredCount - deferredRequests.size();
     long byteCount = pendingBytes + deferredBytes;
     if (pendingCount >= Limits.MAX_PENDING_REQUESTS || byteCount >= Limits.MAX_PENDING_BYTES) {
       throw new StandinException(
@@ -221,6 +223,13 @@ final class ServerSession implements Closeable {
     } else {
       deferRequest(stream, request);
     }
+  }
+
+  /** Omits a check of proofs, which must not use up the application's limit or timeout. */
+  private synchronized int countSentRequests() {
+    return pendingWrites.size()
+        + otherRequests.size()
+        - (otherRequests.containsKey(checkSequence) ? 1 : 0);
   }
 
   private synchronized void deferRequest(String stream, PendingRequest<?> request) {
@@ -281,7 +290,13 @@ final class ServerSession implements Closeable {
       request.result().completeExceptionally(createClosedError());
       return;
     }
+    if (connection == null && countSentRequests() == 0) {
+      lastContactNanos = System.nanoTime();
+    }
     long sequence = nextSequence++;
+    if (request.stream().equals(ProofFrame.CHECK_STREAM)) {
+      checkSequence = sequence;
+    }
     Request.setSequences(
         request.frame(),
         sequence,
@@ -304,7 +319,6 @@ final class ServerSession implements Closeable {
   }
 
   private void runConnections() {
-    lastContactNanos = System.nanoTime();
     while (continueIfPending()) {
       try (SocketChannel socket = SocketChannel.open()) {
         completeHandshake(socket.socket());
@@ -480,7 +494,17 @@ final class ServerSession implements Closeable {
                   + "); check that it is running"));
       lastContactNanos = System.nanoTime();
     }
+    cancelCheck();
     LockSupport.parkNanos(MILLISECONDS.toNanos(RECONNECT_DELAY_MS));
+  }
+
+  /** An idle client then reconnects only for its next check, and not at every reconnect delay. */
+  private synchronized void cancelCheck() {
+    SentRequest check = otherRequests.remove(checkSequence);
+    if (check != null) {
+      pendingBytes -= check.byteCount();
+      check.request().result().cancel(false);
+    }
   }
 
   /** Returns false, and lets the next request start a new thread, if nothing is pending. */

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.WriteProof;
 import io.crosscut.standinclient.StandinException.Code;
 import io.crosscut.standinclient.wire.FrameSocket;
 import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Handshake;
 import io.crosscut.standinclient.wire.Limits;
 import io.crosscut.standinclient.wire.Operation;
+import io.crosscut.standinclient.wire.ProofFrame;
 import io.crosscut.standinclient.wire.Reply;
 import io.crosscut.standinclient.wire.Request;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -124,6 +127,40 @@ final class StandinClientTest {
   }
 
   @Test
+  void pendingProofCheckDoesNotCountTowardsThePendingLimit() throws IOException {
+    try (StandinClient client = createClientWithProof(Duration.ofMinutes(1));
+        FrameSocket connection = acceptConnection()) {
+      answerHandshake(connection);
+      assertThat(Request.decode(connection.readFrame()).stream())
+          .isEqualTo(ProofFrame.CHECK_STREAM);
+
+      assertThat(
+              IntStream.range(0, Limits.MAX_PENDING_REQUESTS)
+                  .mapToObj(index -> client.getDatabase().get(0, "k"))
+                  .filter(Future::isDone)
+                  .count())
+          .isZero();
+    }
+  }
+
+  @Test
+  void proofChecksOfAnIdleClientDoNotShortenTheOutageTimeoutOfAWrite() throws Exception {
+    Duration outageTimeout = Duration.ofSeconds(1);
+    try (StandinClient client = createClientWithProof(outageTimeout)) {
+      acceptConnection().close();
+      server.close();
+      Thread.sleep(outageTimeout.toMillis() / 2);
+
+      long startNanos = System.nanoTime();
+      assertThatThrownBy(client.getDatabase().put(0, "k", new byte[1])::join)
+          .hasMessageContaining("unreachable");
+
+      // A slow machine only lengthens this.
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(outageTimeout);
+    }
+  }
+
+  @Test
   void adoptsAddedStreamsWithoutMovingAKey() {
     try (StandinClient oldClient = new StandinClient(directory);
         StandinClient client = new StandinClient(directory)) {
@@ -173,6 +210,15 @@ final class StandinClientTest {
         assertThat(results).noneMatch(Future::isDone);
       }
     }
+  }
+
+  /** The client connects by itself, to present the proof. */
+  private StandinClient createClientWithProof(Duration outageTimeout) {
+    StandinClient client = new StandinClient(directory, outageTimeout);
+    client
+        .getCausalContext()
+        .observeReply(HybridTimestamp.ZERO, new WriteProof("db", 1, 1, 0, 0, 0, 1));
+    return client;
   }
 
   private ServiceDirectory extendDirectory(String... streams) {
