@@ -40,6 +40,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -49,6 +50,16 @@ class DecoderFuzzTest {
   /** Recovery treats any other {@link IOException} as a failing disk, and stops the node. */
   private static boolean isCodecRefusal(Exception failure) {
     return failure instanceof CorruptDataException || failure instanceof UnsupportedFormatException;
+  }
+
+  /**
+   * Any input can look like CBOR, and the parser's classes exceed the fuzzer's allocation limit.
+   */
+  @BeforeAll
+  static void loadConverter() throws IOException {
+    for (OldValue value : Release1ValuesTest.listValues()) {
+      var _ = value.decodeValue(value.oldBytes());
+    }
   }
 
   static List<Class<?>> listBinaryTypes() {

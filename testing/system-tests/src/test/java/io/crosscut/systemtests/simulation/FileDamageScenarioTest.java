@@ -56,6 +56,10 @@ final class FileDamageScenarioTest extends Scenario {
     simulation.runFor(FAULT_DURATION);
     awaitFreshCut();
     assertThat(getHistory(getSource(0)).generations()).hasSize(1);
+    if (fileName.equals("identity")) {
+      // The copy alone lets the node start, but would not survive a second loss.
+      assertThat(node.host.getDisk().openDirectly().exists(file)).isTrue();
+    }
   }
 
   /** Standby 2 never saw the damaged entries, so only standby 0 can know that it has lost them. */
