@@ -66,7 +66,7 @@ public final class WriterRegistry {
 
   private final Clock clock;
   private final Witness witness;
-  private final Map<Hello, Election> elections = new HashMap<>();
+  private final Map<AgentId, Election> elections = new HashMap<>();
   private final WriterFile file;
   private long lastId;
 
@@ -84,8 +84,12 @@ public final class WriterRegistry {
 
   /** Returns the registry's side of a new connection from {@code agent}. */
   public Member openMember(Hello agent, Connection connection) {
-    return new Member(elections.computeIfAbsent(agent, Election::new), connection);
+    AgentId id = new AgentId(agent.timeline(), agent.name());
+    return new Member(elections.computeIfAbsent(id, _ -> new Election(agent)), connection);
   }
+
+  /** Omits the rest of a {@link Hello}, so that processes of different releases compete. */
+  private record AgentId(int timeline, String name) {}
 
   /** The state of one agent. */
   private final class Election {
