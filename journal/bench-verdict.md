@@ -24,7 +24,8 @@ refused with an unknown outcome before their retries succeeded; a duplicate woul
 With `--strict`, `overlapping-faults.toml` then passed two of four runs at load averages of 40 to 65. The others counted 52 and 119 writes in the comparative
 stall check. The 119 were one queue partition's, while a standby was cut off just after the sources' power loss: [the known surge](write-stall.md). The check was left as it is.
 
-The main test of `BenchTest` now really compares writes after its service's kill. It counted 382 in one run at a load average of 100, without a direct wait.
+The main test of `BenchTest` now really compares writes after its service's kill. In two of seven runs on a shared machine it counted 382 and 58, at load averages
+of 100 and 160. It has not run on an idle machine.
 
 An exit on the error of `fill_disk` still counts as scheduled: the runner restarts that node when the fault ends.
 
