@@ -8,8 +8,6 @@ import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Clock;
-import io.crosscut.platform.Message;
-import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
@@ -20,8 +18,6 @@ import io.crosscut.protocol.message.WriterProtocol.LastWriter;
 import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
-import io.crosscut.protocol.session.Dialer;
-import io.crosscut.protocol.session.Endpoint;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange;
 import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
@@ -31,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +50,6 @@ final class WriterElection {
   /** Exceeds the start of an agent, and the time that its connections take after an outage. */
   private static final long GRACE_PERIOD_NANOS = SECONDS.toNanos(2);
 
-  private static final long MAX_QUEUED_BYTES = 4 << 10;
-
   private final SourceContext context;
   private final Clock clock;
   private final AgentProcess process;
@@ -66,7 +59,7 @@ final class WriterElection {
   private final EarlierLossDetector earlierLosses;
   private final VoteWithdrawal withdrawal;
   private final @Nullable Marker startMarker;
-  private final Map<Ballot, Consumer<Message>> coordinators = new LinkedHashMap<>();
+  private final WriterWitnesses witnesses;
   private @Nullable SourceHistory history;
   private @Nullable SourceInspection inspection;
   private Priority priority = Priority.CURRENT;
@@ -103,29 +96,14 @@ final class WriterElection {
     startMarker = lastEntry == null ? null : lastEntry.marker();
     uncontestedSinceNanos = clock.getMonotonicNanos();
     votedSinceNanos = uncontestedSinceNanos;
-    for (CoordinatorConfig coordinator : context.config().coordinators()) {
-      Ballot ballot = new Ballot();
-      Dialer dialer =
-          new Dialer(
-              context.platform(),
-              Endpoint.ofCoordinator(coordinator.name(), coordinator.address()),
-              context.hello(),
-              ballot);
-      coordinators.put(
-          ballot,
-          claim -> {
-            if (dialer.getQueuedBytes() < MAX_QUEUED_BYTES) {
-              dialer.send(claim);
-            }
-          });
-    }
+    witnesses = new WriterWitnesses(context, groups);
     context.platform().loop().scheduleRepeatedly(CLAIM_INTERVAL_NANOS, this::renewClaims);
   }
 
   /** Takes the source's entry in a newer topology; null if this agent must not back it up. */
   void followSource(@Nullable SourceHistory source) {
     history = source;
-    process.elected &= source != null && countVotes() >= QUORUM;
+    process.elected &= source != null && witnesses.hasStandbyQuorum();
     renewClaims();
   }
 
@@ -170,7 +148,8 @@ final class WriterElection {
    */
   OptionalLong findLastIntactEpoch() {
     LongStream replacedEpochs =
-        streamVotes()
+        witnesses
+            .streamVotes()
             .flatMap(vote -> Stream.ofNullable(vote.predecessor()))
             .flatMap(writer -> Stream.ofNullable(writer.formerWriter()))
             .filter(
@@ -186,7 +165,7 @@ final class WriterElection {
 
   List<RefusedCopy> listRefusedCopies() {
     return priority == Priority.WRITER
-        ? copies.listRefusedCopies(listRunningCompetitors().toList())
+        ? copies.listRefusedCopies(witnesses.listRunningCompetitors().toList())
         : List.of();
   }
 
@@ -244,8 +223,10 @@ final class WriterElection {
     if (withdrawal.updateState(
         isSourceFailing(),
         groups.findSavedEpoch(),
-        listRunningCompetitors().anyMatch(other -> other.priority() != Priority.REFUSED))) {
-      listWitnesses().keySet().forEach(Ballot::releaseVote);
+        witnesses
+            .listRunningCompetitors()
+            .anyMatch(other -> other.priority() != Priority.REFUSED))) {
+      witnesses.listBallots().forEach(Ballot::releaseVote);
       process.elected = false;
       representsSource = false;
     }
@@ -263,7 +244,7 @@ final class WriterElection {
   }
 
   private void handleVote() {
-    if (countVotes() < QUORUM) {
+    if (!witnesses.hasStandbyQuorum()) {
       process.elected = false;
     }
     if (!inspecting) {
@@ -277,7 +258,7 @@ final class WriterElection {
       return;
     }
     Map<Ballot, WriterVote> votes = new LinkedHashMap<>();
-    for (Ballot ballot : listWitnesses().keySet()) {
+    for (Ballot ballot : witnesses.listBallots()) {
       ballot.setListener(this::handleVote);
       if (priority != Priority.WRITER || !ballot.isChecked()) {
         ballot.getVote().ifPresent(vote -> votes.put(ballot, vote));
@@ -297,7 +278,8 @@ final class WriterElection {
             .anyMatch(group -> group.canDetectRollback(source.getCurrentSequence().generation()));
     long knownSavedEpoch = Math.max(0, groups.findSavedEpoch());
     List<Proof> absentProofs =
-        streamVotes()
+        witnesses
+            .streamVotes()
             .filter(_ -> priority == Priority.WRITER)
             .flatMap(vote -> vote.absentProofs().stream())
             .distinct()
@@ -327,7 +309,7 @@ final class WriterElection {
     Priority previousPriority = priority;
     boolean wasElected = process.elected;
     recordLoss(result);
-    ranConcurrentlyWithWriter |= streamVotes().anyMatch(WriterVote::seenByWriter);
+    ranConcurrentlyWithWriter |= witnesses.streamVotes().anyMatch(WriterVote::seenByWriter);
     updatePriority(
         result.isMarkerMissing()
             || !result.lostPredecessors().isEmpty()
@@ -337,11 +319,12 @@ final class WriterElection {
       result.competitors().forEach(competitor -> copies.recordCompetitor(competitor, source));
     }
     copies.retainCopies(
-        streamVotes()
+        witnesses
+            .streamVotes()
             .flatMap(vote -> vote.competitors().stream())
             .map(CompetingClaim::candidate)
             .toList());
-    for (Ballot ballot : listWitnesses().keySet()) {
+    for (Ballot ballot : witnesses.listBallots()) {
       if (priority != Priority.WRITER
           && ballot.isGranted()
           && (isRefused() || hasHigherPriorityCompetitor(ballot))) {
@@ -349,7 +332,7 @@ final class WriterElection {
         claimsDue = true;
       }
     }
-    process.elected &= countVotes() >= QUORUM;
+    process.elected &= witnesses.hasStandbyQuorum();
     UnreportedBreak previousBreak = unreportedBreak;
     unreportedBreak = findUnreportedBreak(source, result);
     boolean hasNewBreak = previousBreak == null && unreportedBreak != null;
@@ -363,7 +346,7 @@ final class WriterElection {
     } else if (process.elected && (!wasElected || hasNewBreak)) {
       listener.run();
     }
-    if (!inspecting && !listWitnesses().keySet().stream().allMatch(Ballot::isChecked)) {
+    if (!inspecting && !witnesses.listBallots().stream().allMatch(Ballot::isChecked)) {
       inspectSource();
     }
   }
@@ -393,12 +376,13 @@ final class WriterElection {
     } else {
       priority = ranConcurrentlyWithWriter || isRelocated() ? Priority.RELOCATED : Priority.CURRENT;
     }
-    listRunningCompetitors()
+    witnesses
+        .listRunningCompetitors()
         .max(Candidate.ORDER)
         .ifPresent(competitor -> competitorLocation = competitor.location());
     long nowNanos = clock.getMonotonicNanos();
     boolean hasQuorum =
-        !isRefused() && countVotes() >= QUORUM && (process.elected || detectsRollback);
+        !isRefused() && witnesses.hasStandbyQuorum() && (process.elected || detectsRollback);
     if (!hasQuorum || isContested()) {
       uncontestedSinceNanos = nowNanos;
     }
@@ -420,12 +404,8 @@ final class WriterElection {
    * that epochs continue. They know no marker, so their votes need the grace period.
    */
   private void updateRepresentation(long nowNanos) {
-    boolean hasStandbyVotes = !isRefused() && countVotes() >= QUORUM;
-    long coordinatorVoteCount =
-        coordinators.keySet().stream()
-            .filter(Ballot::isGranted)
-            .filter(ballot -> ballot.getVote().orElseThrow().predecessor() != null)
-            .count();
+    boolean hasStandbyVotes = !isRefused() && witnesses.hasStandbyQuorum();
+    long coordinatorVoteCount = witnesses.countInformedCoordinatorVotes();
     boolean isCurrent = priority == Priority.CURRENT;
     if (isContested() || !(hasStandbyVotes || (isCurrent && coordinatorVoteCount >= QUORUM))) {
       votedSinceNanos = nowNanos;
@@ -438,7 +418,8 @@ final class WriterElection {
 
   private boolean isRelocated() {
     List<String> locations =
-        streamVotes()
+        witnesses
+            .streamVotes()
             .flatMap(vote -> Stream.ofNullable(vote.predecessor()))
             .map(LastWriter::location)
             .toList();
@@ -446,7 +427,7 @@ final class WriterElection {
   }
 
   private boolean isContested() {
-    return listWitnesses().keySet().stream().anyMatch(this::hasHigherPriorityCompetitor);
+    return witnesses.listBallots().stream().anyMatch(this::hasHigherPriorityCompetitor);
   }
 
   private boolean hasHigherPriorityCompetitor(Ballot ballot) {
@@ -463,15 +444,13 @@ final class WriterElection {
         .filter(_ -> !withdrawal.isActive())
         .ifPresent(
             candidate ->
-                listWitnesses()
-                    .forEach(
-                        (ballot, sender) ->
-                            sender.accept(
-                                ballot.createClaim(
-                                    candidate,
-                                    hasBeenWriter,
-                                    isSourceFailing(),
-                                    context.progress().topologyEpoch))));
+                witnesses.sendClaims(
+                    ballot ->
+                        ballot.createClaim(
+                            candidate,
+                            hasBeenWriter,
+                            isSourceFailing(),
+                            context.progress().topologyEpoch)));
   }
 
   private Optional<Candidate> createCandidate() {
@@ -491,30 +470,5 @@ final class WriterElection {
                 inspection.isPast(context.source(), forkTail),
                 ranConcurrentlyWithWriter,
                 unreportedBreak));
-  }
-
-  private long countVotes() {
-    return groups.getCurrentGroup().getLinks().stream()
-        .filter(link -> link.getBallot().isGranted())
-        .count();
-  }
-
-  private Stream<WriterVote> streamVotes() {
-    return listWitnesses().keySet().stream().flatMap(ballot -> ballot.getVote().stream());
-  }
-
-  private Stream<Candidate> listRunningCompetitors() {
-    return listWitnesses().keySet().stream()
-        .flatMap(ballot -> ballot.listRunningCompetitors().stream())
-        .map(CompetingClaim::candidate);
-  }
-
-  /** Returns each witness's ballot, and the function that sends to it. */
-  private Map<Ballot, Consumer<Message>> listWitnesses() {
-    Map<Ballot, Consumer<Message>> witnesses = new LinkedHashMap<>(coordinators);
-    for (ReplicaGroup group : groups.listConnectedGroups()) {
-      group.getLinks().forEach(link -> witnesses.put(link.getBallot(), link::sendControlMessage));
-    }
-    return witnesses;
   }
 }
