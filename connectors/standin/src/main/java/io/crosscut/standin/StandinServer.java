@@ -101,32 +101,21 @@ public final class StandinServer implements Closeable {
         resources.add(new CommitThread(pipeline, service, loop, failure::complete));
     indexStreams(standin.streams(), serviceDirectory);
     serveStreams();
-    resources.add(
-        new PeriodicTask(
-            "standin-admission", ADMISSION_INTERVAL_MS, this::serveStreams, failure::complete));
+    startTask("standin-admission", ADMISSION_INTERVAL_MS, this::serveStreams);
     WritePacer pacer = resources.add(new WritePacer(store));
-    resources.add(
-        new PeriodicTask("standin-pacer", PACER_INTERVAL_MS, pacer::updateRate, failure::complete));
-    resources.add(
-        new PeriodicTask(
-            "standin-collector",
-            COLLECTOR_INTERVAL_MS,
-            new ValueFileCollector(store)::updateOption,
-            failure::complete));
+    startTask("standin-pacer", PACER_INTERVAL_MS, pacer::updateRate);
+    startTask(
+        "standin-collector", COLLECTOR_INTERVAL_MS, new ValueFileCollector(store)::updateOption);
     trimmer = new Trimmer(clock, disk, directory, log, new TrimmableStore(store));
-    resources.add(
-        new PeriodicTask(
-            "standin-trimmer", TRIM_INTERVAL_MS, this::trimBacklog, failure::complete));
+    startTask("standin-trimmer", TRIM_INTERVAL_MS, this::trimBacklog);
     ClientEvidence evidence = new ClientEvidence(config, name, clock, disk, log);
-    resources.add(
-        new PeriodicTask(
-            "standin-evidence",
-            EVIDENCE_INTERVAL_MS,
-            () -> {
-              evidence.checkForwardedProofs();
-              evidence.storeSavedEpoch();
-            },
-            failure::complete));
+    startTask(
+        "standin-evidence",
+        EVIDENCE_INTERVAL_MS,
+        () -> {
+          evidence.checkForwardedProofs();
+          evidence.storeSavedEpoch();
+        });
     resources.add(
         new ConnectionListener(
             serverSocket,
@@ -229,6 +218,10 @@ public final class StandinServer implements Closeable {
   /** Returns the bytes that count towards {@code backlog_limit_bytes}. */
   public long getBacklogBytes() {
     return trimmer.getBacklogBytes();
+  }
+
+  private void startTask(String threadName, long intervalMs, PeriodicTask.Task task) {
+    resources.add(new PeriodicTask(threadName, intervalMs, task, failure::complete));
   }
 
   private void serveStreams() throws IOException {

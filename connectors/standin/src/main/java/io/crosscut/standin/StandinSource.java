@@ -35,7 +35,6 @@ import io.crosscut.standin.log.ControlBlockDirectory;
 import io.crosscut.standin.log.HistoryConfirmation;
 import io.crosscut.standin.log.PublishedLog;
 import io.crosscut.standin.store.BlobFiles;
-import io.crosscut.standin.store.FlushedStateReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -80,28 +79,11 @@ public final class StandinSource
   /** The caller may read the blobs of the records after this position. */
   private long neededPosition = Long.MAX_VALUE;
 
-  /** Creates a source without touching any file, so the service need not have started yet. */
+  /**
+   * Creates a source without touching any file, so the service need not have started yet. Its
+   * snapshots read the state through {@code stateReaders}.
+   */
   public StandinSource(
-      ClusterView config,
-      String standinName,
-      Clock clock,
-      Disk disk,
-      ControlBlockDirectory controlBlocks) {
-    this(config, standinName, clock, disk, controlBlocks, FlushedStateReader::open);
-  }
-
-  /** Creates a source whose snapshots read the state through {@code stateReaders}. */
-  public StandinSource(
-      ClusterView config,
-      String standinName,
-      Clock clock,
-      Disk disk,
-      ControlBlockDirectory controlBlocks,
-      StateReader.Factory stateReaders) {
-    this(() -> config, standinName, clock, disk, stateReaders, _ -> controlBlocks);
-  }
-
-  StandinSource(
       Supplier<? extends ClusterView> config,
       String standinName,
       Clock clock,
@@ -117,11 +99,6 @@ public final class StandinSource
     this.controlBlocks = controlBlocks;
     blockName = ControlBlockDirectory.getBlockName(config.get(), standinName, clock);
     blobs = new BlobFiles(disk, standin.dataDirectory());
-  }
-
-  /** Creates a source that uses the memory-mapped control block. */
-  public static StandinSource open(ClusterView config, String standinName, Clock clock, Disk disk) {
-    return new StandinConnector().createSource(() -> config, standinName, clock, disk);
   }
 
   /** Also returns false while the control block is not that of the service's last run. */

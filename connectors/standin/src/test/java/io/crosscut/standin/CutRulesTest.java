@@ -27,6 +27,7 @@ import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.log.LogHistory;
 import io.crosscut.standin.log.LogRecord;
 import io.crosscut.standin.log.RequestIdentity;
+import io.crosscut.standin.store.FlushedStateReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -454,7 +455,13 @@ final class CutRulesTest {
   }
 
   private StandinSource createSource(MemoryControlBlocks blocks) {
-    return new StandinSource(config, NAME, host.getClock(), host.getDisk().openDirectly(), blocks);
+    return new StandinSource(
+        () -> config,
+        NAME,
+        host.getClock(),
+        host.getDisk().openDirectly(),
+        FlushedStateReader::open,
+        _ -> blocks);
   }
 
   private void startService() throws IOException {

@@ -192,12 +192,12 @@ final class SimulatedStandin {
     Disk disk = agentProcess.getPlatform().disk();
     source =
         new StandinSource(
-            config,
+            () -> config,
             NAME,
             host.getClock(),
             disk,
-            controlBlocks,
-            (dataDirectory, _) -> ModelState.openReader(disk, dataDirectory));
+            (dataDirectory, _) -> ModelState.openReader(disk, dataDirectory),
+            _ -> controlBlocks);
     assertThat(source.isReady()).isTrue();
   }
 

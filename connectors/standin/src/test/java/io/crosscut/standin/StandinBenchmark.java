@@ -251,7 +251,9 @@ final class StandinBenchmark {
   }
 
   private void measureSnapshot(String name) throws IOException {
-    try (Source source = StandinSource.open(config, name, new SystemClock(), new SystemDisk())) {
+    try (Source source =
+        new StandinConnector()
+            .createSource(() -> config, name, new SystemClock(), new SystemDisk())) {
       assertThat(source.isReady()).isTrue();
       long startNanos = System.nanoTime();
       try (SourceSnapshot snapshot = source.openSnapshot()) {

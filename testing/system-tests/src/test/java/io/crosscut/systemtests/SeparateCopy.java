@@ -13,6 +13,7 @@ import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.standin.StandinConfig;
+import io.crosscut.standin.StandinConnector;
 import io.crosscut.standin.StandinSource;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -77,7 +78,9 @@ final class SeparateCopy implements Closeable {
       throws Exception {
     this.pollInterval = pollInterval;
     this.receivedFile = receivedFile;
-    source = StandinSource.open(config, standinName, new SystemClock(), new SystemDisk());
+    source =
+        new StandinConnector()
+            .createSource(() -> config, standinName, new SystemClock(), new SystemDisk());
     CrosscutProcess.waitUntil(standinName + " has published its log", source::isReady);
     source.admitStreams(
         config.getSource(standinName, StandinConfig.class).streams().size(), FIRST_EPOCH);

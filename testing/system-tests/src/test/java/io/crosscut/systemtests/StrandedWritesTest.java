@@ -27,6 +27,7 @@ import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standin.ServiceDirectories;
 import io.crosscut.standin.StandinConfig;
+import io.crosscut.standin.StandinConnector;
 import io.crosscut.standin.StandinServer;
 import io.crosscut.standin.StandinSource;
 import io.crosscut.standinclient.Row;
@@ -373,7 +374,8 @@ class StrandedWritesTest {
   }
 
   private Marker placeMarker(String name, long epoch) throws IOException {
-    try (StandinSource source = StandinSource.open(config, name, clock, disk)) {
+    try (StandinSource source =
+        new StandinConnector().createSource(() -> config, name, clock, disk)) {
       assertThat(source.isReady()).isTrue();
       return source.placeMarker(epoch, null);
     }

@@ -6,6 +6,7 @@ import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.standin.ServiceDirectories;
 import io.crosscut.standin.StandinConfig;
+import io.crosscut.standin.StandinConnector;
 import io.crosscut.standin.StandinServer;
 import io.crosscut.standin.StandinSource;
 import io.crosscut.standinclient.ServiceDirectory;
@@ -75,7 +76,8 @@ final class LocalServices implements Closeable {
   }
 
   StandinSource openSource(String name) throws IOException {
-    return StandinSource.open(config, name, new SystemClock(), new SystemDisk());
+    return new StandinConnector()
+        .createSource(() -> config, name, new SystemClock(), new SystemDisk());
   }
 
   void startServer(String name) throws IOException {

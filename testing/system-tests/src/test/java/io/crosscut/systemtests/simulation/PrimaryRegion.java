@@ -184,12 +184,12 @@ final class PrimaryRegion {
       ExpectedSource source,
       ControlBlockDirectory controlBlocks) {
     return new StandinSource(
-        config,
+        () -> config,
         source.name,
         platform.clock(),
         platform.disk(),
-        controlBlocks,
-        (directory, _) -> FlushedState.read(platform.disk(), directory, source).openReader(source));
+        (directory, _) -> FlushedState.read(platform.disk(), directory, source).openReader(source),
+        _ -> controlBlocks);
   }
 
   private ModelService selectService(String source) {
