@@ -7,6 +7,7 @@ import io.crosscut.client.CausalContext;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
 import io.crosscut.client.net.HostAddresses;
+import io.crosscut.standinclient.SentRequests.SentRequest;
 import io.crosscut.standinclient.StandinException.Code;
 import io.crosscut.standinclient.wire.FrameChannel;
 import io.crosscut.standinclient.wire.FrameReader;
@@ -26,14 +27,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -46,7 +43,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,33 +56,6 @@ import org.jspecify.annotations.Nullable;
  * outcome unless the refusal proves the opposite, because the address can lead to another server.
  */
 final class ServerSession implements Closeable {
-  private record PendingRequest<T>(
-      long callIndex,
-      Operation operation,
-      String stream,
-      CausalContext scope,
-      ByteBuffer frame,
-      Function<FrameReader, T> decoder,
-      CompletableFuture<T> result) {
-    void complete(Reply reply) {
-      try {
-        if (reply.failure() == null) {
-          result.complete(decoder.apply(reply.fields()));
-        } else {
-          result.completeExceptionally(reply.failure());
-        }
-      } catch (IllegalArgumentException malformedReply) {
-        result.completeExceptionally(malformedReply);
-      }
-    }
-  }
-
-  private record SentRequest(long sequence, int byteCount, PendingRequest<?> request) {
-    boolean isWriteAtOrBefore(long maxSequence) {
-      return request.operation().getKind() == Operation.Kind.WRITE && sequence <= maxSequence;
-    }
-  }
-
   private static final int CONNECT_TIMEOUT_MS = 2_000;
   private static final int READ_TIMEOUT_MS = Limits.MAX_POLL_TIMEOUT_MS + 2_000;
   private static final int RECONNECT_DELAY_MS = 25;
@@ -99,21 +68,15 @@ final class ServerSession implements Closeable {
   private final CausalContext context;
   private final Duration outageTimeout;
 
-  // Guarded by this. Writes are kept apart, so that a long poll does not extend the server's
-  // deduplication window.
-  private final Deque<SentRequest> pendingWrites = new ArrayDeque<>();
-  private final Map<Long, SentRequest> otherRequests = new LinkedHashMap<>();
+  // Guarded by this.
+  private final SentRequests sentRequests = new SentRequests();
   private final Map<String, List<PendingRequest<?>>> deferredRequests = new HashMap<>();
   private int deferredCount;
   private long deferredBytes;
-  private long pendingBytes;
-  private long nextSequence = 1;
+
   private @Nullable FrameChannel connection;
   private boolean isThreadRunning;
   private boolean isClosed;
-
-  /** The sequence of the last {@link #checkProofs}, of which at most one is pending. */
-  private long checkSequence;
 
   /** When the server last answered, or the oldest pending request of the application was made. */
   private volatile long lastContactNanos;
@@ -206,8 +169,8 @@ final class ServerSession implements Closeable {
       throw createClosedError();
     }
     // The request that opens a stream with deferred requests does not count.
-    int pendingCount = countSentRequests() + deferredCount - deferredRequests.size();
-    long byteCount = pendingBytes + deferredBytes;
+    int pendingCount = sentRequests.countRequests() + deferredCount - deferredRequests.size();
+    long byteCount = sentRequests.getByteCount() + deferredBytes;
     if (pendingCount >= Limits.MAX_PENDING_REQUESTS || byteCount >= Limits.MAX_PENDING_BYTES) {
       throw new StandinException(
           Code.OVERLOADED,
@@ -223,13 +186,6 @@ final class ServerSession implements Closeable {
     } else {
       deferRequest(stream, request);
     }
-  }
-
-  /** Omits a check of proofs, which must not use up the application's limit or timeout. */
-  private synchronized int countSentRequests() {
-    return pendingWrites.size()
-        + otherRequests.size()
-        - (otherRequests.containsKey(checkSequence) ? 1 : 0);
   }
 
   private synchronized void deferRequest(String stream, PendingRequest<?> request) {
@@ -290,24 +246,10 @@ final class ServerSession implements Closeable {
       request.result().completeExceptionally(createClosedError());
       return;
     }
-    if (connection == null && countSentRequests() == 0) {
+    if (connection == null && sentRequests.countRequests() == 0) {
       lastContactNanos = System.nanoTime();
     }
-    long sequence = nextSequence++;
-    if (request.stream().equals(ProofFrame.CHECK_STREAM)) {
-      checkSequence = sequence;
-    }
-    Request.setSequences(
-        request.frame(),
-        sequence,
-        pendingWrites.isEmpty() ? sequence : pendingWrites.getFirst().sequence());
-    SentRequest sent = new SentRequest(sequence, request.frame().limit(), request);
-    if (request.operation().getKind() == Operation.Kind.WRITE) {
-      pendingWrites.add(sent);
-    } else {
-      otherRequests.put(sequence, sent);
-    }
-    pendingBytes += sent.byteCount();
+    sentRequests.add(request);
     if (connection != null) {
       connection.sendFrame(request.frame());
     } else if (!isThreadRunning) {
@@ -343,7 +285,7 @@ final class ServerSession implements Closeable {
       }
       connection = channel;
       lastResentSequence = lastSentSequence;
-      listPendingRequests().forEach(sent -> channel.sendFrame(sent.request().frame()));
+      sentRequests.listRequests().forEach(sent -> channel.sendFrame(sent.request().frame()));
     }
     ReplyObserver observer = new ReplyObserver();
     try {
@@ -366,7 +308,7 @@ final class ServerSession implements Closeable {
       lastContactNanos = System.nanoTime();
       synchronized (this) {
         connection = null;
-        lastSentSequence = nextSequence - 1;
+        lastSentSequence = sentRequests.getLastSequence();
       }
     }
   }
@@ -378,17 +320,13 @@ final class ServerSession implements Closeable {
   private void failWritesBehindDeferredRequests() {
     List<SentRequest> writes;
     synchronized (this) {
-      writes = pendingWrites.stream().filter(this::isBehindDeferredRequest).toList();
-      pendingWrites.removeIf(this::isBehindDeferredRequest);
-      writes.forEach(write -> pendingBytes -= write.byteCount());
+      writes =
+          sentRequests.removeWrites(
+              write -> deferredRequests.containsKey(write.request().stream()));
     }
     for (SentRequest write : writes) {
       failWithUnknownOutcome(write.request(), "has closed stream " + write.request().stream());
     }
-  }
-
-  private synchronized boolean isBehindDeferredRequest(SentRequest write) {
-    return deferredRequests.containsKey(write.request().stream());
   }
 
   private void failWithUnknownOutcome(PendingRequest<?> write, String serverResponse) {
@@ -452,7 +390,7 @@ final class ServerSession implements Closeable {
   }
 
   private synchronized OptionalLong findReplyCountIfPending() {
-    return pendingBytes > 0 ? OptionalLong.of(replyCount) : OptionalLong.empty();
+    return sentRequests.getByteCount() > 0 ? OptionalLong.of(replyCount) : OptionalLong.empty();
   }
 
   private void completeHandshake(Socket socket) throws IOException {
@@ -477,7 +415,7 @@ final class ServerSession implements Closeable {
   }
 
   private synchronized boolean hasWriteToResend() {
-    return !pendingWrites.isEmpty() && pendingWrites.getFirst().sequence() <= lastSentSequence;
+    return sentRequests.hasWriteAtOrBefore(lastSentSequence);
   }
 
   private void awaitNextAttempt(Exception failure) {
@@ -500,16 +438,15 @@ final class ServerSession implements Closeable {
 
   /** An idle client then reconnects only for its next check, and not at every reconnect delay. */
   private synchronized void cancelCheck() {
-    SentRequest check = otherRequests.remove(checkSequence);
+    SentRequest check = sentRequests.removeCheck();
     if (check != null) {
-      pendingBytes -= check.byteCount();
       check.request().result().cancel(false);
     }
   }
 
   /** Returns false, and lets the next request start a new thread, if nothing is pending. */
   private synchronized boolean continueIfPending() {
-    isThreadRunning = !pendingWrites.isEmpty() || !otherRequests.isEmpty();
+    isThreadRunning = !sentRequests.isEmpty();
     return isThreadRunning;
   }
 
@@ -521,28 +458,7 @@ final class ServerSession implements Closeable {
       return null;
     }
     replyCount++;
-    SentRequest sent =
-        !pendingWrites.isEmpty() && pendingWrites.getFirst().sequence() == sequence
-            ? pendingWrites.removeFirst()
-            : otherRequests.remove(sequence);
-    // Writes are answered in order, unless one is refused before it is queued.
-    for (Iterator<SentRequest> writes = pendingWrites.iterator();
-        sent == null && writes.hasNext(); ) {
-      SentRequest write = writes.next();
-      if (write.sequence() == sequence) {
-        writes.remove();
-        sent = write;
-      }
-    }
-    if (sent == null) {
-      return null;
-    }
-    pendingBytes -= sent.byteCount();
-    return sent;
-  }
-
-  private synchronized List<SentRequest> listPendingRequests() {
-    return Stream.concat(pendingWrites.stream(), otherRequests.values().stream()).toList();
+    return sentRequests.remove(sequence);
   }
 
   private void failPendingRequests(StandinException failure) {
@@ -550,10 +466,8 @@ final class ServerSession implements Closeable {
     long lastResentSequence;
     synchronized (this) {
       lastResentSequence = lastSentSequence;
-      requests = listPendingRequests();
-      pendingWrites.clear();
-      otherRequests.clear();
-      pendingBytes = 0;
+      requests = sentRequests.listRequests();
+      sentRequests.clear();
     }
     for (SentRequest sent : requests) {
       if (sent.isWriteAtOrBefore(lastResentSequence)) {
