@@ -41,7 +41,8 @@ ignored, that test and `newControlBlockStartsAboveMarkersThatAreNotJournaledYet`
 `StoredBackupTest` failed once, because an agent found its block replaced seconds after its start. The first guess was a race with the stand-in's start,
 but an agent attaches only after `READY`, which follows the write of `history`. The fixture has a fixed cluster id, so concurrent runs of the test
 shared `/dev/shm/crosscut-CLUSTER_ID`. Each stand-in took the other's block for an outdated one, and each `local down` deleted both. A user who starts
-a copy of a cluster's directory does the same to the original.
+a copy of a cluster's directory does the same to the original: on real processes its three active agents exited with that message, and its backup
+went stale. With the lock it stayed healthy. The failed run's logs are gone, so that it overlapped another is inferred.
 
 | Option | Verdict |
 |---|---|

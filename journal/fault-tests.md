@@ -19,6 +19,10 @@ simulation. **Not repeated** means that it read the test, and that only the auth
 | A snapshot with memory | `OneWriterScenarioTest.memorySnapshotIsABreak`, `OneWriterTest` | Reverted; mutant. The scenario passes if either the journal check or the stored tail remains |
 | A rollback while two coordinators are down | `OneWriterScenarioTest` | Reverted |
 | A process's token drops a write that a snapshot with memory has lost | `CausalContextTest`, `ClientEvidenceTest`, `ClonedServerTest` | Mutants |
+| A clone continues a client's TCP stream, and a wait confirms its replies | `ClonedServerTest` | Not repeated |
+| A copy of a cluster on the same host takes the original's control blocks | `ClonedServerTest` | Not repeated |
+| A lost write that only a wait sees flags no cut | `WaitTest` | Not repeated |
+| The agent of a failed source blocks a replacement host | `ReplacementHostScenarioTest` | Not repeated |
 | A client's evidence is unused: the client is idle, the log is deleted, or a later break follows | `ClientEvidenceTest`, `ClientEvidenceScenarioTest`, `WaitTest` | Mutants |
 | A wait confirms a write that a rollback has lost | `WaitTest`, `TokenRulesTest`, `ProofCheckerTest` | Mutants |
 | A reboot without the agent's directory | `CutRulesTest` | Reverted; mutant |

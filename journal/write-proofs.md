@@ -80,7 +80,8 @@ take over a stream in the same way, at any byte, and its replies then follow the
 | **Each frame ends with the CRC32C of all frames since the first proof** | A reply is accepted only if its sender has sent every earlier byte. Otherwise the client reconnects and resends |
 
 The CRC excludes the earlier checksums, because data followed by its own CRC leaves a constant state. It has 32 bits, as the log's part of a fingerprint has.
-Requests are unchanged, and a 1.0.0 client gets no checksum. A write's reply grows from 49 to 53 bytes.
+Requests are unchanged, and a 1.0.0 client gets no checksum. A write's reply grows from 49 to 53 bytes. In a loop, encoding and decoding it took 39 to 45 ns
+against 20 to 28, which is under 1% of one core at 424,000 writes a second. No benchmark run has compared the two.
 
 `ClonedServerTest` splices two servers' replies. With the predecessor's fingerprint, the client returned the clone's row with the original's proof, or a
 value that was half of each.
