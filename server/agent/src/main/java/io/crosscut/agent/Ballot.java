@@ -1,5 +1,6 @@
 package io.crosscut.agent;
 
+import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Message;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.ComparedTail;
@@ -8,12 +9,15 @@ import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.message.WriterProtocol.WriterClaim;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.session.Dialer;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** What one witness of the {@link WriterElection} has answered on the current connection. */
 final class Ballot implements Dialer.Listener {
+  private final SequencedSet<Proof> absentProofs = new LinkedHashSet<>();
   private Runnable listener = () -> {};
   private long round;
   private @Nullable WriterVote vote;
@@ -26,6 +30,11 @@ final class Ballot implements Dialer.Listener {
 
   Optional<WriterVote> getVote() {
     return Optional.ofNullable(vote);
+  }
+
+  /** Returns the newest {@link WriterVote#absentProofs} of all votes. */
+  List<Proof> listAbsentProofs() {
+    return List.copyOf(absentProofs);
   }
 
   boolean isChecked() {
@@ -90,6 +99,10 @@ final class Ballot implements Dialer.Listener {
   public void onMessage(Message message) {
     if (message instanceof WriterVote received) {
       vote = received;
+      absentProofs.addAll(received.absentProofs());
+      while (absentProofs.size() > WriterVote.MAX_ABSENT_PROOFS) {
+        absentProofs.removeFirst();
+      }
       listener.run();
     }
   }

@@ -278,10 +278,9 @@ final class WriterElection {
             .anyMatch(group -> group.canDetectRollback(source.getCurrentSequence().generation()));
     long knownSavedEpoch = Math.max(0, groups.findSavedEpoch());
     List<Proof> absentProofs =
-        witnesses
-            .streamVotes()
+        witnesses.listBallots().stream()
             .filter(_ -> priority == Priority.WRITER)
-            .flatMap(vote -> vote.absentProofs().stream())
+            .flatMap(ballot -> ballot.listAbsentProofs().stream())
             .distinct()
             .toList();
     inspecting = true;

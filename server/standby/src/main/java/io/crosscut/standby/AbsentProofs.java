@@ -3,6 +3,7 @@ package io.crosscut.standby;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
+import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,8 +17,6 @@ import java.util.SequencedSet;
  * that depend on that history, so a sample suffices. See journal/client-evidence.md.
  */
 final class AbsentProofs {
-  private static final int MAX_PROOFS_PER_SOURCE = 16;
-
   private record SourceKey(int timeline, String name) {}
 
   /** Only a source that this node stores gets a verdict, which bounds the keys. */
@@ -32,7 +31,7 @@ final class AbsentProofs {
                 new SourceKey(query.sequence().timeline(), query.sequence().source()),
                 _ -> new LinkedHashSet<>());
         proofs.add(proof);
-        if (proofs.size() > MAX_PROOFS_PER_SOURCE) {
+        if (proofs.size() > WriterVote.MAX_ABSENT_PROOFS) {
           proofs.removeFirst();
         }
       }

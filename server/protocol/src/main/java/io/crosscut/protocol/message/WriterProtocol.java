@@ -159,7 +159,8 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param newestMarker what the witness had of the source at the grant, or else has now
    * @param predecessor the last claim of a writer, at the same time
    * @param seenByWriter the claim that has the vote lists this connection
-   * @param absentProofs from a standby, the proofs of this source that waits have refused
+   * @param absentProofs from a standby, the proofs of this source that waits have refused, unless
+   *     an earlier vote on this connection had them
    */
   record WriterVote(
       long round,
@@ -169,5 +170,13 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       List<CompetingClaim> competitors,
       boolean seenByWriter,
       List<Proof> absentProofs)
-      implements WriterProtocol {}
+      implements WriterProtocol {
+    /** How many of the newest proofs of a source a standby and its agent keep. */
+    public static final int MAX_ABSENT_PROOFS = 16;
+
+    public WriterVote withAbsentProofs(List<Proof> proofs) {
+      return new WriterVote(
+          round, grantId, newestMarker, predecessor, competitors, seenByWriter, proofs);
+    }
+  }
 }

@@ -146,6 +146,7 @@ public final class WriterRegistry {
     private long claimedAtNanos;
     private @Nullable Grant grant;
     private @Nullable WriterVote sentVote;
+    private List<Proof> sentProofs = List.of();
     private @Nullable ComparedTail comparedTail;
     private boolean isPredecessor;
     private boolean closed;
@@ -285,10 +286,15 @@ public final class WriterRegistry {
               state.predecessor(),
               listCompetitors(),
               grantee != null && grantee.getClaim().seenCompetitorIds().contains(id),
-              witness.listAbsentProofs(election.agent));
-      if (!vote.equals(sentVote) && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+              List.of());
+      List<Proof> proofs = witness.listAbsentProofs(election.agent);
+      if ((!vote.equals(sentVote) || !proofs.equals(sentProofs))
+          && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+        connection.send(
+            vote.withAbsentProofs(
+                proofs.stream().filter(proof -> !sentProofs.contains(proof)).toList()));
         sentVote = vote;
-        connection.send(vote);
+        sentProofs = proofs;
       }
     }
 
