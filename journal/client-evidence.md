@@ -75,7 +75,8 @@ An automatic reseed accepts no loss.
 ## Tests
 
 With evidence in every simulated run, nine scenario cases failed; those that were read had a second, earlier break, because an image's `saved-epoch` is up to
-5 s old. It would also hide a failure of the agents' own detection. So proofs keep their MACs only from the first image without an agent on.
+5 s old. It would also hide a failure of the agents' own detection. So proofs keep their MACs only before a source can have lost a write, when any
+evidence is false, and from the first image without an agent on.
 
 `ClientEvidenceTest` makes a memory snapshot by editing `history`, and fails without the stored fingerprints. `ClientEvidenceScenarioTest` fails
 without the question to the standbys. The mutants are `rule-12-client-evidence-flags-from-its-epoch` and `rule-19-service-vouches-for-any-proof`.

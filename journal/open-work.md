@@ -11,8 +11,8 @@ Fix these before any restructuring or speed work. [fault-tests.md](fault-tests.m
 |---|---|---|
 | 1 | A wait refuses a lost write, but flags no cut if it ends as `UNPROVEN` or `LOST`, or if the token precedes a reseed. A running client with that token does, except after a promotion | [client-evidence.md](client-evidence.md#what-remains) |
 
-The reviewer's own changes to the checkers, and
-the later changes to `WaitTest`, `IdleConnectionsTest`, `TightDiskScenarioTest` and the P1 checker (f21b572c), have no second reader. The [outside check](outside-check.md) predates all of these fixes.
+The last reviewer's [own changes](test-changes.md#after-the-new-layout) to the checkers have no second reader.
+The [outside check](outside-check.md) predates all of these fixes.
 
 ## Limits and unexplained results
 

@@ -153,7 +153,7 @@ Three restrictions were lifted for an experiment, with a few selected fault type
 
 ### Changes by this reader
 
-They have had no second reader.
+A [second reader](#after-the-new-layout) has checked them.
 
 - Seed 42 never converged. `ModelService` remembered that its last write was refused, and an idle source got no further write. The check now reads the seal, so it also covers idle sources.
 - The check for holes first excused only flipped bits, and failed seeds 623092, 626912 and 639346. In each, recovery took a torn entry
@@ -167,7 +167,7 @@ They have had no second reader.
 
 ### The outage case of `TightDiskScenarioTest`
 
-This change has had no second reader. The case failed 7 of 10 seeds, because random clients set the sizes. In five, the live data and the
+A [second reader](#after-the-new-layout) has checked it. The case failed 7 of 10 seeds, because random clients set the sizes. In five, the live data and the
 backlog exceeded the 4.5 MB at which a standby is full, and the backlog cannot expire on arrival. The other two met a
 [brief `full` during a deletion](tight-disks.md#a-base-that-has-grown).
 
@@ -177,7 +177,7 @@ finish before the whole backlog arrives: the check for `full` alone caught 3 of 
 
 ### Changes with the storage fixes
 
-They have had no second reader.
+A [second reader](#after-the-new-layout) has checked them.
 
 - `expiresCutsWhenOnlyTwoStandbysAreFull` failed in 1 of 9 runs over three seeds, with a window of 2.8 s: its random clients wrote more in 30 s of retention than the small
   disks could store. It now writes at a fixed rate, with 6 MB instead of 5.5. The limit of 2 s is the same. Without a peer's request for the floor, the window is 8 and 14 s.
@@ -187,12 +187,12 @@ They have had no second reader.
 
 ### The deletion of a damaged frame
 
-This change has had no second reader. The check for two durable copies took it for a second loss:
+A [second reader](#after-the-new-layout) has checked it. The check for two durable copies took it for a second loss:
 see [Expiry can delete a damaged frame](log-damage.md#expiry-can-delete-a-damaged-frame).
 
 ### Protocol Buffers
 
-These changes follow [schemas.md](schemas.md), and have had no second reader.
+These changes follow [schemas.md](schemas.md), and a [second reader](#after-the-new-layout) has checked them.
 
 - `FrameStoreTest.deletesOnlyExpiredDeltasAndAbandonedUploads` required 40 to 70% of the bytes to remain, which depended on where segments ended; larger entries
   gave 72%. It now requires the bytes from the first needed frame on, and at most one segment more: a range of 28% instead of 30.
@@ -201,9 +201,59 @@ These changes follow [schemas.md](schemas.md), and have had no second reader.
 
 ### Proofs without runs
 
-These changes follow [write-proofs.md](write-proofs.md#the-first-design-which-confirmed-lost-writes), and have had no second reader.
+These changes follow [write-proofs.md](write-proofs.md#the-first-design-which-confirmed-lost-writes), and a [second reader](#after-the-new-layout) has checked them.
 
 - `TokenChecker` lets any token be unproven once a base can exist; before, only an exact one. It no longer excuses a break or a crash loop.
 - `TokenRulesTest`, `ProofCheckerTest` and `CausalContextTest` lose the cases in which a run confirmed or replaced a proof. `rule-19-wait-trusts-run-id` now compares half a fingerprint.
 - `WaitTest` closes the clients that saw the lost write, to keep a phase without evidence. The evidence then comes from an idle importer.
 - `ClientEvidenceTest` presents proofs through a client, because the handshake has none.
+
+## After the new layout
+
+A model that had written none of them read the changes above that had no reader, and every change to an existing test, checker, fault injector
+or mutant from 09e1d78d to fb931633. It skimmed renames and conversions to a new API. It also read the product changes of that range.
+
+### Weaker, and restored
+
+| Change | What it let pass | Now |
+|---|---|---|
+| `TokenChecker` let any token be unproven once a floor existed | A standby that finds no fingerprint after its first expiry passed 25 of 25 seeds | Only a proof at or before the cut of the newest base is excused. The seeds catch `rule-19-wait-unproven-after-compaction` |
+| Simulated proofs had no MAC, except after an image without an agent | A service that takes every trimmed proof for a lost write passed 25 of 25 seeds | Proofs also keep their MACs until a loss or a clone is possible. The seeds catch `rule-12-trimmed-proof-is-evidence` |
+| `DecoderFuzzTest` accepted any `IOException` | A decoder that stops its node like a failing disk | It accepts the codec's two refusals |
+| `FileDamageScenarioTest` no longer required a deleted `identity` to return | A node that runs on the copy alone | It requires that again |
+
+### Accepted
+
+| Change | Verdict |
+|---|---|
+| The deletion of a damaged frame counts as one loss | As strict for intact frames. With a log that is trimmed to its end, the new scenario and seed 2 of `FILE_DAMAGE` fail P1 |
+| The check for holes excuses a disk that has lost power | Wider than needed, because nothing need have been torn. Kept: the product reads past such a hole, and a frame in it still counts as lost |
+| The seal, the fixed offset of the damaged marker, `HostResolverTest`, `IdleConnectionsTest` | As strict. The seeded faults still draw their offsets |
+| `TightDiskScenarioTest` at a fixed rate | The outage case fails without the backlog estimate. With 6 MB, the case with the large leader fails without the peer's request, at 14.5 s |
+| `WaitTest` | Stricter. The context that saw the write itself has moved to `ClientEvidenceTest` and `CausalContextTest` |
+| `rule-19-damage-is-torn-tail` removes three conditions, not one | Easier to catch, but `LogDamageTest` fails without each one alone |
+| Direct appends tear as one write | A device cannot tear them otherwise. Any subset of the sectors can still be missing |
+| The tests that delete a file also delete its copy | As strict |
+| `FrameStoreTest`, `BinaryCodecTest`, `StatusBuilderTest`, the cases with runs, the bench's bound | They follow the product, with limits that are as narrow |
+| `WriteStallCheck`, `DiskLossFaults`, and `BenchTest` on saturated CPUs | Stricter. A run that compared no write used to pass without a notice |
+| The bench's checks on several hosts | The same on one host. On several, an age may be too low by the clock error, and any one saturated host raises the stall limit to 250 ms |
+
+### Faults in the product
+
+| Fault | Test, and how it failed |
+|---|---|
+| A witness keyed its elections by the whole `Hello`, which has the release since eef11988. So the writer and an image with another installation each got a vote | `WriterRegistryTest`: neither process saw a competitor. No simulated process has another release |
+| An idle client's check of proofs started the outage timer | `StandinClientTest`: a write failed after 0.5 s of a timeout of 1 s |
+| That check counted as one of the application's pending requests | `StandinClientTest`: the last allowed request got `OVERLOADED` |
+
+Two suspicions were wrong:
+
+- The expected values in `release-1.0.0-values.txt` could share a mistake with the converter. So the jars of 1.0.0 encoded 500 random values of each
+  of 18 stored types, with zeros, negative numbers and non-ASCII strings. Every component and every marker's hash was equal after decoding.
+- One cluster of 1.0.0 was upgraded under load, with its stand-ins still running. Cuts resumed, and a reseed and `verify` worked. After the stand-ins'
+  restart, a client of 1.0.0 wrote without an error, and a held cut of 1.0.0 had the same digest as before that restart.
+
+Reading found nothing in the copies of small files, the log tail, the retry of a source or the invariants. A copy has every run, and loses only the trim position.
+
+This reader's four restorations have had no second reader, nor has one change after a failure: `DecoderFuzzTest` loads the CBOR parser first,
+because its classes counted as 17.7 MB for an input of one byte. The limit is the same.
