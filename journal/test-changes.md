@@ -211,7 +211,7 @@ These changes follow [write-proofs.md](write-proofs.md#the-first-design-which-co
 ## After the new layout
 
 A model that had written none of them read the changes above that had no reader, and every change to an existing test, checker, fault injector
-or mutant from 09e1d78d to fb931633. It skimmed renames and conversions to a new API. It also read the product changes of that range.
+or mutant from 09e1d78d to ce28a00e. It skimmed renames and conversions to a new API. It also read the product changes of that range.
 
 ### Weaker, and restored
 
