@@ -94,7 +94,8 @@ A standby that answers `ABSENT` has seen evidence, but cannot verify it: it has 
 | **The standby adds the proof to its votes, and the writer leaves it in a file for the service** | The service's check and its `lost-writes` apply unchanged, also if it is down at that time |
 
 The agent checks the MAC first, so an invented proof costs no fsync. A standby keeps 16 proofs of a source, because any proof of a lost history
-has a saved epoch before all of its lost writes. `WaitTest` flags once through a client, and once through a wait alone.
+has a saved epoch before all of its lost writes. A first version repeated all 16 in each vote, which raised the link's return traffic by 15% in
+`AbandonedUploadScenarioTest`, whose checker sends invented proofs. Each is now sent once on a connection. `WaitTest` flags once through a client, and once through a wait alone.
 
 ## What remains
 
