@@ -21,13 +21,55 @@ None of the alternatives was built; their sizes are computed.
 
 Every value is encoded and decoded in a local run too, so the local tests cover the encodings.
 
+## Runs
+
+Virtual machines as they came, 80 ms between the regions, an MTU of 60,000. Each row is one run; the window is p50 / p99 / maximum in ms. No finished run had a violation.
+
+| Commit | Machines | Workload | Window | Clock bound | Notes |
+|---|---|---|---|---|---|
+| 559d3e92 | 6 | `mixed-traffic.toml` | 95 / 240 / 371 | 42 | Two load hosts, which also ran sources |
+| 559d3e92 | 6 | `overlapping-faults.toml` | 217 / 18,149 / 18,949 | 42 | 19 faults applied, and the four of the link skipped; a break and a reseed |
+| 559d3e92 | 6 | `peak.toml --scale 0.03` | 101 / 166 / 256 | 42 | A standby's machine was destroyed at 13 s. The report named it, and the restores passed |
+| 559d3e92 | 17 | `single-faults.toml --scale 0.25` | 125 / 509 / 976 | 42 | The worst followed the second standby's kill; the first lost 20% of its CPU time to the hypervisor |
+| 559d3e92 | 17 | `single-faults.toml` | No report | | Stopped in its last restore. Status showed an age of 2,199 ms after the second standby's kill, so it would probably have failed |
+| Just before 6cfae489 | 103, of 1 or 2 cores | `scale-out.toml --scale 0.02`, with `add_group`, `move_source` and a pause | 146 / 513 / 752 | 96, by the first method | 13 groups, 40 sources, 20 load hosts; the observer used 1.0 core |
+| a413592a | 17 | `single-faults.toml` | 132 / 362 / 512 | 42 | 424,000 writes a second; passed, and missed the target of 500 ms |
+
+In the last run, the load hosts used 4.2 cores together and the observer 0.5, and no runner exceeded 2.3 GB before the checks. Checking 24.7 million writes in
+629 cuts and four restores took under 10 s, and all 17 reports were identical.
+
+### The recipe
+
+| Machines | Cores | Region | Key of the hosts file |
+|---|---|---|---|
+| 1 | 6 | Standby | `observer` |
+| 3 | 6 | Standby | `standbys` |
+| 3 | 6 | Primary | `load` |
+| 2, 3 and 2 | 4 | Primary | `database`, `queue` and `objects` |
+| 3 | 2 | Primary | `coordinators` |
+
+1. Build with `scripts/package`, and unpack the archive as `app`. Write `hosts.toml` beside it.
+2. Run `app/crosscut bench --workload app/workloads/single-faults.toml --hosts hosts.toml --issue-certificates`, and delete `tls/authority.pem`. This also creates
+   the start-up cache, which otherwise takes each machine 20 s.
+3. Set a round trip of 80 ms between the regions, and copy the directory to every machine, with its modes and times.
+4. On all machines at once, with `NAME` as each one's entry:
+
+   ```sh
+   app/crosscut bench --workload app/workloads/single-faults.toml --hosts hosts.toml --host NAME --dir /var/tmp/run --report report.json
+   ```
+
+5. Allow eight minutes, or two with `--no-restore`. The observer needs 11 GB of disk for the restore, and a standby 7 GB. The logs are in `/var/tmp/run/logs`.
+
+For the 103 machines, `standbys` had 39 entries, `load` 20, `database` 12, `queue` 18 and `objects` 10, and the observer had 8 cores.
+
 ## Wrong guesses
 
 - **The bound on the clocks.** I first took the worst of the best round trips in each 2 s, leaving out those above twice the median. That gave 42 ms on 6 and
   17 machines, but up to 116 ms on 103 small ones. A delayed window says nothing about the clock, so its neighbours now bound it, with 1,000 ppm of drift between them.
+  That gave 42 ms on 17 machines; the 103 were not run again.
 - **Saturation for each host.** Four hosts on one machine each saw idle cores. The stall check relaxes its limit on a saturated machine, so hosts with one boot id
   are now summed, as a local run's processes are.
-- **The time of a run.** At the peak, the four restores of `single-faults.toml` take about six minutes on one host, and the load one.
+- **The time of a run.** At the peak, the four restores of `single-faults.toml` take about five minutes on one host, and the load one. My time limit ended the first such run.
 
 ## Limits
 

@@ -51,6 +51,7 @@ The [outside check](outside-check.md) predates all of these fixes.
 ## Not run
 
 The systemd units under real systemd; ARM64; a restore under real power loss; compaction of a growing state at the full peak;
-the restores of `burst.toml` at full scale, for which the disk is too small.
+the restores of `burst.toml` at full scale, for which the disk is too small; `bench` on separate hosts at ten times the peak or for over 85 s, and with a
+host that returns after a power loss ([bench-on-hosts.md](bench-on-hosts.md#limits) has its limits).
 
 The `baseline` tag does not travel with the repository; its commit is ae333a7.
