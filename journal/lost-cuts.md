@@ -58,6 +58,15 @@ Waiting for that repair was rejected, because it fails when the old group is ful
 status and expiry with the wrong answer. Each node therefore also reports the cuts of other groups that it can reproduce, which changes only
 with the floor, and one such copy ends the loss. The target of an unfinished move does not count: readers do not ask it, and an abort deletes its copy.
 
+Seed 1001760 found such a target that did count, because it had been responsible for earlier cuts. After the abort it kept the later
+deltas, but only until the floor passed its own last cut. The responsible group does not repair cuts after the last move from it. In
+`DamageScenarioTest` the floor therefore moved to cut 75 instead of the last intact cut, 69, and that same step deleted the only copy. A
+copy now counts only from the floor to its group's last assigned cut of the generation: expiry keeps exactly those, and the responsible
+group repairs itself from them. The checker was right, and is unchanged. Repairing from the later deltas too was not built: it would poll
+the other group whenever a node lacks the newest cut, for data that is there only by chance.
+
+The other group keeps no base for a held cut. If the responsible group cannot repair it before the floor passes, the cut is then reported as lost.
+
 The reports now also go to a node's peers. A standby outside group 1 had not known that its group's cuts were lost, and its health
 endpoint showed `repairing` until they expired.
 

@@ -206,16 +206,22 @@ public record DurableState(
   }
 
   /**
-   * Returns, of each source that a move has assigned to or from this group, the restorable cuts of
-   * other groups that this node can reproduce. Readers ask every group of a source's assignments.
+   * Returns, of each source, the cuts of other groups that this node can reproduce until the floor
+   * passes them: those from the floor to the group's last assigned cut of the generation. A copy of
+   * a later cut, which an unfinished or aborted move has stored, is deleted before that cut
+   * expires.
    */
   public Map<String, IntervalSet> getForeignCopiesBySource() {
-    IntervalSet restorable = getRetention().selectRestorable(getWatermark().savedEpochs());
     Map<String, IntervalSet> copies = new TreeMap<>();
     for (SourceHistory source : view.listSources()) {
-      IntervalSet assigned = source.placement().mapGroupsToEpochs().get(view.getGroup());
-      if (assigned != null) {
-        IntervalSet epochs = getReproducibleEpochs(source).subtract(assigned).intersect(restorable);
+      for (Generation generation : source.generations()) {
+        SequenceId sequence = source.getSequence(generation);
+        IntervalSet assigned = view.getShare(sequence).assignedEpochs();
+        IntervalSet epochs =
+            IntervalSet.ofRange(getRetention().floorEpoch(), assigned.getLast())
+                .subtract(assigned)
+                .intersect(getWatermark().savedEpochs())
+                .intersect(getReproducibleEpochs(sequence));
         if (!epochs.isEmpty()) {
           copies.merge(source.getName(), epochs, IntervalSet::unite);
         }

@@ -178,6 +178,61 @@ final class DamageScenarioTest extends Scenario {
         "the loss is reported", () -> system.lostCopies.getReportedCuts().contains(epoch), TIMEOUT);
   }
 
+  /** Group 2 deletes its copy as soon as the floor passes its own last cut. */
+  @Test
+  void keepsTheLastIntactCutAlthoughAnAbortedMoveHasCopiedLaterOnes() throws IOException {
+    startSystem(ClusterLayout.ONE_GROUP.addGroup().addGroup().moveSource("source-0", 2));
+    Runnable release = operator.getOperator().leaseCut(system.checker.getAnnouncedEpoch());
+    moveSource(getSource(0), 3);
+    simulation.runFor(FAULT_DURATION);
+    // One node of group 2 copies the source, but cannot finish the move.
+    List<String> stoppedStandbys = ClusterLayout.listStandbys(2).subList(1, 3);
+    stoppedStandbys.forEach(name -> system.getNode(name).getProcess().kill());
+    assertThat(operator.tryMoveSource(getSource(0), 2)).isTrue();
+    simulation.runFor(FAULT_DURATION);
+    long epoch = system.checker.getSavedEpoch() - 5;
+    system.getNode("agent-0").getProcess().kill();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(operator.tryMoveSource(getSource(0), 3)).isTrue();
+    system.runUntil(
+        "the move is aborted", () -> !getHistory(getSource(0)).placement().isMoving(), TIMEOUT);
+    stoppedStandbys.forEach(name -> system.getNode(name).startIfStopped());
+    restartStandbys(3);
+
+    destroyFrame(3, frame -> !frame.sequence().isBase() && frame.set().getEpoch() == epoch);
+    simulation.runFor(FAULT_DURATION);
+    IntervalSet lostCutsDuringLease = system.lostCopies.getReportedCuts();
+    release.run();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(system.checker.expected.getRetention().floorEpoch()).isEqualTo(epoch - 1);
+    assertThat(system.lostCopies.getReportedCuts())
+        .isEqualTo(IntervalSet.ofRange(epoch, system.checker.getSavedEpoch()))
+        .isEqualTo(lostCutsDuringLease);
+    RestoreCheck.checkAllStandbys(system, system.checker.getSavedEpoch());
+  }
+
+  /** The new group keeps no base for a held cut of the previous group. */
+  @Test
+  void repairsAHeldCutFromTheNewGroupBeforeItsCopyExpires() throws IOException {
+    startSystem(ClusterLayout.ONE_GROUP.addGroup().addGroup().moveSource("source-0", 2));
+    Runnable release = operator.getOperator().leaseCut(system.checker.getAnnouncedEpoch());
+    simulation.runFor(FAULT_DURATION);
+    long epoch = system.checker.getSavedEpoch() - 5;
+    moveSource(getSource(0), 3);
+    restartStandbys(2);
+
+    destroyFrame(2, frame -> !frame.sequence().isBase() && frame.set().getEpoch() == epoch);
+    var _ = operator.getOperator().holdCut(epoch);
+    simulation.runFor(FAULT_DURATION);
+    release.run();
+    system.runUntilFreed(system.checker.getSavedEpoch(), TIMEOUT);
+
+    assertThat(system.checker.expected.getRetention().heldEpochs()).contains(epoch);
+    assertThat(system.lostCopies.getReportedCuts()).isEqualTo(IntervalSet.EMPTY);
+    RestoreCheck.checkAllStandbys(system, system.checker.getSavedEpoch());
+  }
+
   @Test
   void reseedsWhenEveryCopyOfACompactedBaseIsDamaged() {
     startSystem(ClusterLayout.ONE_GROUP);
