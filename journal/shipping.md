@@ -12,7 +12,7 @@ it worse. So the agent uses only evidence that singles out one route:
   returns: one node's acknowledgement is always first, and wall time would condemn the other two.
 - **The connection closed.**
 - **The frame was overtaken** by one sent 200 ms plus two of its connection's round trips later (the idea of TCP
-  RACK). This catches a single stalled connection.
+  RACK), or 400 ms later ([slow-receivers.md](slow-receivers.md)). This catches a single stalled connection.
 - **One node has it and no second one does** after 150 ms. That node cannot reach its peers, so it is avoided.
 
 ## Oldest epoch first, without credits

@@ -53,13 +53,34 @@ One run each at `--scale 0.25`, on 10 cores of a machine that other jobs used to
 | The same, after | 27 | 0 | 2.7 s | 838 MB |
 | `slow-standbys.toml`: 100 Mbit/s; 20 Mbit/s and 200 ms; 20% CPU; wiped | Up to 57 | 0 | 4.7; 2.4; 0.24; 0.81 s | 878 MB |
 
-The workload's limit of 1 s is missed. In the simulation the window returns to 140 ms and rises to 0.7 to 1.2 s every few seconds. The likely cause is
-that agents forget the node's delay and send it frames again. That belongs to the send path, which this change leaves alone.
+The workload's limit of 1 s is missed. In the simulation the window returns to 140 ms and rises to 0.7 to 1.2 s every few seconds. The next section
+has the cause.
 
 `ReplyScheduler` does not slow a restore of 1.1 GB of stored data. In three alternating rounds of two restores, at a load average of 52 to 83, they took
 8.0, 6.8, 7.5, 6.2, 7.2 and 5.9 s with its limits, and 8.6, 6.9, 7.7, 6.1, 7.2 and 5.7 s without. A restore that the standbys limit was not measured.
 
 Seeded runs cap hosts too, but their load is too light to reach the limits, so there is no mutant. The scenario test fails without either part.
+
+## The loss window beside a capped node
+
+The scenario with an empty disk came close to its limit of 1.5 s. A trace of every frame older than 400 ms in simulation seed 6 shows three causes:
+
+1. The capped node's delay decays, so about every 3 s the agents send it frames again.
+2. `ThirdCopyTracker` attributes the capped node's missing copies to the nodes that forward to it. Their delays were 80 to 190 ms and
+   its own about 50 ms, so agents left out a healthy node.
+3. A frame counted as overtaken only after 200 ms plus two round trips of its connection, which include the queue at the capped
+   node. The frames that held up cut 121 were sent again after 1,001 and 1,277 ms.
+
+Only the third is fixed: a frame that its node lacks now counts as overtaken after at most 400 ms. Such a retransmission uses the existing
+budget, and a long backlog gets none. Limiting the round trips in the loss timeout too was not built, because that timeout has no budget.
+
+| Variant | Worst loss window in ms, simulation seeds 1 to 24 |
+|---|---|
+| Before | 1318, 997, 1031, 1332, 1310, 1398, 1330, 1229, 1138, 1304, 1263, 1052, 1217, 1305, 1217, 1185, 1203, 1371, 1340, 1229, 1217, 1161, 1238, 1140 |
+| At most 400 ms | 1015, 689, 1161, 852, 896, 1151, 912, 1139, 967, 1158, 923, 755, 872, 660, 665, 687, 1040, 1001, 687, 659, 684, 887, 658, 697 |
+
+In the two traced windows that still exceeded 1 s, the retransmission went to the capped node again. That and the first two causes are left to the
+redesign of the send path. The change was not measured with real processes.
 
 ## Other queues
 

@@ -33,6 +33,10 @@ final class SendWindow {
 
   private static final int MAX_FRAME_COUNT = 2048;
   private static final long REORDERING_MARGIN_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Bounds the margin plus two round trips, which a queue at a slow node makes very long. */
+  private static final long MAX_REORDERING_NANOS = MILLISECONDS.toNanos(400);
+
   private static final long FORWARDING_MARGIN_NANOS = MILLISECONDS.toNanos(80);
   private static final long LOW_LATENCY_MARGIN_NANOS = MILLISECONDS.toNanos(100);
 
@@ -291,7 +295,10 @@ final class SendWindow {
             || reorderingNanos > timeoutNanos
             || isStalled(pending, link, timeoutNanos);
     boolean nodeFailed = ReplicaGroup.isUnresponsive(link) || forwardingStalled;
-    boolean reordered = reorderingNanos > REORDERING_MARGIN_NANOS && hasBetterRoute;
+    boolean exceedsMaxReordering =
+        !stored && deliveredSendTimeNanos - pending.sentAtNanos > MAX_REORDERING_NANOS;
+    boolean reordered =
+        (reorderingNanos > REORDERING_MARGIN_NANOS || exceedsMaxReordering) && hasBetterRoute;
     if (timedOut) {
       requeueFrame(pending);
     } else if (!progress.hasLongBacklog
