@@ -53,8 +53,13 @@ public sealed interface Event {
   /** A failure that the client library documents as having changed nothing. */
   record Refusal(String id, String code) implements Event {}
 
-  /** A wait for the token of write {@code id} returned cut {@code epoch} at {@code timeUs}. */
-  record Confirmation(String id, long timeUs, long epoch) implements Event {}
+  /**
+   * A wait for the token of write {@code id} returned cut {@code epoch} at {@code timeUs}.
+   *
+   * @param namedIds operations that the token names; null in a history of release 1.0.0
+   */
+  record Confirmation(String id, long timeUs, long epoch, @Nullable List<String> namedIds)
+      implements Event {}
 
   /** The cluster's retention of cuts. Without this event, no cut may expire. */
   record Retention(long seconds) implements Event {}

@@ -12,6 +12,8 @@ public enum PhaseKind {
   BACKUP_OUTAGE,
   /** A backup outage in which, from start to end, at most one standby can receive data. */
   QUORUM_LOSS,
+  /** A source loses acknowledged writes, by a rollback or to a clone. */
+  SOURCE_BREAK,
   /** Warm-up, the failure of a source host, or anything else. */
   OTHER;
 

@@ -23,12 +23,14 @@ final class CausalChains {
   private static final int TRANSFER_ROW_COUNT = 3;
   private static final int MAX_PARTITION_COUNT = 4;
   private static final int PAYMENTS_PER_UPLOAD = 200;
+  private static final int UNSCOPED_PAYMENT_RATIO = 4;
 
   private final String runId;
   private final String topic;
   private final List<Integer> partitions;
+  private final Consumer<RecordingSession> waitStarter;
 
-  CausalChains(String runId, ServiceDirectory directory) {
+  CausalChains(String runId, ServiceDirectory directory, Consumer<RecordingSession> waitStarter) {
     if (directory.getTopics().isEmpty()
         || directory.getShardStreams().isEmpty()
         || directory.getObjectStreams().isEmpty()) {
@@ -37,6 +39,7 @@ final class CausalChains {
               + " store");
     }
     this.runId = runId;
+    this.waitStarter = waitStarter;
     topic = directory.getTopics().iterator().next();
     int totalCount = directory.getTopicStreams(topic).size();
     // An odd stride reaches several servers whether they host ranges or alternate partitions.
@@ -55,6 +58,7 @@ final class CausalChains {
 
   /** Writes to all three services, and deletes a draft that auditors may be reading. */
   void runPayment(RecordingSession session, Consumer<Handoff> handoffSender) {
+    session.startChain(/* scoped= */ drawIndex(UNSCOPED_PAYMENT_RATIO) != 0);
     String draftKey = session.createKey();
     session.writeObject(draftKey, createObjectContent());
     session.writeRows(
@@ -65,12 +69,14 @@ final class CausalChains {
         Stream.generate(CausalChains::createValue).limit(TRANSFER_ROW_COUNT).toList());
     session.publishMessage(topic, partitions.get(drawIndex(partitions.size())), createValue());
     handoffSender.accept(session.exportHandoff());
+    waitStarter.accept(session);
     session.writeRows(new RowChange(draftKey, null));
     session.writeObject(draftKey, null);
   }
 
   /** Reads a draft, or its absence, and writes to another service. Only the read links the two. */
   void runAudit(RecordingSession session) {
+    session.startChain(/* scoped= */ true);
     session
         .findRow(drawPointerKey())
         .ifPresent(
@@ -85,13 +91,16 @@ final class CausalChains {
                         session.createKey(),
                         createAuditValue(session.readObject(draftKey).isPresent())));
               }
+              waitStarter.accept(session);
             });
   }
 
   /** Continues another session's payment. Only the imported token links the two. */
   void continuePayment(RecordingSession session, Handoff handoff) {
+    session.startChain(/* scoped= */ true);
     session.importHandoff(handoff);
     session.writeObject(session.createKey(), createValue());
+    waitStarter.accept(session);
   }
 
   /** Returns a task that consumes a batch, writes its effect, and then commits its offset. */
@@ -101,6 +110,7 @@ final class CausalChains {
 
       @Override
       public void runOnce() {
+        session.startChain(/* scoped= */ false);
         if (nextOffset < 0) {
           nextOffset = session.readEndOffset(topic, partition);
         }

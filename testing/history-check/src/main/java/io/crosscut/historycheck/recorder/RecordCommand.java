@@ -47,7 +47,10 @@ public final class RecordCommand implements Callable<Integer> {
   private static final int AUDITOR_COUNT = 2;
   private static final int RECEIVER_COUNT = 2;
   private static final long CLOCK_PROBE_INTERVAL_MS = 200;
-  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Outlasts an outage, so that the tokens of lost writes get a verdict. */
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
+
   private static final double CONSUMER_POLLS_PER_SECOND = 200;
 
   @Mixin ClusterFile cluster;
@@ -100,7 +103,7 @@ public final class RecordCommand implements Callable<Integer> {
       names = "--trust",
       paramLabel = "FILE",
       description =
-          "The cluster's trust.pem. With it, each payment's token is awaited at the standbys'"
+          "The cluster's trust.pem. With it, each chain's token is awaited at the standbys'"
               + " wait_address.")
   @Nullable Path trustFile;
 
@@ -130,13 +133,15 @@ public final class RecordCommand implements Callable<Integer> {
               Thread.sleep(CLOCK_PROBE_INTERVAL_MS);
             });
         startSessions(
-            new CausalChains(runId, directory),
-            handoff -> {
-              port.sendDatagram(handoff, peers.get(CausalChains.drawIndex(peers.size())));
-              if (backup != null) {
-                startWait(backup, handoff, log);
-              }
-            },
+            new CausalChains(
+                runId,
+                directory,
+                session -> {
+                  if (backup != null) {
+                    startWait(backup, session, log);
+                  }
+                }),
+            handoff -> port.sendDatagram(handoff, peers.get(CausalChains.drawIndex(peers.size()))),
             () -> {
               clients.add(new StandinClient(directory));
               return new RecordingSession(
@@ -162,7 +167,9 @@ public final class RecordCommand implements Callable<Integer> {
   }
 
   /** Records only a confirmation, because a failed wait promises nothing. */
-  private static void startWait(SavedCutClient backup, Handoff handoff, EventLog log) {
+  private static void startWait(SavedCutClient backup, RecordingSession session, EventLog log) {
+    Handoff handoff = session.exportHandoff();
+    List<String> namedIds = session.getChainOperationIds();
     var _ =
         backup
             .awaitSavedAsync(handoff.token(), WAIT_TIMEOUT)
@@ -170,7 +177,10 @@ public final class RecordCommand implements Callable<Integer> {
                 cut ->
                     log.appendEvent(
                         new Confirmation(
-                            handoff.operationId(), MonotonicClock.readMicros(), cut.epoch())));
+                            handoff.operationId(),
+                            MonotonicClock.readMicros(),
+                            cut.epoch(),
+                            namedIds)));
   }
 
   private void startSessions(

@@ -54,22 +54,40 @@ final class RecordingSession {
   private static final int MAX_CONSUMED_MESSAGES = 10_000;
   static final int MAX_INLINE_OBJECT_BYTES = 1 << 20;
 
-  private final StandinClient client;
-  private final DatabaseClient database;
-  private final QueueClient queue;
-  private final ObjectStoreClient objects;
+  private final StandinClient processClient;
   private final EventLog log;
   private final String runId;
   private final String name;
   private final List<String> predecessors = new ArrayList<>();
+  private final List<String> chainOperationIds = new ArrayList<>();
+  private StandinClient client;
+  private DatabaseClient database;
+  private QueueClient queue;
+  private ObjectStoreClient objects;
   private long operationCount;
   private long keyCount;
 
   RecordingSession(StandinClient client, EventLog log, String runId, String name) {
-    this.client = client;
+    processClient = client;
     this.log = log;
     this.runId = runId;
     this.name = name;
+    selectClient(client);
+  }
+
+  /** Starts a chain that ends in a wait, in a new scope or in the process's context. */
+  void startChain(boolean scoped) {
+    chainOperationIds.clear();
+    selectClient(scoped ? processClient.createScope() : processClient);
+  }
+
+  /** Returns the operations of the current chain, all of which its token names. */
+  List<String> getChainOperationIds() {
+    return List.copyOf(chainOperationIds);
+  }
+
+  private void selectClient(StandinClient selectedClient) {
+    client = selectedClient;
     database = client.getDatabase();
     queue = client.getQueue();
     objects = client.getObjectStore();
@@ -87,6 +105,7 @@ final class RecordingSession {
   void importHandoff(Handoff handoff) {
     client.getCausalContext().importToken(handoff.token());
     predecessors.add(handoff.operationId());
+    chainOperationIds.add(handoff.operationId());
   }
 
   /** Applies {@code changes} atomically on the shard of the first key. */
@@ -257,6 +276,7 @@ final class RecordingSession {
   private void completeOperation(String id) {
     predecessors.clear();
     predecessors.add(id);
+    chainOperationIds.add(id);
   }
 
   private static <T> T awaitResult(CompletableFuture<T> future) {

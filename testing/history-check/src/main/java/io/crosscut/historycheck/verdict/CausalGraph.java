@@ -35,7 +35,7 @@ final class CausalGraph {
   private final Map<Element, Operation> writesByChange = new HashMap<>();
   private final Map<String, List<Operation>> writesByStream;
 
-  CausalGraph(List<List<Event>> recorderLogs, Findings findings) {
+  CausalGraph(List<List<Event>> recorderLogs, SourceBreaks breaks, Findings findings) {
     recorderLogs.forEach(this::addOperations);
     for (Operation operation : operations) {
       operation.request.after().forEach(id -> operation.predecessors.add(getOperation(id)));
@@ -58,9 +58,12 @@ final class CausalGraph {
             .filter(Operation::isAcknowledgedWrite)
             .sorted(Comparator.comparingLong(write -> write.getReply().position()))
             .collect(Collectors.groupingBy(Operation::getStream));
-    for (List<Operation> writes : writesByStream.values()) {
-      for (int index = 1; index < writes.size(); index++) {
-        writes.get(index).predecessors.add(writes.get(index - 1));
+    // After a break, positions do not order a lost write and a surviving one.
+    if (!breaks.isInjected()) {
+      for (List<Operation> writes : writesByStream.values()) {
+        for (int index = 1; index < writes.size(); index++) {
+          writes.get(index).predecessors.add(writes.get(index - 1));
+        }
       }
     }
   }

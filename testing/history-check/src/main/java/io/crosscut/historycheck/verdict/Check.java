@@ -8,6 +8,7 @@ enum Check {
   ANNOUNCED_BEFORE_DURABLE("P1"),
   CONFIRMED_CUT_UNLISTED("P1"),
   CONFIRMED_WRITE_MISSING("P1"),
+  CONFIRMED_WRITE_NOT_RESTORED("P1"),
   MARKERS_NOT_CLOSED("P2"),
   CONTENT_NOT_CLOSED("P2"),
   PARTIAL_TRANSACTION("P2"),
@@ -33,6 +34,26 @@ enum Check {
 
   Check(String promise) {
     this.promise = promise;
+  }
+
+  /** Returns whether this check is valid after a source has lost writes and reused positions. */
+  boolean isValidAfterBreak() {
+    return switch (this) {
+      case RESTORE_FAILED,
+          UNSAVED_CUT_RESTORED,
+          CONFIRMED_CUT_UNLISTED,
+          CONFIRMED_WRITE_NOT_RESTORED,
+          CONTENT_NOT_CLOSED,
+          PARTIAL_TRANSACTION,
+          UNEXPECTED_CONTENT,
+          SAVED_EPOCH_DECREASED,
+          EPOCH_SEQUENCE_BROKEN,
+          CUT_VANISHED,
+          RESTORES_DIFFER,
+          STALENESS_UNREPORTED ->
+          true;
+      default -> false;
+    };
   }
 
   String getPromise() {

@@ -23,12 +23,7 @@ final class ConfirmationCheck {
     }
   }
 
-  void checkConfirmations(List<Event> recorderLog, Findings findings) {
-    HistoryDirectory.selectEvents(recorderLog, Confirmation.class)
-        .forEach(confirmation -> checkConfirmation(confirmation, findings));
-  }
-
-  private void checkConfirmation(Confirmation confirmation, Findings findings) {
+  void checkConfirmation(Confirmation confirmation, Findings findings) {
     Operation write = graph.getOperation(confirmation.id());
     long epoch = confirmation.epoch();
     Map.Entry<Long, Long> laterListing =

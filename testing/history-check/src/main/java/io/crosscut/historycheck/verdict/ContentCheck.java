@@ -1,15 +1,18 @@
 package io.crosscut.historycheck.verdict;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.historycheck.history.Element;
 import io.crosscut.historycheck.history.ElementKey;
+import io.crosscut.historycheck.history.Event.Confirmation;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Checks one restored cut: first from its content alone, then against its markers. */
 final class ContentCheck {
@@ -26,11 +29,22 @@ final class ContentCheck {
   }
 
   static void checkDump(
-      long epoch, List<Element> dump, CausalGraph graph, CutSequence cuts, Findings findings) {
+      long epoch,
+      List<Element> dump,
+      CausalGraph graph,
+      CutSequence cuts,
+      List<Confirmation> confirmations,
+      SourceBreaks breaks,
+      Findings findings) {
     var check = new ContentCheck(epoch, graph, findings);
     dump.forEach(check::addElement);
-    check.checkAtomicity();
-    check.checkClosure();
+    confirmations.stream()
+        .filter(confirmation -> breaks.extendsCut(epoch, confirmation.epoch()))
+        .forEach(check::checkConfirmation);
+    if (breaks.requiresClosure(epoch)) {
+      check.checkAtomicity();
+      check.checkClosure();
+    }
     if (cuts.hasMarkers(epoch)) {
       graph
           .getVersionsByKey()
@@ -48,6 +62,24 @@ final class ContentCheck {
         Check.UNEXPECTED_CONTENT,
         write != null && visibleWrites.put(element.key(), write) == null,
         () -> "cut %d has %s, which is duplicated or matches no write".formatted(epoch, element));
+  }
+
+  /** Checks the writes that the confirmed token names, and those that its reads returned. */
+  private void checkConfirmation(Confirmation confirmation) {
+    for (String id : requireNonNullElse(confirmation.namedIds(), List.of(confirmation.id()))) {
+      Operation operation = graph.getOperation(id);
+      Stream.concat(
+              Stream.of(operation), operation.getReply().observed().stream().map(graph::findWrite))
+          .filter(write -> write != null && write.isAcknowledgedWrite())
+          .forEach(
+              write ->
+                  findings.addCase(
+                      Check.CONFIRMED_WRITE_NOT_RESTORED,
+                      !isAbsent(write),
+                      () ->
+                          "cut %d confirmed the token of %s, but restored cut %d lacks %s"
+                              .formatted(confirmation.epoch(), confirmation.id(), epoch, write)));
+    }
   }
 
   private void checkAtomicity() {

@@ -61,22 +61,34 @@ record Verdict(
           "the --history directory has no recorder file; copy the files of all machines into it");
     }
     var findings = new Findings();
-    var graph = new CausalGraph(recorderLogs, findings);
+    var breaks = new SourceBreaks(events);
+    var graph = new CausalGraph(recorderLogs, breaks, findings);
     var cuts =
         new CutSequence(HistoryDirectory.selectEvents(events, CutMarkers.class), graph, findings);
     var announcements = new AnnouncementCheck(events);
     announcements.checkAnnouncements(findings);
-    var confirmations = new ConfirmationCheck(events, graph, cuts);
-    recorderLogs.forEach(log -> confirmations.checkConfirmations(log, findings));
+    List<Event.Confirmation> confirmations =
+        recorderLogs.stream()
+            .flatMap(log -> HistoryDirectory.selectEvents(log, Event.Confirmation.class).stream())
+            .toList();
+    var confirmationCheck = new ConfirmationCheck(events, graph, cuts);
+    confirmations.forEach(
+        confirmation -> confirmationCheck.checkConfirmation(confirmation, findings));
     for (Restore restore : RestoreCheck.checkRestores(events, announcements, findings)) {
       ContentCheck.checkDump(
-          restore.requestedEpoch(), history.readDump(restore.dumpSha256()), graph, cuts, findings);
+          restore.requestedEpoch(),
+          history.readDump(restore.dumpSha256()),
+          graph,
+          cuts,
+          confirmations,
+          breaks,
+          findings);
     }
     List<PhaseSamples> phases = PhaseSamples.groupByPhase(events, graph);
     phases.forEach(samples -> StatusCheck.checkPhase(samples, cuts, findings));
     LatencyCheck.checkLatency(phases, findings);
 
-    Map<String, PromiseResult> promises = summarizePromises(findings);
+    Map<String, PromiseResult> promises = summarizePromises(findings, breaks);
     Map<String, Long> totals = new LinkedHashMap<>();
     totals.put("recorders", (long) recorderLogs.size());
     totals.put("operations", (long) graph.getOperations().size());
@@ -98,6 +110,7 @@ record Verdict(
             .count());
     totals.put(
         "status_readings", phases.stream().mapToLong(samples -> samples.readings().size()).sum());
+    totals.put("confirmed_waits", (long) confirmations.size());
     totals.put("cuts_with_markers", (long) cuts.getCutCount());
     return new Verdict(
         promises.values().stream().allMatch(promise -> promise.outcome() == Outcome.HELD),
@@ -114,12 +127,15 @@ record Verdict(
         HistoryDirectory.selectEvents(events, Event.Move.class));
   }
 
-  private static Map<String, PromiseResult> summarizePromises(Findings findings) {
+  private static Map<String, PromiseResult> summarizePromises(
+      Findings findings, SourceBreaks breaks) {
     Map<String, Map<Check, Findings.Counts>> checksByPromise = new HashMap<>();
     for (Check check : Check.values()) {
-      checksByPromise
-          .computeIfAbsent(check.getPromise(), _ -> new EnumMap<>(Check.class))
-          .put(check, findings.getCounts(check));
+      if (!breaks.isInjected() || check.isValidAfterBreak()) {
+        checksByPromise
+            .computeIfAbsent(check.getPromise(), _ -> new EnumMap<>(Check.class))
+            .put(check, findings.getCounts(check));
+      }
     }
     Map<String, PromiseResult> promises = new TreeMap<>();
     checksByPromise.forEach(

@@ -92,7 +92,7 @@ final class SampleHistory {
     addWrite("copy", 410, List.of("get-pointer"), createValue("objects/2", "copy", "c"));
 
     addWrite("publish", 110, List.of(), MESSAGE);
-    recorder.add(new Confirmation("publish", toRecorderUs(300), 2));
+    recorder.add(new Confirmation("publish", toRecorderUs(300), 2, null));
     addRead("consume", 210, MESSAGE);
     addWrite("effect", 310, List.of("consume"), createValue("db/4", "effect", "e"));
   }

@@ -9,6 +9,7 @@ import io.crosscut.historycheck.history.Event.ClockProbe;
 import io.crosscut.historycheck.history.Event.Confirmation;
 import io.crosscut.historycheck.history.Event.CutMarkers;
 import io.crosscut.historycheck.history.Event.EpochRange;
+import io.crosscut.historycheck.history.Event.Phase;
 import io.crosscut.historycheck.history.Event.Refusal;
 import io.crosscut.historycheck.history.Event.Reply;
 import io.crosscut.historycheck.history.Event.Request;
@@ -17,6 +18,7 @@ import io.crosscut.historycheck.history.Event.Restore;
 import io.crosscut.historycheck.history.Event.RestoreFailure;
 import io.crosscut.historycheck.history.Event.Retention;
 import io.crosscut.historycheck.history.Event.UnsavedRestore;
+import io.crosscut.historycheck.history.PhaseKind;
 import io.crosscut.historycheck.support.InputException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -73,11 +75,13 @@ class VerdictTest {
       case CONFIRMED_CUT_UNLISTED ->
           () ->
               history.recorder.add(
-                  new Confirmation("filler5905", SampleHistory.toRecorderUs(6100), LAST_EPOCH + 1));
+                  new Confirmation(
+                      "filler5905", SampleHistory.toRecorderUs(6100), LAST_EPOCH + 1, null));
       case CONFIRMED_WRITE_MISSING ->
           () ->
               history.recorder.add(
-                  new Confirmation("transfer", SampleHistory.toRecorderUs(300), 2));
+                  new Confirmation("transfer", SampleHistory.toRecorderUs(300), 2, null));
+      case CONFIRMED_WRITE_NOT_RESTORED -> () -> history.dump.remove(SampleHistory.MESSAGE);
       case MARKERS_NOT_CLOSED -> () -> history.moveMarkers("objects/1", 2, 3, 100);
       case CONTENT_NOT_CLOSED -> () -> history.dump.remove(SampleHistory.RECEIPT);
       case PARTIAL_TRANSACTION -> () -> history.dump.remove(SampleHistory.CREDIT);
@@ -140,6 +144,40 @@ class VerdictTest {
     replaceElement(SampleHistory.NEW_POINTER, SampleHistory.OLD_POINTER);
 
     assertThat(findViolatedChecks()).contains(Check.CONTENT_NOT_CLOSED);
+  }
+
+  @Test
+  void requiresClosureAfterBreakOnlyOfUnflaggedCut() throws IOException {
+    addBreakPhase();
+    history.dump.remove(SampleHistory.RECEIPT);
+    assertThat(findViolatedChecks()).containsExactly(Check.CONTENT_NOT_CLOSED);
+
+    flagLastCut();
+    assertThat(findViolatedChecks()).isEmpty();
+  }
+
+  @Test
+  void requiresConfirmedReadInFlaggedCutUnlessReseedIsBetween() throws IOException {
+    addBreakPhase();
+    flagLastCut();
+    history.recorder.add(
+        new Confirmation(
+            "copy", SampleHistory.toRecorderUs(600), 5, List.of("get-pointer", "copy")));
+    replaceElement(SampleHistory.NEW_POINTER, SampleHistory.OLD_POINTER);
+    assertThat(findViolatedChecks()).containsExactly(Check.CONFIRMED_WRITE_NOT_RESTORED);
+
+    history.addListing(1, List.of(new EpochRange(55, 58)), 54L, LAST_EPOCH);
+    assertThat(findViolatedChecks()).isEmpty();
+  }
+
+  @Test
+  void acceptsNeitherFlagNorGapAsExcuseWithoutBreakPhase() throws IOException {
+    flagLastCut();
+    history.addListing(1, List.of(new EpochRange(55, 58)), 54L, LAST_EPOCH);
+    history.dump.remove(SampleHistory.MESSAGE);
+
+    assertThat(findViolatedChecks())
+        .contains(Check.CONTENT_NOT_CLOSED, Check.CONFIRMED_WRITE_NOT_RESTORED);
   }
 
   @Test
@@ -297,6 +335,15 @@ class VerdictTest {
             List.of(predecessor),
             List.of(row)));
     return row;
+  }
+
+  private void addBreakPhase() {
+    history.observer.add(new Phase(9_000_000, "rollback", PhaseKind.SOURCE_BREAK, List.of()));
+  }
+
+  private void flagLastCut() {
+    history.observer.add(
+        new CutMarkers(LAST_EPOCH, history.createMarkers(LAST_EPOCH).positions(), "chains", true));
   }
 
   private void replaceElement(Element original, Element replacement) {
