@@ -34,6 +34,10 @@ a standby that is cut off from the coordinators would forget a break that it nev
 A process that lacks records may be a rolled-back host, an idle image, or an image that has taken writes for hours. Only a writer can tell, so without one
 the flag starts at the process's oldest marker. An idle image that boots while its source is lost therefore flags the promotion needlessly.
 
+The [outside check](outside-check.md) found that this also applied to a copy whose break was committed, for as long as it took writes: its tail was always ahead of the
+comparison, so every retained cut was flagged, and a promotion made that permanent. Such a claim now flags from the committed break of its location, as the writer's renewal would.
+Restarting the 3 s timer at each comparison was not built, because it leaves the promotion's flag wrong.
+
 ## What remains
 
 - No protocol can flag a cut for a copy that no standby has heard before the fence: the standbys are in the same state as without the copy.

@@ -126,7 +126,7 @@ final class CopyTracker {
                     history.getName(),
                     history.getCurrentSequence().generation(),
                     Math.max(copy.lastClosedEpoch, history.getFirstEpoch() - 1),
-                    describeWrites(id.location()),
+                    HistoryBreak.describeCopyWrites(id.location()),
                     copy.replacedEpoch));
           }
         });
@@ -179,12 +179,8 @@ final class CopyTracker {
 
   private static long findReportEpoch(SourceHistory history, String location) {
     return history
-        .findCopyBreak(describeWrites(location))
+        .findCopyBreak(HistoryBreak.describeCopyWrites(location))
         .map(HistoryBreak::getReportEpoch)
         .orElse(0L);
-  }
-
-  private static String describeWrites(String location) {
-    return "a copy of it on " + location + " has accepted writes that the backup lacks";
   }
 }

@@ -78,12 +78,25 @@ final class UnreportedBreaks {
     for (SourceHistory source : writer.getView().listAssignedSources()) {
       writers.listReporters(source.timeline(), source.agent()).stream()
           .filter(filter.and(reporter -> !isRecordedOldDisk(reporter, source)))
-          .mapToLong(reporter -> getBreak(reporter).lastClosedEpoch())
+          .mapToLong(reporter -> computeLastClosedEpoch(reporter, source))
           .min()
           .ifPresent(
               epoch -> breaks.add(HistoryBreak.createFromCopy(source.getName(), 1, epoch, DETAIL)));
     }
     return breaks;
+  }
+
+  /**
+   * The claim of a copy that keeps accepting writes stays open, because its tail is always ahead of
+   * the writer's comparison. Its committed break already precedes its first write.
+   */
+  private static long computeLastClosedEpoch(Candidate reporter, SourceHistory source) {
+    long claimedEpoch = getBreak(reporter).lastClosedEpoch();
+    return source
+        .findCopyBreak(HistoryBreak.describeCopyWrites(reporter.location()))
+        .filter(_ -> reporter.priority() != Priority.WRITER)
+        .map(committed -> Math.max(committed.lastClosedEpoch(), claimedEpoch))
+        .orElse(claimedEpoch);
   }
 
   /** A later process on the same disk may have reported the break. */

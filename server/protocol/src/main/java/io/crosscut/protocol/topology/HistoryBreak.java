@@ -28,6 +28,11 @@ public record HistoryBreak(
     return new HistoryBreak(source, 0, lastClosedEpoch, detail, reportEpoch);
   }
 
+  /** Returns the {@code detail} that identifies the break of the copy on {@code location}. */
+  public static String describeCopyWrites(String location) {
+    return "a copy of it on " + location + " has accepted writes that the backup lacks";
+  }
+
   /**
    * Returns whether a refused copy of the source has accepted the writes. That ends no generation.
    */

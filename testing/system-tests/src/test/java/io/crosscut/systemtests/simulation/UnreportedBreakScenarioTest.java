@@ -53,6 +53,25 @@ final class UnreportedBreakScenarioTest extends Scenario {
     assertThat(listBreaksOfNewestCut()).isEqualTo(getHistory(source).breaks());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void copyThatKeepsWritingDoesNotFlagItsLastClosedCut(int group) {
+    startSystem(group);
+    SourceCopy image = SourceCopy.bootClone(system, source, oldDisk, CLONE);
+    image.startAgent(CLONE);
+    simulation.runFor(Duration.ofSeconds(1));
+    image.setReceivesRequests(true);
+    simulation.runFor(Duration.ofSeconds(8));
+    long lastClosedEpoch = getHistory(source).breaks().getFirst().lastClosedEpoch();
+
+    assertThat(listBreaksOfNewestCut())
+        .isNotEmpty()
+        .allMatch(flag -> flag.lastClosedEpoch() == lastClosedEpoch);
+    assertThat(promoteAndListBreaks())
+        .isNotEmpty()
+        .allMatch(flag -> flag.lastClosedEpoch() == lastClosedEpoch);
+  }
+
   @Test
   void noCutIsSavedBetweenTheComparisonOfAnImageAndItsReport() {
     startSystem(1);
