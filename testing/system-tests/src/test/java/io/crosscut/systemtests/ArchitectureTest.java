@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
 import java.io.File;
 import java.time.Instant;
@@ -18,11 +17,7 @@ import javax.xml.xpath.XPathFactory;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
-  private static final JavaClasses CLASSES =
-      new ClassFileImporter()
-          // ArchUnit's own option misses the output directory of the checks profile.
-          .withImportOption(location -> !location.contains("/test-classes/"))
-          .importPackages("io.crosscut");
+  private static final JavaClasses CLASSES = MainClasses.ALL;
 
   /** For each top-level package, the others that it may use. */
   private static final Map<String, List<String>> ALLOWED_DEPENDENCIES =

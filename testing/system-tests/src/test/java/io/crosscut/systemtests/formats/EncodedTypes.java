@@ -9,10 +9,9 @@ import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.Descriptors.GenericDescriptor;
 import com.tngtech.archunit.core.domain.JavaCall;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import io.crosscut.platform.codec.Schema;
 import io.crosscut.protocol.message.ProtocolMessage;
+import io.crosscut.systemtests.MainClasses;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.Field;
@@ -78,21 +77,17 @@ public final class EncodedTypes {
 
   private static List<Class<?>> listRoots() {
     List<Class<?>> types =
-        new ClassFileImporter()
-                .withImportOption(new ImportOption.DoNotIncludeTests())
-                .importPackages("io.crosscut")
-                .stream()
-                .filter(type -> !type.getPackageName().startsWith("io.crosscut.bench"))
-                .flatMap(type -> type.getCodeUnits().stream())
-                .filter(
-                    method ->
-                        method.getCallsFromSelf().stream().anyMatch(EncodedTypes::isDecodingCall))
-                .flatMap(method -> method.getReferencedClassObjects().stream())
-                .<Class<?>>map(reference -> reference.getRawType().reflect())
-                .filter(type -> !Throwable.class.isAssignableFrom(type))
-                .distinct()
-                .sorted(Comparator.comparing(Class::getName))
-                .toList();
+        MainClasses.ALL.stream()
+            .filter(type -> !type.getPackageName().startsWith("io.crosscut.bench"))
+            .flatMap(type -> type.getCodeUnits().stream())
+            .filter(
+                method -> method.getCallsFromSelf().stream().anyMatch(EncodedTypes::isDecodingCall))
+            .flatMap(method -> method.getReferencedClassObjects().stream())
+            .<Class<?>>map(reference -> reference.getRawType().reflect())
+            .filter(type -> !Throwable.class.isAssignableFrom(type))
+            .distinct()
+            .sorted(Comparator.comparing(Class::getName))
+            .toList();
     assertThat(types).contains(ProtocolMessage.class);
     return types;
   }
