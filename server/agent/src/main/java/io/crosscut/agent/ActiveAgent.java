@@ -64,7 +64,7 @@ final class ActiveAgent implements EpochFeed.Listener {
    * source has the standbys' markers, because an old disk lacks the seal and may have taken writes.
    */
   void updateSeal() {
-    List<Long> requestIds = election.isRefused() ? List.of() : seal.updateSeal();
+    List<Long> requestIds = seal.updateSeal(election);
     sealRequestIds =
         election.isElected() && getSendingEpoch() > 0 && findDivergence().isEmpty()
             ? requestIds

@@ -49,11 +49,15 @@ final class Ballot implements Dialer.Listener {
   /** Returns whether this process has the vote, and has been compared with what precedes it. */
   boolean isGranted() {
     return vote != null
-        && vote.grantId() != 0
-        && vote.round() == round
+        && isHeld()
         && checkedVote != null
         && checkedVote.round() == round
         && checkedVote.grantId() == vote.grantId();
+  }
+
+  /** Returns whether this process has the vote, so that no other process has it. */
+  boolean isHeld() {
+    return vote != null && vote.grantId() != 0 && vote.round() == round;
   }
 
   /** Stops counting the vote. The next claim returns it to the witness. */

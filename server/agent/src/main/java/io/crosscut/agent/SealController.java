@@ -4,6 +4,7 @@ import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
+import java.io.IOException;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,16 +31,26 @@ final class SealController {
   /** This process has submitted a seal since it last unsealed the source. */
   private boolean sealed;
 
+  /** The source thread reads this, because a failing call can delay a task for any time. */
+  private volatile boolean unsealAllowed;
+
+  private volatile long updatedAtNanos;
   private int unrequestedCount;
   private boolean timelineSealed;
 
   SealController(SourceContext context, ReplicaGroups groups) {
     this.context = context;
     this.groups = groups;
+    // P5: the service must not stay sealed while an unrelated call blocks the queue.
+    context.access().setReconnectionTask(this::unsealIfAllowed);
   }
 
   /** Follows the standbys' requests, and returns their ids. Call it with each report. */
-  List<Long> updateSeal() {
+  List<Long> updateSeal(WriterElection election) {
+    if (election.isRefused()) {
+      unsealAllowed = false;
+      return List.of();
+    }
     if (!timelineSealed
         && groups.listConnectedGroups().stream()
             .flatMap(group -> group.getLinks().stream())
@@ -53,16 +64,22 @@ final class SealController {
       }
     }
     // Only the writer unseals, so that a second agent of the same service cannot undo its seal.
-    boolean mayUnseal = !timelineSealed && groups.getProcess().elected && isKnownUnrequested();
+    boolean mayUnseal = !timelineSealed && election.mayUnseal() && isKnownUnrequested();
     unrequestedCount = mayUnseal ? unrequestedCount + 1 : 0;
-    if (unrequestedCount >= UPDATES_BEFORE_UNSEALING && !context.access().isStalled()) {
-      // Repeated even if sealed is false, because a second agent may have sealed the source.
-      unrequestedCount = 0;
-      submitSeal(false);
+    unsealAllowed &= mayUnseal;
+    updatedAtNanos = context.platform().clock().getMonotonicNanos();
+    if (unrequestedCount >= UPDATES_BEFORE_UNSEALING) {
+      sealed = false;
+      unsealAllowed = true;
+      if (!context.access().isStalled()) {
+        // Repeated even without a seal of this process, because a second agent may have sealed.
+        unrequestedCount = 0;
+        context.access().submitDespiteDivergence(this::unsealIfAllowed, _ -> {}, () -> {});
+      }
     }
     List<Long> requestIds = listRequestIds();
     if (!sealed && (timelineSealed || !requestIds.isEmpty())) {
-      submitSeal(true);
+      submitSeal();
     }
     return requestIds;
   }
@@ -74,7 +91,7 @@ final class SealController {
   boolean sealIfRequested() {
     boolean requested = !listRequestIds().isEmpty();
     if (requested && !sealed) {
-      submitSeal(true);
+      submitSeal();
     }
     return requested;
   }
@@ -96,16 +113,29 @@ final class SealController {
         .toList();
   }
 
-  private void submitSeal(boolean value) {
-    sealed = value;
+  private void submitSeal() {
+    sealed = true;
+    unsealAllowed = false;
+    unrequestedCount = 0;
     context
         .access()
         .submitDespiteDivergence(
             () -> {
-              context.source().setSealed(value);
+              if (!unsealAllowed) {
+                context.source().setSealed(true);
+              }
               return true;
             },
             _ -> {},
             () -> sealed = false);
+  }
+
+  /** Runs on the source thread. During a pause, another process may have become the writer. */
+  private boolean unsealIfAllowed() throws IOException {
+    long updateAgeNanos = context.platform().clock().getMonotonicNanos() - updatedAtNanos;
+    if (updateAgeNanos <= MAX_ACKNOWLEDGEMENT_AGE_NANOS && unsealAllowed) {
+      context.source().setSealed(false);
+    }
+    return true;
   }
 }

@@ -28,6 +28,7 @@ final class SourceAccess {
 
   private volatile @Nullable String divergence;
   private volatile @Nullable String damage;
+  private volatile Worker.Task<Boolean> reconnectionTask = () -> true;
 
   SourceAccess(Platform platform, SourceAdapter source) {
     thread =
@@ -37,9 +38,16 @@ final class SourceAccess {
                 runTask(
                     () -> {
                       source.reconnect();
-                      return true;
+                      return reconnectionTask.run();
                     }));
     snapshotThreads = SnapshotReader.Threads.create(platform.loop());
+  }
+
+  /**
+   * Runs {@code task} after each reconnection, before the failed task and those queued after it.
+   */
+  void setReconnectionTask(Worker.Task<Boolean> task) {
+    reconnectionTask = task;
   }
 
   /** Returns the threads for the records of a snapshot, which no marker concerns. */

@@ -119,6 +119,18 @@ final class WriterElection {
     return representsSource;
   }
 
+  /**
+   * Returns whether this process is the writer, or was the writer and has the votes again. A
+   * failing source delays the inspection that must follow new votes, and unsealing continues no
+   * history.
+   */
+  boolean mayUnseal() {
+    return process.elected
+        || (priority == Priority.WRITER
+            && isSourceFailing()
+            && witnesses.hasStandbyQuorum(Ballot::isHeld));
+  }
+
   /** Returns whether this process can never become the writer. */
   boolean isRefused() {
     return priority == Priority.REFUSED;

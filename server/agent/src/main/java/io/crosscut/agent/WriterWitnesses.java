@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The ballots of a {@link WriterElection}: one for each coordinator and each connected standby. */
@@ -61,8 +62,13 @@ final class WriterWitnesses {
 
   /** Returns whether two standbys of the current group grant their votes. */
   boolean hasStandbyQuorum() {
+    return hasStandbyQuorum(Ballot::isGranted);
+  }
+
+  /** Returns whether the ballots of two standbys of the current group satisfy {@code condition}. */
+  boolean hasStandbyQuorum(Predicate<Ballot> condition) {
     return groups.getCurrentGroup().getLinks().stream()
-            .filter(link -> link.getBallot().isGranted())
+            .filter(link -> condition.test(link.getBallot()))
             .count()
         >= QUORUM;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,67 @@ final class SourceFailureScenarioTest extends Scenario {
         "a generation has started", () -> getHistory(source).generations().size() == 2, TIMEOUT);
     repair.run();
     awaitRecovery();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"placeMarkers", "readToMarker", "readTail", "isSealedAt", "retainFrom"})
+  void cancelledSwitchoverUnsealsTheSourceWhileAnotherCallFails(String failingMethod) {
+    Runnable cancellation = sealSource();
+    var _ = failures.failCalls(failingMethod::equals);
+    requireBlockedCuts();
+
+    cancellation.run();
+    awaitUnsealedSource();
+  }
+
+  /** The failing call delays the inspection that an election on new connections needs. */
+  @Test
+  void sourceIsUnsealedAfterAReconnectionWhileAnotherCallFails() {
+    Runnable cancellation = sealSource();
+    var _ = failures.failCalls("placeMarkers"::equals);
+    requireBlockedCuts();
+
+    simulation
+        .getNetwork()
+        .resetConnections(
+            List.of(system.getPrimary().getHost(source).getName()), system.listHosts());
+    cancellation.run();
+    awaitUnsealedSource();
+  }
+
+  @Test
+  void queuedSealOfACancelledSwitchoverRefusesNoWrite() {
+    Runnable repair = failures.failCalls("placeMarkers"::equals);
+    requireBlockedCuts();
+    Runnable cancellation = operator.getOperator().requestSeal();
+    simulation.runFor(FAULT_DURATION);
+    cancellation.run();
+    simulation.runFor(FAULT_DURATION);
+
+    repair.run();
+    long epoch = system.getPrimary().findOpenEpoch();
+    system.runUntil(
+        "a new cut is announced",
+        () -> {
+          assertThat(isSourceSealed()).isFalse();
+          return system.checker.getAnnouncedEpoch() > epoch;
+        },
+        TIMEOUT);
+  }
+
+  /** Returns the cancellation of the seal request. */
+  private Runnable sealSource() {
+    Runnable cancellation = operator.getOperator().requestSeal();
+    system.runUntil("the source is sealed", this::isSourceSealed, TIMEOUT);
+    return cancellation;
+  }
+
+  private void awaitUnsealedSource() {
+    system.runUntil("the source is unsealed", () -> !isSourceSealed(), TIMEOUT);
+  }
+
+  private boolean isSourceSealed() {
+    return system.getPrimary().getService(source.name).refusesWrites();
   }
 
   private void requireBlockedCuts() {
