@@ -28,6 +28,13 @@ public record FaultTarget(Kind kind, @Nullable Selector selector, int index) {
     FOLLOWER,
     PREVIOUS;
 
+    boolean includesService() {
+      return switch (this) {
+        case SHARD, PARTITION, STREAM, OBJECTS, SOURCE_HOST, PRIMARY -> true;
+        case AGENT, CLIENT, COORDINATOR, STANDBY, FOLLOWER, PREVIOUS -> false;
+      };
+    }
+
     @Override
     public String toString() {
       return name().toLowerCase(Locale.ROOT);

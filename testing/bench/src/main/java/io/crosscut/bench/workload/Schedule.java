@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.crosscut.platform.codec.Json;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -195,6 +196,21 @@ public record Schedule(List<Fault> faults, List<Restore> restores, List<Freshnes
         .mapToDouble(Fault::atS)
         .min()
         .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  /** Returns when a service is first wiped or rolled back; infinite if never. */
+  public double findServiceDiskLossS() {
+    FaultTarget.Kind kind = FaultTarget.Kind.PREVIOUS;
+    for (Fault fault : faults.stream().sorted(Comparator.comparingDouble(Fault::atS)).toList()) {
+      if (fault.target() != null && fault.parseTarget().kind() != FaultTarget.Kind.PREVIOUS) {
+        kind = fault.parseTarget().kind();
+      }
+      if ((fault.action() == Action.WIPE || fault.action() == Action.ROLLBACK)
+          && kind.includesService()) {
+        return fault.atS();
+      }
+    }
+    return Double.POSITIVE_INFINITY;
   }
 
   Schedule scale(double factor) {

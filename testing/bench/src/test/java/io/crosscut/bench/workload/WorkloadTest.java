@@ -142,4 +142,20 @@ class WorkloadTest {
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(expectedMessage);
   }
+
+  @ParameterizedTest
+  @CsvSource({"standby:0, Infinity", "coordinator, Infinity", "agent:0, Infinity", "shard:0, 2"})
+  void findsOnlyTheDiskLossOfAService(String target, double expectedTimeS) throws IOException {
+    String schedule =
+        """
+        [schedule]
+        faults = [
+          { at_s = 1, do = 'kill', target = '%s' },
+          { at_s = 2, do = 'wipe', target = 'previous' },
+        ]
+        """;
+
+    assertThat(readText(BASE + schedule.formatted(target)).getSchedule().findServiceDiskLossS())
+        .isEqualTo(expectedTimeS);
+  }
 }

@@ -124,7 +124,8 @@ final class LoadWorker {
               case STORAGE_FAILURE -> hasFault(Schedule.Action.FILL_DISK);
               // A server without its disk cannot tell whether a write in flight was applied.
               case UNAVAILABLE ->
-                  hasFault(Schedule.Action.WIPE) || hasFault(Schedule.Action.ROLLBACK);
+                  context.convertToLoadTimeS(System.nanoTime())
+                      >= context.workload.getSchedule().findServiceDiskLossS();
               default -> false;
             };
     if (!isExpected) {
