@@ -153,9 +153,10 @@ class WorkloadTest {
           { at_s = 1, do = 'kill', target = '%s' },
           { at_s = 2, do = 'wipe', target = 'previous' },
         ]
-        """;
+        """
+            .formatted(target);
 
-    assertThat(readText(BASE + schedule.formatted(target)).getSchedule().findServiceDiskLossS())
+    assertThat(readText(BASE + schedule).getSchedule().findServiceDiskLossS())
         .isEqualTo(expectedTimeS);
   }
 }
