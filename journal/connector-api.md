@@ -66,6 +66,21 @@ One task was not idempotent: it appended a generation's first marker, and then c
 `SourceFailureScenarioTest` failed in all 14 cases before the change, each with the agent's end. The fault `SOURCE_CALL_FAILURE` fails calls before, during
 and after their effect, and the mutant `rule-29-continue-failed-cursor` reads a failed cursor again.
 
+### An unseal behind a failing call
+
+The strict order broke P5: after a cancelled switchover, the unseal waited behind a call that kept failing, and the service went on refusing writes. And a seal that
+had waited there was applied long after its cancellation. Five cases of `SourceFailureScenarioTest` failed. Aborted reads did not block the unseal.
+
+| Option | Verdict |
+|---|---|
+| Queue the unseal although the thread is stalled | Not built: it still waits for the failing call |
+| Call it at once, outside the queue | Not built: the failure may have broken the connector's connection |
+| **Also unseal after each `reconnect`, and let each delayed seal or unseal check that it still applies** | Only the unseal overtakes, and no rule orders it after another task |
+
+New connections end the election, whose inspection waits in the same queue. So a writer with a failing source unseals once it holds two standbys' votes again.
+A process that has not inspected its source since its start claims no vote, and a call that hangs without an error occupies the thread. Both still need
+the [manual unseal](../docs/standins.md#sealing).
+
 ## The three kinds of source
 
 Only the first exists. The other two columns are a design, with no code or stub in the API.

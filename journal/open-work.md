@@ -11,7 +11,6 @@ Fix these before any restructuring or speed work. [fault-tests.md](fault-tests.m
 |---|---|---|
 | 1 | A wait refuses a lost write, but flags no cut if it ends as `UNPROVEN` or `LOST`, or if the token precedes a reseed. A running client with that token does, except after a promotion | [client-evidence.md](client-evidence.md#what-remains) |
 
-The last reviewer's [own changes](test-changes.md#after-the-new-layout) to the checkers have no second reader.
 The [outside check](outside-check.md) predates all of these fixes.
 
 ## Limits and unexplained results
@@ -27,6 +26,8 @@ The [outside check](outside-check.md) predates all of these fixes.
 9. A `restore` within 3 s after the standbys first receive a claim with a break [can miss its flag](unreported-breaks.md#what-remains). A service that loses both files of its epoch key verifies no token until its agent returns.
 10. An agent whose disk hangs without an error keeps the writer's votes ([one-writer.md](one-writer.md#a-writer-whose-source-fails)). Every node needs each connector's jar, and shares
    Crosscut's library versions with it ([connector-api.md](connector-api.md)).
+11. After a cancelled switchover, a source [stays sealed](connector-api.md#an-unseal-behind-a-failing-call) while one of its calls hangs, or while a restarted agent cannot inspect it.
+12. A damaged fingerprint can flag cuts needlessly, and invented proofs can evict one that a wait has refused ([test-changes.md](test-changes.md#the-second-reading)).
 
 ## Speed
 

@@ -255,5 +255,32 @@ Two suspicions were wrong:
 
 Reading found nothing in the copies of small files, the log tail, the retry of a source or the invariants. A copy has every run, and loses only the trim position.
 
-This reader's four restorations have had no second reader, nor has one change after a failure: `DecoderFuzzTest` loads the CBOR parser first,
-because its classes counted as 17.7 MB for an input of one byte. The limit is the same.
+This reader also changed a test after a failure: `DecoderFuzzTest` loads the CBOR parser first, because its classes counted as 17.7 MB for an input
+of one byte. The limit is the same.
+
+### The second reading
+
+Another model read that reader's changes, the bench's checks on several hosts, and every change to an existing test, checker or mutant from ce28a00e to 2b483eda.
+
+| Change | Verdict |
+|---|---|
+| `LoadWorker` excused `UNAVAILABLE` in a workload with a `wipe` or `rollback` | **Weaker, and narrowed.** The wipe of a coordinator excused it for a whole run, as in `failovers-1.toml` and `BenchTest`. It is now excused only from a service's first disk loss on, but still for every service. The load's outage timeout is a year, so this hides no outage |
+| `TokenChecker` | Stricter: it excuses a subset of the earlier cases |
+| MACs until a loss is possible | Stricter. After a loss, the agents must still detect it without evidence |
+| The codec's two refusals; the rewritten `identity` | Stricter |
+| `DecoderFuzzTest` loads the parser first | As strict. The fuzzer already left out what a valid input allocates once |
+| Restored keys are compared by 32 bits | Accepted. A record's header names one write, and only those two hashes are compared, so the number of writes does not matter. It invents no violation, and misses a wrong key with a probability of 2^-32. The history's index keeps 64 bits |
+| Ages, quorum outages and lost times allow for the clock error | Accepted: without the margin, a clock could cause a violation. The margin has no limit, so read `clock_error_ms` |
+| The order of positions is checked for each load host | The same on one host. On several, it misses an inversion between two hosts' writes |
+| The history check's `source_break` phase | As strict without that phase, and stricter for confirmed waits. With it, the whole run loses the checks of markers and latency, and any gap excuses a missing confirmed write. So it needs a run of its own |
+| The recorder scopes three of four payments, and waits up to 60 s | More confirmations to check. The other payments and the consumers keep the process's context |
+| `EncodedTypes` and `ArchitectureTest` share their classes | As strict: only test classes are left out |
+
+The first reading missed one fault in the retry of a source: [an unseal behind a failing call](connector-api.md#an-unseal-behind-a-failing-call).
+
+Reading found no change of behaviour in e42710a7, 6f15d511, 00f61bbb and 347bf962, and no wrong answer in b7034103, 443b2b0f, eb9cd6a4, 40b20817 and ce28a00e.
+Evidence needs a valid MAC and a log that lacks the proof, so a forged token flags nothing. A proof at the trim position keeps its block, and a reused segment
+is detected after the read. Two weaknesses were reasoned, and not reproduced:
+
+- A service compares a proof with a fingerprint whose checksum it has not verified. Damage to those bytes flags cuts needlessly.
+- Waits with 16 invented proofs can evict a real one before the agent forwards it. That wait is still refused, but flags no cut.
