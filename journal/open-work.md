@@ -28,6 +28,7 @@ The [outside check](outside-check.md) predates all of these fixes.
    Crosscut's library versions with it ([connector-api.md](connector-api.md)).
 11. After a cancelled switchover, a source [stays sealed](connector-api.md#an-unseal-behind-a-failing-call) while one of its calls hangs, or while a restarted agent cannot inspect it.
 12. A damaged fingerprint can flag cuts needlessly, and invented proofs can evict one that a wait has refused ([test-changes.md](test-changes.md#the-second-reading)).
+13. A reader counts the report of a standby that has since lost its watermark and recovered, so a later read could go back. Reasoned, not reproduced ([test-changes.md](test-changes.md#a-report-delivered-after-damage-to-its-watermark)).
 
 ## Speed
 

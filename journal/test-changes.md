@@ -284,3 +284,26 @@ is detected after the read. Two weaknesses were reasoned, and not reproduced:
 
 - A service compares a proof with a fingerprint whose checksum it has not verified. Damage to those bytes flags cuts needlessly.
 - Waits with 16 invented proofs can evict a real one before the agent forwards it. That wait is still refused, but flags no cut.
+
+## A report delivered after damage to its watermark
+
+Seed 1157199 at deb2b155 failed with "rule 10: cut 15 was announced with its watermark on 1 disks". The checker was wrong. This change has had no second reader.
+
+| Time (ms) | Event |
+|---|---|
+| 3,829 | Standbys 0 and 2 have synced watermark 15. Both then report it to a reader, and a partition delays the report of standby 2 |
+| 4,980 | Damage to the log tail of standby 2 destroys the entry with watermark 15 |
+| 5,033 | Standby 2 has restarted, and persists watermark 14 with `needsBothPeers` |
+| 5,106 | The old report arrives, and the reader confirms cut 15 |
+
+No reader can tell this execution from one in which the damage follows the report's arrival. It is also safe: standby 2 answers no reader until it has
+the watermark of standby 0. The checker already counted a lost disk's watermark as one copy, and a damaged frame too. It did not count a damaged watermark
+once the node had appended a lower one.
+
+`GroupImage` now counts the watermark that a disk had when it was damaged, but only while that disk has `needsBothPeers`. A node that misses the damage,
+or clears the flag with a lower watermark, still fails the check. Reusing the rule for a lost disk was rejected, because it has no such condition.
+`FileDamageScenarioTest` has the case, which failed with the same message before.
+
+One related case was reasoned, and not reproduced. A node reports a watermark that no peer has yet, loses it, and recovers from both peers. A peer then
+persists that watermark and answers the same read, within its timeout of about 4 s. The cut is announced with one copy, and a read of the other two nodes can go back
+until they hear from that peer. The checker does not excuse this after damage. After a lost disk, it detects only the reading that goes back.

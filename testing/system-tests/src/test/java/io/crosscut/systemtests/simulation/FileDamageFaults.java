@@ -76,7 +76,7 @@ final class FileDamageFaults {
     if (!diskLosses.tryAdmitStandbyLoss(host)) {
       return null;
     }
-    system.checker.getGroupOf(host.getName()).recordFileDamage();
+    system.checker.getGroupOf(host.getName()).recordFileDamage(host.getName());
     return damageFile(host, getStandby(host), filter);
   }
 

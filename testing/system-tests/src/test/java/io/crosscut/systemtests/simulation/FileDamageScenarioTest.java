@@ -1,10 +1,14 @@
 package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.platform.storage.RecordLog;
+import io.crosscut.protocol.message.Watermark;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
+import io.crosscut.standby.store.NodeState;
+import io.crosscut.standby.store.StoreEntry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,6 +106,33 @@ final class FileDamageScenarioTest extends Scenario {
     RestoreCheck.checkAllStandbys(system, system.checker.getAnnouncedEpoch() - 10);
   }
 
+  /** The report of standby 0 can be in transit while that node loses the reported watermark. */
+  @Test
+  void watermarkBeforeDamageCountsAsACopyWhileTheStandbyNeedsBothPeers() throws IOException {
+    system.getNode("standby-2").getProcess().kill();
+    simulation.runFor(FAULT_DURATION);
+    Watermark reported = system.checker.getAnnouncedWatermark();
+    GroupImage group = system.checker.getGroupOf("standby-0");
+    system.getNode("standby-1").host.losePower();
+    system.getNode("standby-0").getProcess().kill();
+    group.recordFileDamage("standby-0");
+    damageEntriesIncluding(system.getNode("standby-0").host.getDisk(), reported);
+
+    system.getNode("standby-0").startIfStopped();
+    system.getNode("standby-2").startIfStopped();
+    DurableImage image = group.getImage("standby-0");
+    system.runUntil(
+        "standby-0 has persisted a lower watermark",
+        () -> !image.getState().watermark().includes(reported),
+        TIMEOUT);
+    group.checkWatermarkIsOnTwoDisks(reported);
+
+    // Damage excuses only the watermark that the disk had when it was recorded.
+    group.recordFileDamage("standby-0");
+    assertThatThrownBy(() -> group.checkWatermarkIsOnTwoDisks(reported))
+        .hasMessageContaining("on 1 disks");
+  }
+
   @Test
   void promotionWaitsForTheIntactCopyOfTheWatermark() throws IOException {
     system.getNode("standby-2").getProcess().kill();
@@ -128,9 +159,27 @@ final class FileDamageScenarioTest extends Scenario {
     List<Long> positions = new ArrayList<>();
     RecordLog.scanEntries(
         disk.openDurableView(), directory, entry -> positions.add(entry.position()));
-    long offset = SEGMENT_HEADER_BYTES + positions.get(positions.size() - entryIndexFromEnd) + 10;
+    flipEntryBits(disk, positions.get(positions.size() - entryIndexFromEnd), bitCount);
+  }
+
+  private void damageEntriesIncluding(SimulatedDisk disk, Watermark watermark) throws IOException {
+    List<Long> positions = new ArrayList<>();
+    RecordLog.scanEntries(
+        disk.openDurableView(),
+        getDataDirectory("standby-0").resolve("log"),
+        entry -> {
+          if (StoreEntry.decode(entry.body()) instanceof StoreEntry.StateEntry(NodeState state)
+              && state.watermark().includes(watermark)) {
+            positions.add(entry.position());
+          }
+        });
+    positions.forEach(position -> flipEntryBits(disk, position, 1));
+  }
+
+  private void flipEntryBits(SimulatedDisk disk, long entryPosition, int bitCount) {
+    Path segment = getDataDirectory("standby-0").resolve("log/0000000000000000000.log");
     for (int index = 0; index < bitCount; index++) {
-      disk.flipDurableBit(directory.resolve("0000000000000000000.log"), offset + index);
+      disk.flipDurableBit(segment, SEGMENT_HEADER_BYTES + entryPosition + 10 + index);
     }
   }
 

@@ -9,6 +9,7 @@ import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.Simulation;
+import io.crosscut.standby.store.NodeState;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,19 @@ final class GroupImage {
     DurableImage image;
     IntervalSet lostCuts = IntervalSet.EMPTY;
     Watermark lostWatermark = Watermark.NONE;
+    Watermark watermarkBeforeDamage = Watermark.NONE;
+
+    /**
+     * A report can arrive after its sender has lost the watermark to file damage. That copy counts
+     * only while {@code needsBothPeers} keeps the node from reporting a lower watermark.
+     */
+    boolean countsAsCopyOf(Watermark watermark) {
+      NodeState state = image.getState();
+      return lostWatermark
+          .getMaximum(state.watermark())
+          .getMaximum(state.needsBothPeers() ? watermarkBeforeDamage : Watermark.NONE)
+          .includes(watermark);
+    }
 
     @Override
     public String toString() {
@@ -62,7 +76,9 @@ final class GroupImage {
   }
 
   /** Damage is not visible in the images, so it counts as a copy, and as unrepaired from now on. */
-  void recordFileDamage() {
+  void recordFileDamage(String standby) {
+    Replica replica = replicas.get(standby);
+    replica.watermarkBeforeDamage = replica.image.getState().watermark();
     hasDamagedFile = true;
   }
 
@@ -98,14 +114,7 @@ final class GroupImage {
 
   void checkWatermarkIsOnTwoDisks(Watermark watermark) {
     long copyCount =
-        replicas.values().stream()
-            .filter(
-                replica ->
-                    replica
-                        .lostWatermark
-                        .getMaximum(replica.image.getState().watermark())
-                        .includes(watermark))
-            .count();
+        replicas.values().stream().filter(replica -> replica.countsAsCopyOf(watermark)).count();
     requireTrue(
         copyCount >= QUORUM,
         "rule 10: cut %d was announced with its watermark on %d disks",
