@@ -45,6 +45,12 @@ possible without damage in a group that a source has just moved to.
 Seed 820634 lost every copy of a delta from before a move, and then restarted the agent. The agent waited for its new group to have all earlier deltas,
 so it opened no session, and only a session notices a delta that nobody has. A saved cut of the new group now proves that they had arrived.
 
+Seed 1191622 lost every copy of a base in the group that a source had just left. The new group was two epochs behind, and compaction had
+replaced those deltas with that base. Its nodes were all below the floor, which is no reason to reseed, and the previous group reported
+only on its current sources. That group now reports until a cut of the new one is saved, and the agent applies the same rule to it, unless a
+node of the new group has a usable state, from which it can repair itself. Delaying the end of a move until the target has every delta was
+not built: the previous group receives more deltas until the move is committed, so the gap would remain.
+
 Catalog nodes first intersected the reports only on their own 250 ms timers. `DamageScenarioTest` then saw one node report a loss while the
 leader, which had the same reports, moved the floor past the last intact cut. A report of missing cuts is now combined on arrival.
 

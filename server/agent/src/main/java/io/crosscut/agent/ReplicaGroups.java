@@ -14,7 +14,6 @@ import io.crosscut.protocol.topology.Placement;
 import io.crosscut.protocol.topology.Placement.Assignment;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -126,14 +125,25 @@ final class ReplicaGroups {
   }
 
   /**
-   * Returns whether two nodes of the current group lack a base, and the third has none for them.
+   * Returns whether two nodes of a responsible group lack a base, and neither the third nor a node
+   * of the current group has one for them.
    */
   boolean isBaseLost() {
-    List<BaseState> states =
-        getCurrentGroup().listAcknowledgements().stream().map(Acknowledgement::baseState).toList();
-    return states.size() == ClusterConfig.GROUP_SIZE
-        && !states.contains(BaseState.USABLE)
-        && Collections.frequency(states, BaseState.MISSING) >= QUORUM;
+    return areAllBasesUnusable(getCurrentGroup())
+        && listResponsibleGroups().stream().anyMatch(ReplicaGroups::hasLostBase);
+  }
+
+  private static boolean hasLostBase(ReplicaGroup group) {
+    return areAllBasesUnusable(group) && countNodes(group, BaseState.MISSING) >= QUORUM;
+  }
+
+  private static boolean areAllBasesUnusable(ReplicaGroup group) {
+    return group.listAcknowledgements().size() == ClusterConfig.GROUP_SIZE
+        && countNodes(group, BaseState.USABLE) == 0;
+  }
+
+  private static long countNodes(ReplicaGroup group, BaseState state) {
+    return group.listAcknowledgements().stream().filter(ack -> ack.baseState() == state).count();
   }
 
   boolean isConfigured(int group) {

@@ -14,6 +14,7 @@ import io.crosscut.protocol.message.ShippingProtocol.BaseState;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.standby.store.DurableState;
+import io.crosscut.standby.store.GroupView;
 import io.crosscut.standby.store.SequenceSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -229,7 +230,7 @@ final class LossDetector {
 
   private void updateStalls(DurableState durableState) {
     Map<SequenceId, Stall> updated = new HashMap<>();
-    for (SourceHistory source : durableState.view().listAssignedSources()) {
+    for (SourceHistory source : listResponsibleSources(durableState)) {
       SequenceId generation = source.getCurrentSequence();
       long reproducibleEpoch =
           Math.max(
@@ -250,6 +251,19 @@ final class LossDetector {
       }
     }
     stalls = updated;
+  }
+
+  /** Includes a source that has moved away, until a cut of its new group is saved. */
+  private static List<SourceHistory> listResponsibleSources(DurableState durableState) {
+    GroupView view = durableState.view();
+    long savedEpoch = durableState.getWatermark().epoch();
+    return view.listSources().stream()
+        .filter(source -> source.timeline() == view.getTopology().timeline())
+        .filter(
+            source ->
+                source.placement().getGroup() == view.getGroup()
+                    || source.placement().getGroupAt(savedEpoch) == view.getGroup())
+        .toList();
   }
 
   private static BaseState computeBaseState(

@@ -156,6 +156,26 @@ final class DamageScenarioTest extends Scenario {
     assertThat(getHistory(getSource(0)).generations()).hasSize(2);
   }
 
+  /** The partition keeps the last deltas from the new group until compaction has replaced them. */
+  @Test
+  void reseedsWhenThePreviousGroupLosesABaseThatTheNewGroupNeeds() {
+    startSystem(ClusterLayout.ONE_GROUP.addGroup().addGroup().moveSource("source-0", 2));
+    assertThat(operator.tryMoveSource(getSource(0), 3)).isTrue();
+    system.runUntil(
+        "the move has ended", () -> getHistory(getSource(0)).placement().getGroup() == 3, TIMEOUT);
+    simulation.getNetwork().partition(ClusterLayout.listStandbys(2), ClusterLayout.listStandbys(3));
+    simulation.runFor(TIMEOUT);
+    long floorEpoch = system.checker.expected.getRetention().floorEpoch();
+    assertThat(getHistory(getSource(0)).placement().getGroupAt(floorEpoch + 1)).isEqualTo(3);
+    destroyFrame(2, frame -> frame.sequence().baseEpoch() == floorEpoch);
+
+    awaitReseedAfterLoss(
+        () ->
+            simulation
+                .getNetwork()
+                .heal(ClusterLayout.listStandbys(2), ClusterLayout.listStandbys(3)));
+  }
+
   /** The partition keeps the previous group from repairing itself. */
   @Test
   void offersACutThatOnlyTheNewGroupOfItsSourceHas() {
@@ -308,10 +328,10 @@ final class DamageScenarioTest extends Scenario {
     system.runUntilReplicated(epoch, TIMEOUT);
   }
 
-  private void awaitReseedAfterLoss(Runnable releaseLease) {
+  private void awaitReseedAfterLoss(Runnable actionAfterLoss) {
     system.runUntil(
         "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
-    releaseLease.run();
+    actionAfterLoss.run();
 
     system.runUntil(
         "the source is reseeded", () -> getHistory(getSource(0)).generations().size() > 1, TIMEOUT);
