@@ -69,3 +69,13 @@ In seed 609355, a full group got space at 8,274 ms and learned of a source's mov
 poll, so it had that source reseeded, although it was never full while it stored it. The checker was right, and the new `isFull` was not the
 cause. A node now requests a reseed only of a generation that it already stored when the last poll started, which covers moved, added and
 just reseeded sources, and delays a needed request by one poll. On the same schedule the source keeps its generation.
+
+## A request for an earlier generation
+
+In seed 1122418, a full group requested a reseed of generation 27, and a restarted agent opened a snapshot for it. The coordinators then
+committed a delayed request of the agent's previous process as generation 50. The agent reused its snapshot to replace that generation, and
+kept the cause `STANDBYS_FULL`, although the group had space by then. That cause abandons unsaved cuts, so the checker was right.
+
+A snapshot now records the generation that it was opened to replace, and replaces any later one with the cause `SEEDING_INTERRUPTED`.
+Standbys that are still full repeat their request, which costs one more generation. Closing the snapshot would have the same result, and open a second one
+in every case. Letting the checker accept the cause would keep a gap that nobody has requested.

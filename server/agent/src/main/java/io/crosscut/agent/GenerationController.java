@@ -156,7 +156,7 @@ final class GenerationController {
               new StartGeneration(
                   source.getName(),
                   generation.firstEpoch(),
-                  snapshot.cause(),
+                  snapshot.getCauseForReplacing(generation),
                   snapshot.id(),
                   snapshot.highestEpoch()));
       case GenerationState _ when source.state() == SourceHistory.State.RESEED_REQUESTED ->
@@ -280,7 +280,7 @@ final class GenerationController {
     context
         .access()
         .submitDespiteDivergence(
-            () -> OpenSnapshot.open(context, id, cause, markers),
+            () -> OpenSnapshot.open(context, id, needed.firstEpoch(), cause, markers),
             opened -> {
               LOGGER.warn(
                   "seeding about {} bytes of {} (cause: {}); no cut is saved until two standbys"

@@ -11,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A snapshot that waits for its generation.
  *
+ * @param replacedGeneration the first epoch of the generation during which {@code cause} applied
  * @param highestEpoch at least the epoch of every record in the snapshot and of every marker so far
  */
 record OpenSnapshot(
     SourceSnapshot snapshot,
     long id,
+    long replacedGeneration,
     Generation.Cause cause,
     long highestEpoch,
     int streamCount,
@@ -24,7 +26,11 @@ record OpenSnapshot(
    * Runs on the source thread. {@code markers} are the standbys', or null after a recorded break.
    */
   static OpenSnapshot open(
-      SourceContext context, long id, Generation.Cause cause, @Nullable List<NewestMarker> markers)
+      SourceContext context,
+      long id,
+      long replacedGeneration,
+      Generation.Cause cause,
+      @Nullable List<NewestMarker> markers)
       throws IOException {
     verifyNoBreak(context, markers);
     SourceSnapshot snapshot = context.source().openSnapshot();
@@ -39,6 +45,7 @@ record OpenSnapshot(
       return new OpenSnapshot(
           snapshot,
           id,
+          replacedGeneration,
           cause,
           highestEpoch,
           marker.positions().size(),
@@ -47,6 +54,17 @@ record OpenSnapshot(
       snapshot.close();
       throw e;
     }
+  }
+
+  /**
+   * Returns the cause for replacing {@code generation}. {@code STANDBYS_FULL} abandons unsaved
+   * cuts, so it applies only to the generation for which the standbys requested it. This process
+   * lacks the snapshot of any later one.
+   */
+  Generation.Cause getCauseForReplacing(Generation generation) {
+    return cause == Generation.Cause.STANDBYS_FULL && generation.firstEpoch() != replacedGeneration
+        ? Generation.Cause.SEEDING_INTERRUPTED
+        : cause;
   }
 
   static void closeSnapshot(SourceAccess access, SourceSnapshot snapshot) {

@@ -47,7 +47,7 @@ class SnapshotReaderTest {
       new SnapshotReader(
           new SnapshotReader.Threads(worker, worker),
           new SequenceId("db", 1, 2, 1),
-          new OpenSnapshot(new FakeSnapshot(), 1, Generation.Cause.EXISTING_DATA, 1, 1, 0),
+          new OpenSnapshot(new FakeSnapshot(), 1, 1, Generation.Cause.EXISTING_DATA, 1, 1, 0),
           () -> {});
   private int readCount;
   private int failingReadIndex = -1;

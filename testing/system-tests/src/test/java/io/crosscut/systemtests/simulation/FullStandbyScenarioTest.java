@@ -6,6 +6,7 @@ import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.simulation.SimulatedClusters;
+import io.crosscut.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -66,16 +67,7 @@ final class FullStandbyScenarioTest extends Scenario {
     simulation.getNetwork().partition(host, region.coordinatorHosts);
     simulation.getNetwork().resetConnections(host, region.coordinatorHosts);
     SimulatedClusters.STANDBYS.forEach(name -> system.setDiskLimit(name, 1_000_000));
-    system.runUntil(
-        "the agent requests a generation",
-        () ->
-            system.getLatestReading().reports().stream()
-                .flatMap(report -> report.sources().stream())
-                .anyMatch(
-                    source ->
-                        source.agent() != null
-                            && source.agent().state() == AgentState.STARTING_GENERATION),
-        TIMEOUT);
+    awaitGenerationRequest();
     simulation.runFor(FAULT_DURATION);
     system.getNode("agent-1").getProcess().kill();
     SimulatedClusters.STANDBYS.forEach(name -> system.setDiskLimit(name, Long.MAX_VALUE));
@@ -87,6 +79,39 @@ final class FullStandbyScenarioTest extends Scenario {
 
     assertThat(system.checker.getAnnouncedWatermark().savedEpochs())
         .isEqualTo(IntervalSet.ofRange(1, system.checker.getAnnouncedEpoch()));
+  }
+
+  /** A restarted agent opens a snapshot before it learns of its previous process's generation. */
+  @Test
+  void appliesAReseedRequestOnlyToItsOwnGeneration() {
+    startOutage(ClusterLayout.ONE_GROUP, null);
+    PrimaryRegion region = system.getPrimary();
+    List<SimulatedDisk> disks =
+        SimulatedClusters.STANDBYS.stream()
+            .map(name -> simulation.getHost(name).getDisk())
+            .toList();
+    disks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + 100_000));
+    simulation
+        .getNetwork()
+        .partitionOneWay(region.coordinatorHosts, List.of(region.getHost(getSource(1)).getName()));
+    awaitGenerationRequest();
+    system.getNode("agent-1").getProcess().kill();
+    system.getNode("agent-1").startIfStopped();
+    simulation.runFor(FAULT_DURATION);
+    awaitGenerationRequest();
+    disks.forEach(disk -> disk.setCapacityBytes(Long.MAX_VALUE));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    simulation.getNetwork().healAll();
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+    awaitFreshCut();
+
+    assertThat(getHistory(getSource(1)).generations())
+        .extracting(Generation::cause)
+        .containsExactly(
+            Generation.Cause.ADDED,
+            Generation.Cause.STANDBYS_FULL,
+            Generation.Cause.SEEDING_INTERRUPTED);
   }
 
   /** The standbys receive the move before their next poll applies the raised limit. */
@@ -105,6 +130,19 @@ final class FullStandbyScenarioTest extends Scenario {
     simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(getHistory(getSource(1)).generations()).hasSize(1);
+  }
+
+  private void awaitGenerationRequest() {
+    system.runUntil(
+        "the agent requests a generation",
+        () ->
+            system.getLatestReading().reports().stream()
+                .flatMap(report -> report.sources().stream())
+                .anyMatch(
+                    source ->
+                        source.agent() != null
+                            && source.agent().state() == AgentState.STARTING_GENERATION),
+        TIMEOUT);
   }
 
   private long startOutage(ClusterLayout layout, Long backlogLimitBytes) {
