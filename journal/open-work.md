@@ -11,13 +11,13 @@ Fix these before any restructuring or speed work. [fault-tests.md](fault-tests.m
 |---|---|---|
 | 1 | A wait refuses a lost write, but flags no cut if it ends as `UNPROVEN` or `LOST`, or if the token precedes a reseed. A running client with that token does, except after a promotion | [client-evidence.md](client-evidence.md#what-remains) |
 
-The [outside check](outside-check.md) predates all of these fixes.
+The last [outside check](outside-check.md#the-latest-check) names the commit that it covers.
 
 ## Limits and unexplained results
 
 1. One standby with a capped network raises the window above 1 s: 4.7 s in `slow-standbys.toml` at a quarter of the peak, and 1.2 s in `SlowStandbyScenarioTest`.
 2. A compromised agent can stop the backup with a forged topology. It cannot redefine a saved cut.
-3. The statistical P5 checks fail now and then on noisy machines ([write-stall.md](write-stall.md), [outside-check.md](outside-check.md)). No direct wait was ever measured.
+3. The statistical P5 checks fail now and then on noisy machines ([write-stall.md](write-stall.md), [outside-check.md](outside-check.md)). No direct wait was ever measured. Capture packets while standbys catch up, to explain [one write of 485 ms](outside-check.md#findings).
 4. One run at a load average of 90 saved no cut for 19 s after a power loss ([unseen-workloads.md](unseen-workloads.md)). That file also lists misleading messages.
 5. A congested network between standbys can look like a failure and start [direct frames](direct-frames.md), at up to 1.27 link bytes for each payload byte.
 6. Emulated power loss never reaches a [reused log segment](segment-reuse.md). The simulation and real power loss do.

@@ -1,5 +1,49 @@
 # Checking the promises from outside, without a shared clock
 
+## The latest check
+
+2027-01-08, on 623c12cc, after the [fault fixes](fault-tests.md) and the new formats, by a reader who had written none of them.
+**No run lost a confirmed write or restored an unflagged cut that was not closed. One wrong flag was found and fixed, and P5 failed for one write.**
+
+| Promise, listed afresh | Fault | Judged by |
+|---|---|---|
+| P1 to P4 | Kills and pauses of each role; a standby with an empty, an old and a flipped disk; a reseed; a regional loss | The verdict |
+| P5 | Faults of the backup alone | The verdict |
+| A wait confirms only what is saved, also for scopes, reads and imports (rule 19) | All, with three rollbacks and a clone | The new `confirmed_write_not_restored` |
+| After lost writes, each cut is closed or flagged | A rollback with and without the agent's knowledge; an empty disk; a clone | The new `source_break` phase, on restored cuts only |
+| No cut is saved with a damaged object (rule 17) | A blob flipped before it was shipped, and put back | Status named it, and the later cuts restored with the right content |
+| A second agent or a clone is refused, and cuts go on (rule 18) | Both | Status, and the verdict |
+| An empty disk serves nothing (rule 19) | A wiped database | 57 writes got no reply before the reseed. One transfer that the old process had decided completed |
+| A cut keeps its digest through compaction and an upgrade | 29 restores, 8 of them while status showed a compaction; a hold made by 1.0.0 | Digests |
+| A promotion has every confirmed write | The end of every run | Its dump equalled the restore of the final cut |
+
+| Run | Acknowledged writes | Confirmed waits | Cuts | Restores | Verdict |
+|---|---|---|---|---|---|
+| Each role, standby disks, damage, reseed, compaction | 56,226 | 12,087 | 2,132 | 12 | P1 to P5 held |
+| Upgrade from 1.0.0, with its clients | 31,248 | 3,512 | 1,212 | 7 | No violation. P4 is `incomplete`, because no phase had `--blocked` |
+| A clone of the object store takes writes | 28,458 | 4,948 | 722 | 7 | Held |
+| The object store is rolled back while its agent is down | 19,797 | 3,353 | 585 | 5 | Held |
+| The database and its agent are rolled back | 21,492 | 3,385 | 522 | 9 | Held |
+| The database is wiped | 18,413 | 3,152 | 486 | 9 | Held |
+| Eight virtual machines, with real power loss and partitions | 91,331 | 19,785 | 2,686 | 6 | P1 to P4 held. **P5 broken** by 1 of 36,898 writes |
+
+The first six ran on one busy machine with an emulated 80 ms, and required a fresh cut only in their baseline. Background load was 2,000 writes a second in the first two, and 6,000
+on the virtual machines. There, a standby's power loss, partition and wipe gave windows of at most 307 ms. The scripts that injected the faults are not in the repository.
+
+### Findings
+
+- **A clone that kept writing flagged every retained cut,** including the held last closed one, and a promotion made that permanent. No check found this,
+  because a flag excuses a cut: `first_flagged_epoch` was 1 in a status line. It is [fixed](unreported-breaks.md), with a scenario test.
+- **The upgrade steps omitted the applications.** With the clients of 1.0.0, no wait was confirmed from the backup's restart on. The changelog said so, but `install.md` did not.
+- **One queue write took 485 ms,** against a limit of 286, about 2 s after all three standbys had rebooted. One object write of the same recorder took 300 ms. The other 15
+  queue writes of that interval took under 100 ms, so the server had not stalled. A TCP retransmission during the catch-up would explain it, and a single standby's return
+  coincided with a write of 252 ms. No packets were captured, so this is unproven. The run was not repeated.
+- **One earlier run reported `restore_failed` by its own mistake:** it restored from the two standbys that it had paused. The plan now lets that restore end first.
+- **The checker could not have seen a wrong wait after a rollback.** It stopped waiting after 5 s, before cuts resumed, and its markers cannot tell a lost write from the one
+  that reuses its position. With both changed, the mutant `rule-19-wait-compares-only-epochs` gave 208 violations. That build also had `rule-02-ignore-token`, which none of its four restores showed.
+
+Not covered: a snapshot with memory, damage on all standbys, `restore --time`, a planned switchover, failback, `acknowledge`, several groups, full disks, a spare's takeover, and the peak.
+
 ## Problem
 
 `bench` judges a run on one machine's monotonic clock. On separate machines there is no shared clock, the wall clocks are
