@@ -36,6 +36,20 @@ the agent asks any two nodes. With two full peers and the leader then cut off, e
 Many hosts can be rolled back together, each with its own last closed cut. A break whose cut is already flagged by another that was
 not yet reseeded gets no hold of its own.
 
+## Reports after a move
+
+The bound above comes from the source's current group, so the report must too. In seed 1190112 an old disk had the topology from
+before a move. The former group elected its agent, whose report named cut 40 from that group's manifests. The current group's named
+cut 58, and cut 40 had expired (`diskFromBeforeAMoveNamesACutOfTheNewGroup`).
+
+| Option | Result |
+|---|---|
+| Use the markers of every connected group | Not built. The old topology and configuration may not name the current group |
+| Wait for the newest topology that the standbys know | Not built. No cut needs the former group to have it |
+| The report names its assignment, and the coordinators ignore it after a move | Chosen. They treat an old generation alike, and the agent repeats the report with the new topology |
+
+The agent also needs two nodes of each responsible group. Before, any two nodes sufficed, even if both were of the previous group.
+
 ## Acknowledgement
 
 It is one epoch in `Retention`, and covers the breaks whose generation ended before that cut. In the topology it would have needed

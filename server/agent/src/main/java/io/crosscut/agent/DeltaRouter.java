@@ -77,8 +77,7 @@ final class DeltaRouter {
    * source.
    */
   boolean isTargetReady(boolean needsBase) {
-    long firstEpoch =
-        Math.max(placement.assignments().getLast().firstEpoch(), sequence.generation());
+    long firstEpoch = Math.max(placement.getAssignmentEpoch(), sequence.generation());
     if (!placement.isMoving() || !groups.isConfigured(placement.targetGroup())) {
       return false;
     }

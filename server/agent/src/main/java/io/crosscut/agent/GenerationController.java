@@ -306,7 +306,8 @@ final class GenerationController {
       return;
     }
     List<NewestMarker> markers = listNewestMarkers();
-    if (markers.size() >= QUORUM) {
+    if (groups.listResponsibleGroups().stream()
+        .allMatch(group -> group.listAcknowledgements().size() >= QUORUM)) {
       long lastClosedEpoch =
           markers.stream().mapToLong(NewestMarker::savedEpoch).reduce(0, Math::max);
 
@@ -316,6 +317,7 @@ final class GenerationController {
           new ReportBreak(
               source.getName(),
               source.generations().getLast().firstEpoch(),
+              source.placement().getAssignmentEpoch(),
               Math.max(lastClosedEpoch, source.getFirstEpoch() - 1),
               detail + CopyTracker.describeReporter(groups.getProcess().location)));
     }

@@ -92,7 +92,7 @@ final class RunningGeneration {
             new FinishMove(
                 source.getName(),
                 generation.firstEpoch(),
-                placement.assignments().getLast().firstEpoch(),
+                placement.getAssignmentEpoch(),
                 placement.targetGroup()))
         : Optional.empty();
   }

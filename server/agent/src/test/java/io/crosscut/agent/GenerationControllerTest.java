@@ -250,7 +250,7 @@ class GenerationControllerTest {
     startAgent();
     assertThat(source.openSnapshotCount).isEqualTo(1);
 
-    cluster.commitChange(new ReportBreak(SOURCE, 1, 0, "from an image"));
+    cluster.commitChange(new ReportBreak(SOURCE, 1, 1, 0, "from an image"));
 
     assertThat(getState()).isEqualTo(AgentState.DIVERGED);
     assertThat(source.openSnapshotCount).isZero();
@@ -260,7 +260,7 @@ class GenerationControllerTest {
   @Test
   void continuesTheGenerationIfItsBreakIsWithdrawn() {
     startAgent();
-    cluster.commitChange(new ReportBreak(SOURCE, 1, 0, "from an image"));
+    cluster.commitChange(new ReportBreak(SOURCE, 1, 1, 0, "from an image"));
     cluster.openEpochs(2);
     assertThat(cluster.getReport().markerEpoch()).isLessThan(cluster.getOpenEpoch() - 2);
 

@@ -56,7 +56,7 @@ final class LostWritesReportsTest {
   @Test
   void reseedAfterABreakAcceptsOnlyEarlierWrites() {
     LostWrites earlier = createLoss(20, 60, 90);
-    applyChange(new ReportBreak(SOURCE, FIRST_EPOCH, 50, "old disk"), 100);
+    applyChange(new ReportBreak(SOURCE, FIRST_EPOCH, FIRST_EPOCH, 50, "old disk"), 100);
     assertThat(findReport(earlier)).isEmpty();
 
     applyChange(RequestReseed.fromHistory(getHistory()), 110);
@@ -69,7 +69,7 @@ final class LostWritesReportsTest {
   @Test
   void lossThatPrecedesTheLastClosedCutOfABreakIsReportedBeforeItsReseed() {
     LostWrites loss = createLoss(20, 30, 90);
-    applyChange(new ReportBreak(SOURCE, FIRST_EPOCH, 50, "old disk"), 100);
+    applyChange(new ReportBreak(SOURCE, FIRST_EPOCH, FIRST_EPOCH, 50, "old disk"), 100);
     earlierLosses = Set.of(loss);
 
     reportLosses(110, loss);

@@ -74,7 +74,7 @@ class ReplicatedTopologyTest {
     RequestReseed request =
         RequestReseed.fromHistory(agent.topology.findSource(1, source).orElseThrow());
     commitChange(request);
-    agent.feed.sendChange(new ReportBreak(source, 1, 1, "lost disk"));
+    agent.feed.sendChange(new ReportBreak(source, 1, 1, 1, "lost disk"));
     cluster.runUntilEpochsOpen(5);
 
     SourceHistory history = commitChange(request).findSource(1, source).orElseThrow();
@@ -90,12 +90,12 @@ class ReplicatedTopologyTest {
   @Test
   void agentChangesOnlyItsOwnSourceAndCannotReseed() {
     Topology initial = agent.topology;
-    agent.feed.sendChange(new ReportBreak(getSource("agent-1"), 1, 1, "another source"));
+    agent.feed.sendChange(new ReportBreak(getSource("agent-1"), 1, 1, 1, "another source"));
     agent.feed.sendChange(new RequestReseed(getSource("agent-0"), 1, true));
-    agent.feed.sendChange(new ReportBreak(getSource("agent-0"), 1, 1, "x".repeat(5 << 20)));
+    agent.feed.sendChange(new ReportBreak(getSource("agent-0"), 1, 1, 1, "x".repeat(5 << 20)));
     assertAllNodesHave(initial);
 
-    agent.feed.sendChange(new ReportBreak(getSource("agent-0"), 1, 1, "lost disk"));
+    agent.feed.sendChange(new ReportBreak(getSource("agent-0"), 1, 1, 1, "lost disk"));
     cluster.runUntilEpochsOpen(5);
     assertThat(agent.topology.listCurrentSources())
         .extracting(SourceHistory::state)

@@ -34,6 +34,11 @@ public record Placement(List<Assignment> assignments, int targetGroup) {
     return assignments.getLast().group();
   }
 
+  /** Returns the first epoch of the newest assignment. */
+  public long getAssignmentEpoch() {
+    return assignments.getLast().firstEpoch();
+  }
+
   public int getGroupAt(long cutEpoch) {
     return assignments.reversed().stream()
         .filter(assignment -> assignment.firstEpoch() <= cutEpoch)
@@ -69,7 +74,7 @@ public record Placement(List<Assignment> assignments, int targetGroup) {
     int group = move.group();
     return isMoving()
             && group == targetGroup
-            && move.assignmentEpoch() == assignments.getLast().firstEpoch()
+            && move.assignmentEpoch() == getAssignmentEpoch()
             && firstEpoch > move.assignmentEpoch()
         ? new Placement(
             Stream.concat(assignments.stream(), Stream.of(new Assignment(firstEpoch, group)))

@@ -174,7 +174,7 @@ public record SourceHistory(
               state,
               placement.finishMove(move, epoch));
       case ReportBreak report ->
-          isCurrentGenerationBroken()
+          isCurrentGenerationBroken() || report.assignmentEpoch() != placement.getAssignmentEpoch()
               ? this
               : addEvents(
                   List.of(),

@@ -54,8 +54,15 @@ public sealed interface TopologyChange {
   record FinishMove(String source, long generation, long assignmentEpoch, int group)
       implements SourceChange {}
 
-  /** From the source's agent: production has lost acknowledged writes. See {@link HistoryBreak}. */
-  record ReportBreak(String source, long generation, long lastClosedEpoch, String detail)
+  /**
+   * From the source's agent: production has lost acknowledged writes. See {@link HistoryBreak}.
+   *
+   * @param assignmentEpoch the first epoch of the newest assignment that the agent knows. The
+   *     change applies only during it, because a former group yields too low a {@code
+   *     lastClosedEpoch}
+   */
+  record ReportBreak(
+      String source, long generation, long assignmentEpoch, long lastClosedEpoch, String detail)
       implements SourceChange {}
 
   /**

@@ -103,7 +103,7 @@ public final class MoveLinks {
   }
 
   private static boolean isMissingCutUpToLastMove(DurableState durableState, Placement placement) {
-    long moveEpoch = placement.assignments().getLast().firstEpoch();
+    long moveEpoch = placement.getAssignmentEpoch();
     return placement.assignments().size() > 1
         && (durableState.getWatermark().epoch() < moveEpoch
             || durableState.getMissingCuts().findFirstPresent(0) <= moveEpoch);

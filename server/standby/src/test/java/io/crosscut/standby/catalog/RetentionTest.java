@@ -123,7 +123,7 @@ class RetentionTest {
   @Test
   void releaseOfAnAutomaticHoldIsFinal() {
     Topology topology = Topology.fromConfig(SimulatedClusters.createConfig(1, 1, 100));
-    ReportBreak report = new ReportBreak(topology.sources().getFirst().getName(), 1, 10, "test");
+    ReportBreak report = new ReportBreak(topology.sources().getFirst().getName(), 1, 1, 10, "test");
     catalog
         .standbys
         .values()

@@ -120,6 +120,36 @@ final class OperatorSlipScenarioTest extends Scenario {
         .containsExactly(getHistory(source).breaks().getLast().lastClosedEpoch());
   }
 
+  /** The latency lets the agent send its report before it receives the newest topology. */
+  @Test
+  void diskFromBeforeAMoveNamesACutOfTheNewGroup() throws IOException {
+    startSystem(RETENTION_S, 2);
+    ExpectedSource source = getSource(0);
+    SimulatedDisk.Snapshot oldDisk = copyDisk(source);
+    simulation.runFor(Duration.ofSeconds(1));
+    moveSource(source, 1);
+    simulation.runFor(FAULT_DURATION);
+    long savedEpoch = system.checker.getSavedEpoch();
+    PrimaryRegion region = system.getPrimary();
+    List<String> sourceHosts = List.of(region.getHost(source).getName());
+    rollBackSource(region, source, oldDisk);
+    simulation.getNetwork().partition(sourceHosts, region.coordinatorHosts);
+    system.listNodes().forEach(SimulatedNode::startIfStopped);
+    simulation.runFor(FAULT_DURATION.multipliedBy(2));
+    simulation
+        .getNetwork()
+        .setLatency(sourceHosts, region.coordinatorHosts, Duration.ofMillis(100), Duration.ZERO);
+    simulation.getNetwork().healAll();
+    reseedWhenDiverged(source);
+    simulation.runFor(FAULT_DURATION);
+    awaitFreshCut();
+
+    long lastClosedEpoch = getHistory(source).breaks().getLast().lastClosedEpoch();
+    assertThat(lastClosedEpoch).isGreaterThan(savedEpoch - 4);
+    assertThat(system.checker.expected.getRetention().heldEpochs())
+        .containsExactly(lastClosedEpoch);
+  }
+
   /** Returns when the source is reseeded. */
   private HistoryBreak breakSource(ExpectedSource source, Duration outage) throws IOException {
     SimulatedDisk.Snapshot oldDisk = copyDisk(source);
