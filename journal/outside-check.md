@@ -27,6 +27,7 @@
 | The database is wiped | 18,413 | 3,152 | 486 | 9 | Held |
 | Eight virtual machines, with real power loss and partitions | 91,331 | 19,785 | 2,686 | 6 | P1 to P4 held. **P5 broken** by 1 of 36,898 writes |
 
+A repeat of the first run on 650462bf, after later fixes in the agent and the standby, also held P1 to P5, with 41,934 writes and 8,964 waits.
 The first six ran on one busy machine with an emulated 80 ms, and required a fresh cut only in their baseline. Background load was 2,000 writes a second in the first two, and 6,000
 on the virtual machines. There, a standby's power loss, partition and wipe gave windows of at most 307 ms. The scripts that injected the faults are not in the repository.
 
