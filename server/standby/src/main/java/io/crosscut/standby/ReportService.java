@@ -27,9 +27,11 @@ import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standby.catalog.CatalogService;
 import io.crosscut.standby.compaction.Compactor;
 import io.crosscut.standby.compaction.DiskBudget;
+import io.crosscut.standby.replication.Peer;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -60,6 +62,7 @@ final class ReportService {
   private final Compactor compactor;
   private final CatalogService catalog;
   private final LossDetector losses;
+  private final Collection<Peer> peers;
   private final GroupView configuredView;
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
   private final AgeRecorder ages;
@@ -79,7 +82,8 @@ final class ReportService {
       DiskBudget budget,
       Compactor compactor,
       CatalogService catalog,
-      LossDetector losses) {
+      LossDetector losses,
+      Collection<Peer> peers) {
     this.platform = platform;
     this.nodeName = nodeName;
     epochIntervalNanos = config.getEpochInterval().toNanos();
@@ -91,6 +95,7 @@ final class ReportService {
     this.compactor = compactor;
     this.catalog = catalog;
     this.losses = losses;
+    this.peers = peers;
     configuredView = writer.getView().updateTopology(Topology.fromConfig(config));
     ratesSampledAtNanos = platform.clock().getMonotonicNanos();
     ages = new AgeRecorder(ratesSampledAtNanos);
@@ -187,7 +192,14 @@ final class ReportService {
         detailed ? coordinators.getReports() : Map.of(),
         detailed ? catalog.findLatestPromotion().orElse(null) : null,
         ages.getHistory(nowNanos, historySeconds),
-        detailed ? listVersions() : Map.of());
+        detailed ? listVersions() : Map.of(),
+        getPeerConnectionAgesNanos());
+  }
+
+  private Map<String, Long> getPeerConnectionAgesNanos() {
+    Map<String, Long> agesByPeer = new TreeMap<>();
+    peers.forEach(peer -> agesByPeer.put(peer.getName(), peer.getConnectionAgeNanos()));
+    return agesByPeer;
   }
 
   /** Records the version of the agent or coordinator that has opened a connection. */

@@ -158,7 +158,8 @@ public final class Standby {
             budget,
             compactor,
             catalog,
-            losses);
+            losses,
+            peers.values());
     config
         .listPeers(self)
         .forEach(

@@ -20,11 +20,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -98,6 +100,9 @@ public final class WatermarkReader {
 
   /** How long to wait for the third node if only one of the first two proves an age. */
   private static final Duration SECOND_PROOF_TIMEOUT = Duration.ofMillis(50);
+
+  /** How often a query is sent while its reports may precede a recovery of their senders. */
+  private static final int MAX_ATTEMPT_COUNT = 5;
 
   private final Platform platform;
   private final List<StandbyClient> nodes;
@@ -216,9 +221,31 @@ public final class WatermarkReader {
   }
 
   private CompletableFuture<Map<String, NodeReport>> collectReports(ReadReport query) {
+    return collectReports(query, MAX_ATTEMPT_COUNT);
+  }
+
+  /**
+   * Repeats {@code query} if a node may have lost its reported watermark, and recovered from a peer
+   * before that peer had it. After the last attempt, returns one report, which confirms nothing.
+   * See journal/stale-reports.md.
+   */
+  private CompletableFuture<Map<String, NodeReport>> collectReports(
+      ReadReport query, int attemptCount) {
     ReportCollector collector = new ReportCollector(query);
+    // Composed before the queries are sent, so that only the event loop reads the collector.
+    CompletableFuture<Map<String, NodeReport>> result =
+        collector.result.thenCompose(
+            reports -> {
+              if (Collections.disjoint(reports.keySet(), collector.reconnectedNodes)) {
+                return CompletableFuture.completedFuture(reports);
+              }
+              return attemptCount > 1
+                  ? collectReports(collector.createRepeatedQuery(), attemptCount - 1)
+                  : CompletableFuture.completedFuture(
+                      Map.ofEntries(reports.entrySet().iterator().next()));
+            });
     platform.loop().execute(collector::sendQueries);
-    return collector.result;
+    return result;
   }
 
   /**
@@ -227,6 +254,11 @@ public final class WatermarkReader {
    */
   private final class ReportCollector {
     final CompletableFuture<Map<String, NodeReport>> result = new CompletableFuture<>();
+
+    /** The nodes to which a reporting peer may have connected after {@code startedAtNanos}. */
+    final Set<String> reconnectedNodes = new HashSet<>();
+
+    private final long startedAtNanos = platform.clock().getMonotonicNanos();
     private final ReadReport query;
     private final Map<String, NodeReport> reports = new LinkedHashMap<>();
     private final List<String> failures = new ArrayList<>();
@@ -247,11 +279,38 @@ public final class WatermarkReader {
                           || !report.watermark().includes(query.knownWatermark())) {
                         failures.add(node.getName() + ": " + RECOVERING_DETAIL);
                       } else {
-                        reports.put(node.getName(), report);
+                        addReport(node.getName(), report);
                       }
                       completeIfSufficient();
                     });
       }
+    }
+
+    /** Returns the query with the rest of its {@code maxWaitMs}. */
+    ReadReport createRepeatedQuery() {
+      return new ReadReport(
+          query.knownWatermark(),
+          query.awaitedEpoch(),
+          Math.max(0, query.maxWaitMs() - Duration.ofNanos(getElapsedNanos()).toMillis()),
+          query.detailed(),
+          query.historySeconds());
+    }
+
+    private long getElapsedNanos() {
+      return platform.clock().getMonotonicNanos() - startedAtNanos;
+    }
+
+    private void addReport(String nodeName, NodeReport report) {
+      reports.put(nodeName, report);
+      long maxElapsedNanos = ClockReading.addDriftMargin(getElapsedNanos());
+      report
+          .peerConnectionAgesNanos()
+          .forEach(
+              (peer, ageNanos) -> {
+                if (ageNanos <= maxElapsedNanos) {
+                  reconnectedNodes.add(peer);
+                }
+              });
     }
 
     private void completeIfSufficient() {

@@ -93,6 +93,7 @@ class StatusBuilderTest {
           coordinators,
           promotion,
           AgeHistory.EMPTY,
+          Map.of(),
           Map.of());
     }
   }

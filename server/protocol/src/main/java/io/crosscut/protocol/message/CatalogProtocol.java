@@ -114,6 +114,8 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    * @param coordinators the recent report of each coordinator that sent one
    * @param promotion the newest one in the node's catalog log
    * @param versions by name, of the node and of the senders of its recent reports
+   * @param peerConnectionAgesNanos by peer, the time since the node started or last opened the
+   *     connection for its state. A peer process that started later has not received that state
    */
   record NodeReport(
       boolean recovering,
@@ -126,7 +128,8 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
       Map<String, CoordinatorReport> coordinators,
       @Nullable Promotion promotion,
       AgeHistory ageHistory,
-      Map<String, NodeVersion> versions)
+      Map<String, NodeVersion> versions,
+      Map<String, Long> peerConnectionAgesNanos)
       implements Answer {}
 
   /**

@@ -45,6 +45,7 @@ public final class Peer implements RepairSource {
   private final TopologySender topologySender = new TopologySender();
   private boolean catchingUp;
   private long stateReceivedAtNanos;
+  private long connectedAtNanos;
 
   private long failedAtNanos;
   private long failedAtEpoch;
@@ -57,6 +58,7 @@ public final class Peer implements RepairSource {
     clock = platform.clock();
     stateReceivedAtNanos = clock.getMonotonicNanos();
     failedAtNanos = stateReceivedAtNanos;
+    connectedAtNanos = stateReceivedAtNanos;
     name = config.name();
     Endpoint endpoint = Endpoint.ofStandby(name, config.address());
 
@@ -77,6 +79,11 @@ public final class Peer implements RepairSource {
   @Override
   public String getName() {
     return name;
+  }
+
+  /** Returns the time since the last connection for {@link #sendState}, or else since the start. */
+  public long getConnectionAgeNanos() {
+    return clock.getMonotonicNanos() - connectedAtNanos;
   }
 
   public void sendState(
@@ -189,6 +196,7 @@ public final class Peer implements RepairSource {
   private final class StateListener implements Dialer.Listener {
     @Override
     public void onConnected() {
+      connectedAtNanos = clock.getMonotonicNanos();
       topologySender.resetSentTopology();
     }
 
