@@ -11,7 +11,7 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 | Backup path | [shipping](shipping.md), [age-evidence](age-evidence.md), [paused-clocks](paused-clocks.md), [warm-spare](warm-spare.md), [one-writer](one-writer.md), [unreported-breaks](unreported-breaks.md), [burst-priority](burst-priority.md), [direct-frames](direct-frames.md) |
 | Speed | [standby-write-path](standby-write-path.md), [segment-reuse](segment-reuse.md), [burst-page-cache](burst-page-cache.md), [compression](compression.md), [wire-codec](wire-codec.md), [schemas](schemas.md), [transport-cost](transport-cost.md), [standby-memory](standby-memory.md), [comparisons](comparisons.md) |
 | Scale | [replica-groups](replica-groups.md), [scale-out](scale-out.md) |
-| Faults | [overload](overload.md), [separate-machines](separate-machines.md), [fault-recovery](fault-recovery.md), [log-damage](log-damage.md), [failed-fsync](failed-fsync.md), [source-damage](source-damage.md), [lost-cuts](lost-cuts.md), [reconnection](reconnection.md), [slow-receivers](slow-receivers.md), [listeners-and-names](listeners-and-names.md) |
+| Faults | [overload](overload.md), [separate-machines](separate-machines.md), [fault-recovery](fault-recovery.md), [log-damage](log-damage.md), [failed-fsync](failed-fsync.md), [source-damage](source-damage.md), [lost-cuts](lost-cuts.md), [stale-reports](stale-reports.md), [reconnection](reconnection.md), [slow-receivers](slow-receivers.md), [listeners-and-names](listeners-and-names.md) |
 | Life cycle | [generations](generations.md), [compaction](compaction.md), [compaction-pacing](compaction-pacing.md), [tight-disks](tight-disks.md), [compaction-throughput](compaction-throughput.md), [seeding-speed](seeding-speed.md), [verify-speed](verify-speed.md), [source-trimming](source-trimming.md), [catalog-time](catalog-time.md), [topology-changes](topology-changes.md) |
 | Restore and failover | [restore-resume](restore-resume.md), [restore-speed](restore-speed.md), [restore-redesign](restore-redesign.md), [restore-at-20-gb](restore-at-20-gb.md), [promotion](promotion.md), [old-source-disks](old-source-disks.md) |
 | Operations | [monitoring](monitoring.md), [drills-and-stranded-writes](drills-and-stranded-writes.md), [saved-tokens](saved-tokens.md), [write-proofs](write-proofs.md), [client-evidence](client-evidence.md), [packaging](packaging.md), [operator-slips](operator-slips.md), [closed-cut-holds](closed-cut-holds.md), [cut-reports](cut-reports.md) |

@@ -28,7 +28,7 @@ The last [outside check](outside-check.md#the-latest-check) names the commit tha
    Crosscut's library versions with it ([connector-api.md](connector-api.md)).
 11. After a cancelled switchover, a source [stays sealed](connector-api.md#an-unseal-behind-a-failing-call) while one of its calls hangs, or while a restarted agent cannot inspect it.
 12. A damaged fingerprint can flag cuts needlessly, and invented proofs can evict one that a wait has refused ([test-changes.md](test-changes.md#the-second-reading)).
-13. A reader counts the report of a standby that has since lost its watermark and recovered, so a later read could go back. Reasoned, not reproduced ([test-changes.md](test-changes.md#a-report-delivered-after-damage-to-its-watermark)).
+13. A reader whose clock omits a pause of its host can count the report of a standby that lost its disk during that read ([stale-reports.md](stale-reports.md#the-choice)).
 
 ## Speed
 

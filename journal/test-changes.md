@@ -287,7 +287,7 @@ is detected after the read. Two weaknesses were reasoned, and not reproduced:
 
 ## A report delivered after damage to its watermark
 
-Seed 1157199 at deb2b155 failed with "rule 10: cut 15 was announced with its watermark on 1 disks". The checker was wrong. This change has had no second reader.
+Seed 1157199 at deb2b155 failed with "rule 10: cut 15 was announced with its watermark on 1 disks". The checker was wrong.
 
 | Time (ms) | Event |
 |---|---|
@@ -304,6 +304,13 @@ once the node had appended a lower one.
 or clears the flag with a lower watermark, still fails the check. Reusing the rule for a lost disk was rejected, because it has no such condition.
 `FileDamageScenarioTest` has the case, which failed with the same message before.
 
-One related case was reasoned, and not reproduced. A node reports a watermark that no peer has yet, loses it, and recovers from both peers. A peer then
-persists that watermark and answers the same read, within its timeout of about 4 s. The cut is announced with one copy, and a read of the other two nodes can go back
-until they hear from that peer. The checker does not excuse this after damage. After a lost disk, it detects only the reading that goes back.
+A related case was a fault in the product: [a report that precedes its sender's recovery](stale-reports.md).
+
+### The second reading of two checker changes
+
+These verdicts come from reading the code, by a reader who wrote neither change.
+
+| Change | Verdict |
+|---|---|
+| 2ffab940: `GroupImage` counts a damaged disk's watermark while it needs both peers | **Weaker, and accepted.** The execution of seed 1157199 is safe, and the excuse is narrower than that for a lost disk. It is slightly wider than needed: it also holds after the node has taken one peer's state without the watermark. The check that a reading never goes back is unchanged. The new test does not cover the condition `needsBothPeers`, because its failing half overwrites the recorded watermark |
+| c9a2ef21: `LoadWorker` excuses `UNAVAILABLE` only from a service's first disk loss on | **Stricter, and accepted.** The time is finite only if the schedule has a `wipe` or `rollback`, so it excuses a subset of the earlier cases. Nothing is excused before the load starts. The excuse still covers every service until the end of the run, and follows the schedule even if the fault was not applicable |
