@@ -29,6 +29,8 @@ The last [outside check](outside-check.md#the-latest-check) names the commit tha
 11. After a cancelled switchover, a source [stays sealed](connector-api.md#an-unseal-behind-a-failing-call) while one of its calls hangs, or while a restarted agent cannot inspect it.
 12. A damaged fingerprint can flag cuts needlessly, and invented proofs can evict one that a wait has refused ([test-changes.md](test-changes.md#the-second-reading)).
 13. A reader whose clock omits a pause of its host can count the report of a standby that lost its disk during that read ([stale-reports.md](stale-reports.md#the-choice)).
+14. An epoch gets a second record if all coordinators and the only agent that accepted it lose their disks, and the only standby that stores it is unreachable: a new
+   incarnation waits for two standbys. `CoordinatorLogLossScenarioTest` reproduces this; the effect on a cut's time and age is not examined ([test-changes.md](test-changes.md#a-record-that-every-disk-has-lost)).
 
 ## Speed
 

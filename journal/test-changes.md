@@ -314,3 +314,24 @@ These verdicts come from reading the code, by a reader who wrote neither change.
 |---|---|
 | 2ffab940: `GroupImage` counts a damaged disk's watermark while it needs both peers | **Weaker, and accepted.** The execution of seed 1157199 is safe, and the excuse is narrower than that for a lost disk. It is slightly wider than needed: it also holds after the node has taken one peer's state without the watermark. The check that a reading never goes back is unchanged. The new test does not cover the condition `needsBothPeers`, because its failing half overwrites the recorded watermark |
 | c9a2ef21: `LoadWorker` excuses `UNAVAILABLE` only from a service's first disk loss on | **Stricter, and accepted.** The time is finite only if the schedule has a `wipe` or `rollback`, so it excuses a subset of the earlier cases. Nothing is excused before the load starts. The excuse still covers every service until the end of the run, and follows the schedule even if the fault was not applicable |
+
+## A record that every disk has lost
+
+Seed 1171743 failed with "rule 1: epoch 18 has the records ...". The checker was wrong: it compared a record with one that no disk had any more.
+
+| Time (ms) | Event |
+|---|---|
+| 2,066 | Epoch 18 opens. A partition lets only the agent of `source-0` accept it, and one standby syncs the manifest with its record |
+| About 2,200 | That standby and `source-0` lose their disks |
+| 2,620 | All coordinators lose their disks |
+| 5,897 | All agents have promised, and the highest epoch of all three standbys is 17. The new incarnation opens epoch 18 |
+
+Every backup node then receives the same messages as in an execution in which the old leader never opened epoch 18, so no protocol can detect the first record.
+No cut had it, and [the proof needs the agents' disks](coordinator-incarnations.md#at-the-agents).
+
+`EpochRecordChecker` accepts a second record only if the first was in no marker journal when all coordinators lost their disks, and every standby that
+synced it has lost its disk. The second record is then checked like any other. A source that loses its disk after the coordinators gets no excuse.
+Excluding the schedule in the injector was rejected, because it would change other seeds and leave the recovery untested.
+
+`CoordinatorLogLossScenarioTest` has the case, which failed with the same message before. A second case keeps that standby's disk and isolates it, and the check
+still fails. That is a remaining limit of the product, listed in [open-work.md](open-work.md).

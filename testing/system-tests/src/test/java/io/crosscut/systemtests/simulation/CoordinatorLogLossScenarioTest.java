@@ -1,6 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
@@ -94,6 +95,55 @@ final class CoordinatorLogLossScenarioTest extends Scenario {
     region.nodes.forEach(SimulatedNode::startIfStopped);
 
     system.runUntil("epochs open", () -> region.findOpenEpoch() > openEpoch + 10, TIMEOUT);
+  }
+
+  @Test
+  void epochIsReopenedAfterEveryDiskWithItsRecordIsLost() {
+    DiskLossFaults diskLosses = new DiskLossFaults(system);
+    SimulatedHost standby = storeRecordsOnOneStandby();
+
+    assertThat(diskLosses.tryLoseStandbyDisk(standby)).isTrue();
+    loseRecordsInPrimary(diskLosses);
+    simulation.getNetwork().healAll();
+    system.listNodes().forEach(SimulatedNode::startIfStopped);
+
+    reseedWhenDiverged(source);
+    awaitFreshCut();
+  }
+
+  /** The new incarnation waits for only two standbys; see journal/open-work.md. */
+  @Test
+  void checkerRejectsASecondRecordWhileAnUnreachableStandbyHasTheFirst() {
+    DiskLossFaults diskLosses = new DiskLossFaults(system);
+    SimulatedHost standby = storeRecordsOnOneStandby();
+
+    loseRecordsInPrimary(diskLosses);
+    simulation.getNetwork().healAll();
+    disconnectHosts(List.of(standby.getName()), system.listHosts());
+    system.listNodes().forEach(SimulatedNode::startIfStopped);
+
+    assertThatThrownBy(() -> simulation.runFor(TIMEOUT)).hasMessageContaining("rule 1: epoch");
+  }
+
+  /** Returns the only standby with the records that only the agent of {@link #source} accepts. */
+  private SimulatedHost storeRecordsOnOneStandby() {
+    simulation.runFor(Duration.ofSeconds(1));
+    disconnectHosts(List.of(region.getHost(getSource(1)).getName()), region.coordinatorHosts);
+    simulation.runFor(Duration.ofMillis(300));
+    List<String> standbys = SimulatedClusters.STANDBYS;
+    String standby = standbys.getFirst();
+    List<String> peers = standbys.subList(1, 3);
+    simulation.getNetwork().partition(peers, List.of(standby));
+    // The writer keeps the peers' votes, because it still receives their messages.
+    simulation.getNetwork().partitionOneWay(List.of(host.getName()), peers);
+    simulation.runFor(Duration.ofSeconds(1));
+    disconnectHosts(peers, system.listHosts());
+    return simulation.getHost(standby);
+  }
+
+  private void loseRecordsInPrimary(DiskLossFaults diskLosses) {
+    assertThat(diskLosses.tryLoseSourceDisk(source)).isTrue();
+    assertThat(diskLosses.tryWipeAllCoordinators()).isTrue();
   }
 
   private SourceCopy startImage() {

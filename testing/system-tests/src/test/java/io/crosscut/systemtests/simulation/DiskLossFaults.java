@@ -91,7 +91,28 @@ final class DiskLossFaults {
         .getPrimary()
         .coordinatorHosts
         .forEach(name -> system.simulation.getHost(name).wipeDisk());
+    system.checker.expected.epochRecords.recordCoordinatorLogLoss(
+        system.getPrimary().config.getTimeline(), readJournaledEpoch());
     return true;
+  }
+
+  /** A marker has the next epoch's record. A damaged journal counts as having every record. */
+  private long readJournaledEpoch() {
+    PrimaryRegion primary = system.getPrimary();
+    long markerEpoch = 0;
+    for (ExpectedSource source : primary.sources) {
+      if (source.journalDamaged) {
+        return Long.MAX_VALUE;
+      }
+      try {
+        if (primary.config.findAgentOf(source.name).isPresent()) {
+          markerEpoch = Math.max(markerEpoch, primary.readLastMarkerEpoch(source));
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return markerEpoch + 1;
   }
 
   /** Returns whether coordinators may lose data now, and if so expects that they do. */

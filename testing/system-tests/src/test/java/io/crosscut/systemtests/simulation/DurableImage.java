@@ -152,7 +152,9 @@ final class DurableImage implements LogImage.Listener {
       case DecisionsEntry(Retention retention) -> expected.acceptRetention(retention);
       case FrameEntry(Frame frame) when frame.set().kind() == FrameSetId.Kind.MANIFEST ->
           Optional.ofNullable(DeltaManifest.decode(frame).markerEntry().nextEpoch())
-              .ifPresent(record -> expected.checkEpochRecord(frame.sequence().timeline(), record));
+              .ifPresent(
+                  record ->
+                      expected.epochRecords.checkRecord(frame.sequence().timeline(), record, this));
       default -> {}
     }
   }

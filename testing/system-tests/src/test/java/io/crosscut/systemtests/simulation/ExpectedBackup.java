@@ -29,11 +29,12 @@ final class ExpectedBackup {
 
   private record SourceId(int timeline, String name) {}
 
+  final EpochRecordChecker epochRecords = new EpochRecordChecker();
+
   private final Map<SourceId, ExpectedSource> sources = new LinkedHashMap<>();
   private final Map<Integer, List<Share>> sharesByGroup = new HashMap<>();
   private final Set<SequenceId> emptyGenerations = new HashSet<>();
   private final Map<SequenceId, GenerationVerifier> verifiers = new HashMap<>();
-  private final Map<List<Long>, EpochRecord> epochRecords = new HashMap<>();
   private final Map<List<Long>, Topology> topologies = new HashMap<>();
   private Topology topology = Topology.NONE;
   private Retention retention = Retention.NONE;
@@ -148,17 +149,6 @@ final class ExpectedBackup {
     retention = stored.version() > retention.version() ? stored : retention;
   }
 
-  void checkEpochRecord(int timeline, EpochRecord record) {
-    EpochRecord first =
-        epochRecords.computeIfAbsent(List.of((long) timeline, record.epoch()), _ -> record);
-    requireTrue(
-        first.equals(record),
-        "rule 1: epoch %d has the records %s and %s",
-        record.epoch(),
-        first,
-        record);
-  }
-
   void checkDelta(SequenceId sequence, StoredDelta delta) throws IOException {
     getVerifier(sequence).checkDelta(delta, startsEmpty(sequence));
   }
@@ -173,7 +163,7 @@ final class ExpectedBackup {
   Map<ExpectedSource, Lineage.Prefix> restoreCut(long epoch) throws IOException {
     List<SourceHistory> cutSources = topology.listSourcesAt(epoch);
     int timeline = cutSources.isEmpty() ? 1 : cutSources.getFirst().timeline();
-    EpochRecord record = epochRecords.get(List.of((long) timeline, epoch));
+    EpochRecord record = epochRecords.findRecord(timeline, epoch);
     requireTrue(
         record == null
             || !new TopologyVersion(timeline, record.topologyEpoch())

@@ -72,6 +72,7 @@ final class GroupImage {
     Replica replica = replicas.get(standby);
     replica.lostCuts = replica.lostCuts.unite(replica.image.getStoredCuts());
     replica.lostWatermark = replica.lostWatermark.getMaximum(replica.image.getState().watermark());
+    expected.epochRecords.recordStandbyDiskLoss(replica.image);
     replica.image = new DurableImage(getDisk(replica), replica.config, expected);
   }
 
