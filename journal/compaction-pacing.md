@@ -53,3 +53,22 @@ to a sorted run and read again, which with three standbys is about 1 GB/s on top
 is the next measurement. The next design would read the deltas newest first, and drop overwritten keys and trimmed
 messages before they reach a run.
 [compaction-throughput.md](compaction-throughput.md) continues with it.
+
+## A backlog of small deltas
+
+Seed 1158499 did not delete its expired data within 15 s. A break had kept the floor at cut 1155 for 73 s of 10 ms epochs. Each step counts
+16 KiB for every delta that it locates, but the ingest rate counts only stored bytes. With small deltas the pacer therefore stayed at its minimum of
+20 MB/s, or 1,220 deltas/s, however many arrived. The 14,500 deltas took 12 s, and those that arrived meanwhile 3 s more. By the same arithmetic, a group
+that receives over 1,220 small deltas/s never catches up until its disk is two thirds full.
+
+A job with more than 4,096 deltas now adds twice the overhead of the arriving deltas to the rate. Smaller jobs are paced as before, so the measurements above
+still apply to them. The effect of the higher rate on a real disk is not measured. `CompactionBacklogScenarioTest` has the case.
+
+| Option | Why not |
+|---|---|
+| Count the overhead in the ingest rate | At the seed's 300 deltas/s, the result stays below the minimum rate |
+| A smaller overhead | Speeds up every compaction, and the rate still does not follow the number of deltas |
+| No pacing for a backlog | Unbounded random reads on the disk on which the next cut depends |
+
+The replay also showed that an empty replica group requests a new floor about twice a second while another group still compacts, because that group's
+vote counts deltas below the committed floor as a gain. Running jobs continue, so this is unchanged, but it can cause a needless rewrite of bases.

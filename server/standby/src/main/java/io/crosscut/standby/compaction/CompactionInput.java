@@ -29,7 +29,7 @@ final class CompactionInput {
   private record Location(SequenceId sequence, long epoch) {}
 
   /** The cost of locating an input, so that empty deltas count as work too. */
-  private static final long INPUT_OVERHEAD_BYTES = 16 << 10;
+  static final long INPUT_OVERHEAD_BYTES = 16 << 10;
 
   private final StoreReader reader;
   private final SequenceId generation;

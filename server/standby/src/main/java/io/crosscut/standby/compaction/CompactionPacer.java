@@ -50,9 +50,19 @@ final class CompactionPacer {
    * step.
    */
   long reserveDelayNanos(long processedBytes, long startedAtNanos) {
+    return reserveDelayNanos(processedBytes, startedAtNanos, 0);
+  }
+
+  /**
+   * Also allows for the overhead of {@code deltasPerSecond} arriving deltas, which {@code
+   * processedBytes} includes but the ingest rate does not.
+   */
+  long reserveDelayNanos(long processedBytes, long startedAtNanos, double deltasPerSecond) {
+    double overheadBytesPerSecond =
+        SPEED_MARGIN * deltasPerSecond * CompactionInput.INPUT_OVERHEAD_BYTES;
     resumeAtNanos +=
         Math.max(0, startedAtNanos - resumeAtNanos)
-            + (long) (1e9 * processedBytes / bytesPerSecond);
+            + (long) (1e9 * processedBytes / (bytesPerSecond + overheadBytesPerSecond));
     return Math.max(0, resumeAtNanos - clock.getMonotonicNanos());
   }
 

@@ -43,6 +43,9 @@ public final class Compactor {
   /** A node can be full from three quarters of its limit on. */
   private static final double MAX_PACED_DISK_FRACTION = 2.0 / 3;
 
+  /** A job with more deltas takes seconds at the pacer's minimum rate, even if they are empty. */
+  private static final long MIN_BACKLOG_DELTA_COUNT = 4096;
+
   private final Platform platform;
   private final DeferredDeletionDisk disk;
   private final SpaceReclaimer reclaimer;
@@ -226,7 +229,12 @@ public final class Compactor {
           .schedule(
               budget.estimateNeededBytes() > budget.getLimitBytes() * MAX_PACED_DISK_FRACTION
                   ? 0
-                  : pacer.reserveDelayNanos(builder.getStepBytes(), previousStartNanos),
+                  : pacer.reserveDelayNanos(
+                      builder.getStepBytes(),
+                      previousStartNanos,
+                      builder.getDeltaCount() > MIN_BACKLOG_DELTA_COUNT
+                          ? budget.getDeltasPerSecond()
+                          : 0),
               this::runStep);
     }
 

@@ -195,6 +195,11 @@ public final class DiskBudget {
             >= Math.max(1, writer.getRetention().floorEpoch());
   }
 
+  /** Returns the rate at which this group's sources produce deltas, including empty ones. */
+  double getDeltasPerSecond() {
+    return writer.getDurableState().view().listSources().size() * 1e9 / epochIntervalNanos;
+  }
+
   void setCompacting(boolean value) {
     compacting = value;
   }

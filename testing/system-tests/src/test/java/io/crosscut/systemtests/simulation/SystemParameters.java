@@ -69,6 +69,7 @@ record SystemParameters(
 
   /** Sets the parameters in which a scenario differs from {@link #DEFAULT}. */
   static final class Builder {
+    private int epochIntervalMs = 100;
     private int sourceCount = 2;
     private int activeSourceCount = 2;
     private boolean hasSpare;
@@ -82,6 +83,11 @@ record SystemParameters(
     private Long diskLimitBytes;
     private Long backlogLimitBytes;
     private boolean growsTopology;
+
+    Builder withEpochIntervalMs(int value) {
+      epochIntervalMs = value;
+      return this;
+    }
 
     Builder withSourceCount(int value) {
       sourceCount = value;
@@ -150,7 +156,7 @@ record SystemParameters(
 
     SystemParameters build() {
       return new SystemParameters(
-          /* epochIntervalMs= */ 100,
+          epochIntervalMs,
           sourceCount,
           activeSourceCount,
           hasSpare,
