@@ -10,7 +10,9 @@ Fix these before any restructuring or speed work. [fault-tests.md](fault-tests.m
 | | Fault | Next step |
 |---|---|---|
 | 1 | A wait refuses a lost write, but flags no cut if it ends as `UNPROVEN` or `LOST`, or if the token precedes a reseed. A running client with that token does, except after a promotion | [client-evidence.md](client-evidence.md#what-remains) |
+| 2 | An epoch gets a second record if all coordinators and the only agent that accepted it lose their disks, and the only standby that stores it is unreachable: a new incarnation waits for two standbys. `CoordinatorLogLossScenarioTest` reproduces it | Examine the effect on the cut's time and age, and start above a margin when a standby is missing ([test-changes.md](test-changes.md#a-record-that-every-disk-has-lost)) |
 
+The outside check's [own changes](outside-check.md#the-latest-check) to the history checker have no second reader. The poms still say 1.0.0; raise the version before a release.
 The last [outside check](outside-check.md#the-latest-check) names the commit that it covers.
 
 ## Limits and unexplained results
@@ -29,8 +31,8 @@ The last [outside check](outside-check.md#the-latest-check) names the commit tha
 11. After a cancelled switchover, a source [stays sealed](connector-api.md#an-unseal-behind-a-failing-call) while one of its calls hangs, or while a restarted agent cannot inspect it.
 12. A damaged fingerprint can flag cuts needlessly, and invented proofs can evict one that a wait has refused ([test-changes.md](test-changes.md#the-second-reading)).
 13. A reader whose clock omits a pause of its host can count the report of a standby that lost its disk during that read ([stale-reports.md](stale-reports.md#the-choice)).
-14. An epoch gets a second record if all coordinators and the only agent that accepted it lose their disks, and the only standby that stores it is unreachable: a new
-   incarnation waits for two standbys. `CoordinatorLogLossScenarioTest` reproduces this; the effect on a cut's time and age is not examined ([test-changes.md](test-changes.md#a-record-that-every-disk-has-lost)).
+14. An empty replica group requests a new floor twice a second while another compacts, and the threshold of 4,096 deltas in the pacer is not measured ([compaction-pacing.md](compaction-pacing.md)).
+15. The full peak takes [about 5% more CPU](module-layout.md#cost-of-the-whole-restructuring) than before the restructuring. It is not profiled.
 
 ## Speed
 

@@ -293,7 +293,7 @@ On the same schedule the verification finds the damage, and the node repairs it.
 
 ## Seeds with the source, damage and clock faults
 
-2027-01-08. Each range was new. The fixes are in the entries of their mechanisms.
+2027-01-08. Each range was new, except where stated. The fixes are in the entries of their mechanisms.
 
 | Commit | Seeds | Finished | Failed | Causes |
 |---|---|---|---|---|
@@ -301,7 +301,11 @@ On the same schedule the verification finds the damage, and the node repairs it.
 | bfafc9d | from 520,001 | 30,000 | 75 | A second agent's seal that nobody removed; a blob never retried after a move; a repair request lost on a stale connection; several faults of the harness |
 | 49d0f40 | from 600,001 | 67,900 | 6 | No reseed for a lost base; a reseed from an outdated poll; two faults of the harness |
 | 78620c8 | from 700,001 | 96,000 | 4 | A missing blob taken for a dropped backlog; a deleted damaged object noticed late; one fault of the checker |
-| f21b572 | from 800,001 | 100,000 | 3 | Open; see [open-work.md](open-work.md) |
+| f21b572 | from 800,001 | 100,000 | 3 | A moved source that waited for a lost delta; a temporary file that the injector took for a segment |
+| 1dc2a8f | from 1,000,001 | 36,000 | 1 | Another group's copy hid a lost cut (a fix of the same hour) |
+| deb2b15 | from 1,100,001 | 100,000 | 4 | A reseed's cause reused for a later generation; a break reported from before a move; a base lost during a move; one fault of the checker |
+| cdecd18 | the same range | 100,000 | 2 | Compaction paced too slowly for small deltas; one fault of the checker. The fixes in between had shifted the schedules |
+| 195010b | the same range | 100,000 | 0 | The two fixes change few schedules, so this is not an independent sample |
 
 The third and fourth runs were cut off on a few slow machines. Each range still found something, so one clean range is weak evidence.
 

@@ -335,3 +335,5 @@ Excluding the schedule in the injector was rejected, because it would change oth
 
 `CoordinatorLogLossScenarioTest` has the case, which failed with the same message before. A second case keeps that standby's disk and isolates it, and the check
 still fails. That is a remaining limit of the product, listed in [open-work.md](open-work.md).
+
+Second reading, without a run: accepted. The excuse needs both losses, a damaged journal counts as having the record, and the replacement is checked from then on.
