@@ -33,6 +33,7 @@
     <module>connectors/api</module>
     <module>connectors/standin</module>
     <module>connectors/standin-client</module>
+    <module>testing/known-bugs</module>
     <module>testing/simulation</module>
     <module>testing/bench</module>
     <module>testing/history-check</module>
