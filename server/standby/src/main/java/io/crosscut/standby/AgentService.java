@@ -182,6 +182,7 @@ final class AgentService {
     @Override
     public void onUnreportedBreak() {
       updateConfirmingPause();
+      losses.publishClaimedBreaks();
     }
   }
 

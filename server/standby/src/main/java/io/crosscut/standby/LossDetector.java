@@ -13,13 +13,16 @@ import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.protocol.message.ShippingProtocol.BaseState;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.standby.UnreportedBreaks.ClaimedBreaks;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
 import io.crosscut.standby.store.SequenceSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -48,7 +51,7 @@ final class LossDetector {
   private final String nodeName;
   private final StoreWriter writer;
   private final RecoveryGate gate;
-  private final Supplier<List<HistoryBreak>> overdueBreaks;
+  private final Supplier<ClaimedBreaks> claimedBreaks;
   private final Consumer<MissingCuts> sender;
   private final RecentReports<MissingCuts> reports;
   private Map<SequenceId, Stall> stalls = Map.of();
@@ -64,12 +67,12 @@ final class LossDetector {
       String nodeName,
       StoreWriter writer,
       RecoveryGate gate,
-      Supplier<List<HistoryBreak>> overdueBreaks,
+      Supplier<ClaimedBreaks> claimedBreaks,
       Consumer<MissingCuts> sender) {
     this.nodeName = nodeName;
     this.writer = writer;
     this.gate = gate;
-    this.overdueBreaks = overdueBreaks;
+    this.claimedBreaks = claimedBreaks;
     this.sender = sender;
     reports = new RecentReports<>(platform.clock(), REPORT_EXPIRY_NANOS);
     platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::runInterval);
@@ -95,12 +98,23 @@ final class LossDetector {
     return lostCuts;
   }
 
-  /** Returns the {@link MissingCuts#overdueBreaks} of all reporting nodes. */
-  List<HistoryBreak> listOverdueBreaks() {
-    return reports.listRecent().values().stream()
-        .flatMap(report -> report.overdueBreaks().stream())
-        .distinct()
-        .toList();
+  /** Returns the breaks of this node's present claims, and those of all reporting nodes. */
+  ClaimedBreaks collectClaimedBreaks() {
+    ClaimedBreaks own = claimedBreaks.get();
+    Set<HistoryBreak> overdue = new LinkedHashSet<>(own.overdue());
+    Set<HistoryBreak> pending = new LinkedHashSet<>(own.pending());
+    for (MissingCuts report : reports.listRecent().values()) {
+      overdue.addAll(report.overdueBreaks());
+      pending.addAll(report.pendingBreaks());
+    }
+    return new ClaimedBreaks(List.copyOf(overdue), List.copyOf(pending));
+  }
+
+  /** Sends a changed break before the next interval, because readers ask only catalog nodes. */
+  void publishClaimedBreaks() {
+    if (sentReport != null) {
+      publishReport(sentReport.cuts(), sentReport.foreignCopies(), false);
+    }
   }
 
   /** Returns the cuts that this node has lacked for an interval. */
@@ -171,15 +185,21 @@ final class LossDetector {
   /** Omits the newest cuts, which a node lacks only for a moment. */
   private void sendReport(DurableState durableState) {
     LostCuts current = durableState.getMissingCutsBySource();
+    publishReport(
+        previousCuts == null ? current : selectPersistentRanges(current, previousCuts),
+        durableState.getForeignCopiesBySource(),
+        intervalCount++ % INTERVALS_PER_UNCHANGED_REPORT == 0);
+    previousCuts = current;
+  }
+
+  private void publishReport(
+      LostCuts cuts, Map<String, IntervalSet> foreignCopies, boolean sendsUnchanged) {
+    ClaimedBreaks breaks = claimedBreaks.get();
     MissingCuts report =
         new MissingCuts(
-            durableState.view().getGroup(),
-            previousCuts == null ? current : selectPersistentRanges(current, previousCuts),
-            durableState.getForeignCopiesBySource(),
-            overdueBreaks.get());
-    previousCuts = current;
+            writer.getView().getGroup(), cuts, foreignCopies, breaks.overdue(), breaks.pending());
     reports.addReport(nodeName, report);
-    if (intervalCount++ % INTERVALS_PER_UNCHANGED_REPORT == 0 || !report.equals(sentReport)) {
+    if (sendsUnchanged || !report.equals(sentReport)) {
       sentReport = report;
       sender.accept(report);
     }

@@ -166,6 +166,7 @@ final class ReportService {
     long nowNanos = platform.clock().getMonotonicNanos();
     recordAge(nowNanos);
     OptionalLong ageNanos = ages.computeAgeNanos(nowNanos);
+    UnreportedBreaks.ClaimedBreaks breaks = losses.collectClaimedBreaks();
     return new NodeReport(
         !gate.isOpen(),
         durableState.getState().timeline(),
@@ -182,7 +183,8 @@ final class ReportService {
             catalog.isRecovering(),
             losses.getLostCuts(),
             missingCuts,
-            losses.listOverdueBreaks()),
+            breaks.overdue(),
+            breaks.pending()),
         ageNanos.isPresent() ? ageNanos.getAsLong() : null,
         evidence == null
             ? null

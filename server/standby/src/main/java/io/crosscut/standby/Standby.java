@@ -43,7 +43,6 @@ import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.session.Acceptor;
 import io.crosscut.protocol.session.RefusalException;
-import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standby.catalog.CatalogService;
 import io.crosscut.standby.compaction.Compactor;
@@ -117,7 +116,7 @@ public final class Standby {
     gate = new RecoveryGate(platform.loop(), writer, config.listPeers(self).size());
     losses =
         new LossDetector(
-            platform, self.name(), writer, gate, this::pollOverdueBreaks, this::sendMissingCuts);
+            platform, self.name(), writer, gate, this::pollClaimedBreaks, this::sendMissingCuts);
     LinkScheduler scheduler = new LinkScheduler(platform.clock(), config.getEpochInterval());
     groups =
         new GroupService(
@@ -228,8 +227,8 @@ public final class Standby {
                     peers.values()));
   }
 
-  private List<HistoryBreak> pollOverdueBreaks() {
-    return agents.getUnreportedBreaks().pollOverdueBreaks();
+  private UnreportedBreaks.ClaimedBreaks pollClaimedBreaks() {
+    return agents.getUnreportedBreaks().pollBreaks();
   }
 
   private void sendMissingCuts(MissingCuts report) {

@@ -22,6 +22,14 @@ import org.jspecify.annotations.Nullable;
  * lack. See journal/unreported-breaks.md.
  */
 final class UnreportedBreaks {
+  /**
+   * The result of a poll.
+   *
+   * @param overdue the breaks that every poll has found for {@link #REPORT_TIMEOUT_NANOS}
+   * @param pending the others
+   */
+  record ClaimedBreaks(List<HistoryBreak> overdue, List<HistoryBreak> pending) {}
+
   /** Exceeds the election's grace period, after which an old disk reports its break. */
   private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
@@ -46,24 +54,23 @@ final class UnreportedBreaks {
     return listBreaks(_ -> true);
   }
 
-  /** Returns the new breaks that every poll has found for {@link #REPORT_TIMEOUT_NANOS}. */
-  List<HistoryBreak> pollOverdueBreaks() {
+  /** Partitions {@link #listBreaks}, and starts the timeout of each new one. */
+  ClaimedBreaks pollBreaks() {
     long nowNanos = clock.getMonotonicNanos();
     Map<String, Long> previous = deadlineNanosBySource;
     Map<String, Long> deadlines = new HashMap<>();
     List<HistoryBreak> overdue = new ArrayList<>();
-    for (HistoryBreak claimed : listBreaks(reporter -> !getBreak(reporter).isRenewal())) {
+    List<HistoryBreak> pending = new ArrayList<>();
+    for (HistoryBreak claimed : listBreaks()) {
       long deadlineNanos =
           previous == null
               ? nowNanos
               : previous.getOrDefault(claimed.source(), nowNanos + REPORT_TIMEOUT_NANOS);
       deadlines.put(claimed.source(), deadlineNanos);
-      if (nowNanos - deadlineNanos >= 0) {
-        overdue.add(claimed);
-      }
+      (nowNanos - deadlineNanos >= 0 ? overdue : pending).add(claimed);
     }
     deadlineNanosBySource = deadlines;
-    return overdue;
+    return new ClaimedBreaks(overdue, pending);
   }
 
   /** Ignores the claims of other processes, because a copy must not stop the backup (rule 18). */
@@ -92,6 +99,16 @@ final class UnreportedBreaks {
    */
   private static long computeLastClosedEpoch(Candidate reporter, SourceHistory source) {
     long claimedEpoch = getBreak(reporter).lastClosedEpoch();
+    if (getBreak(reporter).isRenewal()) {
+      // The commit keeps the lastClosedEpoch of the renewed break.
+      return Math.max(
+          claimedEpoch,
+          source.breaks().stream()
+              .filter(HistoryBreak::isFromCopy)
+              .mapToLong(HistoryBreak::lastClosedEpoch)
+              .min()
+              .orElse(0));
+    }
     return source
         .findCopyBreak(HistoryBreak.describeCopyWrites(reporter.location()))
         .filter(_ -> reporter.priority() != Priority.WRITER)

@@ -17,6 +17,7 @@ import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadTopology;
 import io.crosscut.protocol.message.CatalogProtocol.StoredTopology;
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.metrics.AgeHistory;
 import io.crosscut.protocol.tls.Credentials;
@@ -37,6 +38,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -44,6 +46,11 @@ import java.util.function.Supplier;
 public final class CatalogClient implements Closeable {
 
   private static final Duration SLOW_NODE_TIMEOUT = Duration.ofMillis(500);
+
+  /** Exceeds the time after which a standby reports a pending break as overdue. */
+  private static final Duration PENDING_BREAK_TIMEOUT = Duration.ofSeconds(4);
+
+  private static final Duration PENDING_BREAK_POLL_INTERVAL = Duration.ofMillis(50);
 
   private final Credentials credentials;
   private final SystemEventLoop loop;
@@ -232,9 +239,21 @@ public final class CatalogClient implements Closeable {
     return getTopology(readWatermark());
   }
 
+  /**
+   * Returns the cuts once they have no {@linkplain CutFlags#pendingBreaks pending break}. One that
+   * outlasts {@link #PENDING_BREAK_TIMEOUT} flags its cuts.
+   */
   public RestorableCuts readRestorableCuts() throws IOException {
-    Reading reading = readWatermark();
-    return RestorableCuts.create(reading, getTopology(reading));
+    long deadlineNanos = clock.getMonotonicNanos() + PENDING_BREAK_TIMEOUT.toNanos();
+    while (true) {
+      Reading reading = readWatermark();
+      RestorableCuts cuts = RestorableCuts.create(reading, getTopology(reading));
+      if (cuts.flags().pendingBreaks().isEmpty()
+          || clock.getMonotonicNanos() - deadlineNanos >= 0) {
+        return cuts;
+      }
+      LockSupport.parkNanos(PENDING_BREAK_POLL_INTERVAL.toNanos());
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.crosscut.admin;
 
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.LostCuts;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
@@ -12,7 +13,7 @@ import java.io.IOException;
  * @param topology describes at least every cut of {@code watermark}
  */
 public record SavedHistory(
-    Watermark watermark, Topology topology, Retention retention, LostCuts lost) {
+    Watermark watermark, Topology topology, Retention retention, LostCuts lost, CutFlags flags) {
   /** Reads the history, or throws an {@link IOException} unless two standbys confirm it. */
   public static SavedHistory readFrom(CatalogClient catalog) throws IOException {
     return readFrom(catalog, catalog.readWatermark());
@@ -25,11 +26,17 @@ public record SavedHistory(
       throw new IOException("only one standby answers, and a cut counts only if two confirm it");
     }
     // Read second: two nodes have a cut's topology before any watermark contains that cut.
+    return create(reading, catalog.getTopology(reading));
+  }
+
+  /** Combines a confirmed {@code reading} with the newest {@code topology} that it reports. */
+  public static SavedHistory create(WatermarkReader.Reading reading, Topology topology) {
     return new SavedHistory(
         reading.watermark(),
-        catalog.getTopology(reading),
+        topology,
         reading.getRetention(),
-        reading.getLostCuts());
+        reading.getLostCuts(),
+        reading.createFlags(topology));
   }
 
   /** Returns whether the saved cut {@code epoch} has expired. */

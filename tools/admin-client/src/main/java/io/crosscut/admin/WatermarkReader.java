@@ -50,12 +50,24 @@ public final class WatermarkReader {
       List<NodeReport> reports,
       List<Long> provenAgesNanos,
       long requestedAtNanos) {
-    /** Returns the flags of {@code topology}, the catalog and the standbys' overdue breaks. */
+    /** Acts like {@link #createFlags(Topology, Retention)}, with {@link #getRetention}. */
     public CutFlags createFlags(Topology topology) {
-      return CutFlags.create(topology, getRetention())
+      return createFlags(topology, getRetention());
+    }
+
+    /**
+     * Returns the flags of {@code topology}, {@code retention} and the standbys' claims. Every
+     * reader takes its flags from here.
+     */
+    public CutFlags createFlags(Topology topology, Retention retention) {
+      return CutFlags.create(topology, retention)
           .addOverdueBreaks(
               reports.stream()
                   .flatMap(report -> report.storage().overdueBreaks().stream())
+                  .toList())
+          .addPendingBreaks(
+              reports.stream()
+                  .flatMap(report -> report.storage().pendingBreaks().stream())
                   .toList());
     }
 

@@ -84,6 +84,7 @@ class StatusBuilderTest {
               false,
               lostCuts,
               LostCuts.NONE,
+              List.of(),
               List.of()),
           provenAgeMs == null ? null : MILLISECONDS.toNanos(provenAgeMs),
           5L,

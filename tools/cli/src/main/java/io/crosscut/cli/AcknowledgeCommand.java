@@ -6,7 +6,6 @@ import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.admin.decision.DecisionClient;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.CutFlags.Flag;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.topology.HistoryBreak;
@@ -61,12 +60,12 @@ final class AcknowledgeCommand extends ClusterCommand implements Callable<Intege
     try (CatalogClient catalog = new CatalogClient(config);
         DecisionClient decisions = new DecisionClient(config)) {
       Retention retention = decisions.readCatalog().retention();
-      List<Flag> flags = CutFlags.create(catalog.getTopology(), retention).listUnacknowledged();
+      List<Flag> flags = listOpenFlags(catalog, retention);
       Long lastFlaggedEpoch = null;
       if (!dryRun && !flags.isEmpty()) {
         flags.forEach(AcknowledgeCommand::requireReseeded);
         long epoch = awaitCutAfter(catalog, startNanos);
-        if (!CutFlags.create(catalog.getTopology(), retention).listUnacknowledged().equals(flags)
+        if (!listOpenFlags(catalog, retention).equals(flags)
             || flags.stream().anyMatch(flag -> flag.lastBrokenEpoch() >= epoch)) {
           throw new IOException(
               "production is still losing writes; see 'crosscut status', and repeat this command");
@@ -85,8 +84,14 @@ final class AcknowledgeCommand extends ClusterCommand implements Callable<Intege
     return Main.EXIT_SUCCESS;
   }
 
+  private static List<Flag> listOpenFlags(CatalogClient catalog, Retention retention)
+      throws IOException {
+    Reading reading = catalog.readWatermark();
+    return reading.createFlags(catalog.getTopology(reading), retention).listUnacknowledged();
+  }
+
   private static void requireReseeded(Flag flag) {
-    if (flag.lastBrokenEpoch() == Topology.MAX_EPOCH) {
+    if (!flag.historyBreak().isFromCopy() && flag.lastBrokenEpoch() == Topology.MAX_EPOCH) {
       String source = flag.historyBreak().source();
       throw new UsageException(
           "source '%1$s' is not backed up again since its break; run 'crosscut reseed --source %1$s' or start the promoted services' agents, and repeat this command once status shows new cuts"

@@ -141,6 +141,7 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    * @param lostCuts what a catalog node knows to be missing on every reporting node of a group
    * @param ownLostCuts what is lost if this node is the only one left
    * @param overdueBreaks those that a standby of any group knows, and the topology lacks
+   * @param pendingBreaks like {@code overdueBreaks}, but the timeout for their commit is running
    */
   record StorageReport(
       int topologyTimeline,
@@ -154,7 +155,8 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
       boolean catalogRecovering,
       LostCuts lostCuts,
       LostCuts ownLostCuts,
-      List<HistoryBreak> overdueBreaks) {}
+      List<HistoryBreak> overdueBreaks,
+      List<HistoryBreak> pendingBreaks) {}
 
   /**
    * One source as a standby sees it.

@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which cuts may not be causally closed. A break flags the cuts after its last closed one, through
  * the first acknowledged cut that follows its generation.
+ *
+ * @param pendingBreaks those of {@code flags} that come from a recent claim, which the source's
+ *     writer may still refute. A reader that can wait does so until they are resolved
  */
-public record CutFlags(List<Flag> flags) {
+public record CutFlags(List<Flag> flags, List<HistoryBreak> pendingBreaks) {
   public static final CutFlags NONE = new CutFlags(List.of());
 
   /**
@@ -34,6 +37,11 @@ public record CutFlags(List<Flag> flags) {
     }
   }
 
+  public CutFlags(List<Flag> flags) {
+    this(flags, List.of());
+  }
+
+  /** Returns only the committed flags. A reader must add those of the standbys' claims. */
   public static CutFlags create(Topology topology, Retention retention) {
     List<Flag> flags = new ArrayList<>();
     for (SourceHistory source : topology.sources()) {
@@ -77,7 +85,20 @@ public record CutFlags(List<Flag> flags) {
                 extended.add(new Flag(added, Topology.MAX_EPOCH, null));
               }
             });
-    return new CutFlags(extended);
+    return new CutFlags(extended, pendingBreaks);
+  }
+
+  /** Acts like {@link #addOverdueBreaks}, and makes the added breaks the pending ones. */
+  public CutFlags addPendingBreaks(List<HistoryBreak> breaks) {
+    List<Flag> extended = addOverdueBreaks(breaks).flags();
+    return new CutFlags(
+        extended, extended.stream().skip(flags.size()).map(Flag::historyBreak).toList());
+  }
+
+  /** Returns whether cut {@code epoch} is flagged, but only by {@code pendingBreaks}. */
+  public boolean isFlagPending(long epoch) {
+    List<HistoryBreak> breaks = listBreaks(epoch);
+    return !breaks.isEmpty() && pendingBreaks.containsAll(breaks);
   }
 
   /** Returns the breaks because of which cut {@code epoch} may not be closed. */

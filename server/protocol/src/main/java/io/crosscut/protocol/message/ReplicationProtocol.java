@@ -52,12 +52,14 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
    * @param foreignCopies the restorable cuts that the sender has of a moved source, although
    *     another group is responsible for them
    * @param overdueBreaks those that the sender knows from claims, and that no commit has followed
+   * @param pendingBreaks like {@code overdueBreaks}, but the timeout for the commit is running
    */
   record MissingCuts(
       int group,
       LostCuts cuts,
       Map<String, IntervalSet> foreignCopies,
-      List<HistoryBreak> overdueBreaks)
+      List<HistoryBreak> overdueBreaks,
+      List<HistoryBreak> pendingBreaks)
       implements ReplicationProtocol {}
 
   /** Consecutive stored cuts of the same generations, with a hash of all chains at the last one. */

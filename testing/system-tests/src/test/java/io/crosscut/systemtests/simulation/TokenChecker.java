@@ -57,16 +57,14 @@ final class TokenChecker {
       return;
     }
     SavedHistory history =
-        new SavedHistory(
-            reading.watermark(),
+        SavedHistory.create(
+            reading,
             reading.reports().stream()
                 .map(
                     report ->
                         checker.expected.getTopology(
                             report.storage().topologyTimeline(), report.storage().topologyEpoch()))
-                .reduce(Topology.NONE, Topology::getNewest),
-            reading.getRetention(),
-            reading.getLostCuts());
+                .reduce(Topology.NONE, Topology::getNewest));
     List<Sample> samples = listMissingSamples(history);
     if (platform.clock().getMonotonicNanos() - nextCheckNanos >= 0) {
       nextCheckNanos = platform.clock().getMonotonicNanos() + INTERVAL_NANOS;

@@ -2,6 +2,7 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.admin.SavedHistory;
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.simulation.SimulatedDisk;
@@ -70,6 +71,34 @@ final class UnreportedBreakScenarioTest extends Scenario {
     assertThat(promoteAndListBreaks())
         .isNotEmpty()
         .allMatch(flag -> flag.lastClosedEpoch() == lastClosedEpoch);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void claimIsPendingForEveryReaderUntilItIsOverdue(int group) {
+    startSystem(group);
+    runImageWhileTheAgentIsDown();
+    long epoch = system.checker.getAnnouncedEpoch();
+
+    assertThat(listBreaksOfNewestCut()).hasSize(1);
+    assertThat(getFlagsOfWaits().isFlagPending(epoch)).isTrue();
+
+    simulation.runFor(FAULT_DURATION);
+    assertThat(getFlagsOfWaits().isFlagPending(epoch)).isFalse();
+    assertThat(getFlagsOfWaits().listBreaks(epoch)).hasSize(1).isEqualTo(listBreaksOfNewestCut());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void imageWithoutWritesOnlyDelaysReaders(int group) {
+    startSystem(group);
+    SourceCopy.bootClone(system, source, oldDisk, CLONE).startAgent(CLONE);
+
+    for (int step = 0; step < 100; step++) {
+      simulation.runFor(Duration.ofMillis(50));
+      assertThat(listBreaksOfNewestCut()).isEqualTo(getFlagsOfWaits().pendingBreaks());
+    }
+    assertThat(listBreaksOfNewestCut()).isEmpty();
   }
 
   @Test
@@ -169,6 +198,11 @@ final class UnreportedBreakScenarioTest extends Scenario {
         .getLatestReading()
         .createFlags(system.checker.expected.getTopology())
         .listBreaks(system.checker.getAnnouncedEpoch());
+  }
+
+  private CutFlags getFlagsOfWaits() {
+    return SavedHistory.create(system.getLatestReading(), system.checker.expected.getTopology())
+        .flags();
   }
 
   private void losePrimaryCoordinators() {

@@ -6,8 +6,6 @@ import io.crosscut.client.WriteProof;
 import io.crosscut.client.wait.WaitResult;
 import io.crosscut.client.wait.WaitResult.State;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
-import io.crosscut.protocol.message.CutFlags;
-import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +37,11 @@ final class TokenRules {
   /** Returns empty if the result depends on whether the newest cut has the token's proofs. */
   Optional<WaitResult> findResultWithoutProofs() {
     int timeline = token.timeline();
-    long epoch = token.timestamp().epoch();
+    // A process's token names the imports of its scopes, but has only their verified timestamps.
+    long epoch =
+        token.proofs().stream()
+            .mapToLong(WriteProof::epoch)
+            .reduce(token.timestamp().epoch(), Math::max);
     if (history.startsAfter(timeline)) {
       return Optional.of(
           new WaitResult(
@@ -52,8 +54,12 @@ final class TokenRules {
     if (!isCovered && history.hasEnded(timeline)) {
       return Optional.of(createLostResult("the token's epoch " + epoch + " will never be saved"));
     }
-    for (SourceHistory source : history.topology().sources()) {
-      if (source.timeline() >= timeline && precedesReseeding(source, epoch)) {
+    List<SourceHistory> sources =
+        history.topology().sources().stream()
+            .filter(source -> source.timeline() >= timeline && !source.breaks().isEmpty())
+            .toList();
+    for (SourceHistory source : sources) {
+      if (precedesReseeding(source, epoch)) {
         return Optional.of(createBreakResult(source.getName()));
       }
     }
@@ -65,6 +71,17 @@ final class TokenRules {
                   + " token of release 1.0.0 or the replies of too many connections; "
                   + REMEDY));
     }
+    // The writer can still withdraw such a break, and a reseed that the standbys have not
+    // received can precede the token.
+    for (SourceHistory source : sources) {
+      if (source.isCurrentGenerationBroken()) {
+        return Optional.of(
+            createPendingResult(
+                "source '"
+                    + source.getName()
+                    + "' has lost acknowledged writes, and no wait ends before 'crosscut reseed'"));
+      }
+    }
     if (!isCovered) {
       return Optional.of(
           createPendingResult(
@@ -73,6 +90,10 @@ final class TokenRules {
     if (history.lost().getEpochs().contains(savedEpoch)) {
       return Optional.of(
           createPendingResult("no reachable standby has an intact copy of cut " + savedEpoch));
+    }
+    if (history.flags().isFlagPending(savedEpoch)) {
+      return Optional.of(
+          createPendingResult("an unresolved claim of lost writes may flag cut " + savedEpoch));
     }
     if (history.hasExpired(savedEpoch)) {
       return Optional.of(
@@ -138,23 +159,21 @@ final class TokenRules {
   }
 
   /**
-   * Returns whether {@code source} has a break, and was not reseeded by the token's timeline at
-   * {@code epoch}. Such a token can depend on a lost write that it does not name, and even a write
-   * that the newest cut has may be missing from the cuts after the reseeding.
+   * Returns whether {@code source} has a break that a reseed or a promotion has made permanent, and
+   * was not reseeded by the token's timeline at {@code epoch}. Such a token can depend on a lost
+   * write that it does not name, and even a write that the newest cut has may be missing from the
+   * cuts after the reseeding. A true result holds for every later history.
    */
   private boolean precedesReseeding(SourceHistory source, long epoch) {
-    List<HistoryBreak> breaks =
-        source.breaks().stream().filter(loss -> !loss.isFromCopy()).toList();
-    if (breaks.isEmpty()) {
-      return false;
-    }
-    HistoryBreak lastBreak = breaks.getLast();
-    return source.timeline() != token.timeline()
-        || source.generations().stream()
-            .noneMatch(
-                generation ->
-                    generation.firstEpoch() > lastBreak.generation()
-                        && generation.firstEpoch() <= epoch);
+    return source.breaks().stream()
+        .filter(loss -> !loss.isFromCopy())
+        .anyMatch(
+            loss ->
+                source.generations().stream()
+                    .filter(generation -> generation.firstEpoch() > loss.generation())
+                    .findFirst()
+                    .map(next -> source.timeline() != token.timeline() || epoch < next.firstEpoch())
+                    .orElse(history.hasEnded(source.timeline())));
   }
 
   private WaitResult createLostResult(String consequence) {
@@ -180,9 +199,6 @@ final class TokenRules {
 
   private WaitResult createResult(State state, String detail) {
     return new WaitResult(
-        state,
-        savedEpoch,
-        !CutFlags.create(history.topology(), history.retention()).listBreaks(savedEpoch).isEmpty(),
-        detail);
+        state, savedEpoch, !history.flags().listBreaks(savedEpoch).isEmpty(), detail);
   }
 }

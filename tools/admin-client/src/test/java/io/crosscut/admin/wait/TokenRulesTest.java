@@ -11,6 +11,7 @@ import io.crosscut.client.wait.WaitResult.State;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.LostCuts;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
@@ -36,6 +37,9 @@ class TokenRulesTest {
   private Watermark watermark = Watermark.NONE;
   private Retention retention = Retention.NONE;
   private LostCuts lost = LostCuts.NONE;
+  private List<HistoryBreak> overdueBreaks = List.of();
+  private List<HistoryBreak> pendingBreaks = List.of();
+  private long proofEpochOffset;
   private boolean isComplete = true;
   private Verdict verdict = Verdict.MATCHES;
   private String proofSource = "db";
@@ -172,12 +176,13 @@ class TokenRulesTest {
     addTimeline(2, List.of(20L), breaks);
     saveCuts(2, 1, 10);
     saveCuts(2, 20, 30);
-    assertThat(listStates(2, 21, 30, 1000)).containsOnly(State.HISTORY_BREAK);
+    assertThat(listStates(2, 21, 30, 1000)).containsOnly(State.PENDING);
 
     sources.removeLast();
     addTimeline(2, List.of(20L, 50L), breaks);
     saveCuts(2, 50, 60);
     assertThat(listStates(1, 5)).containsOnly(State.HISTORY_BREAK);
+    assertThat(listStates(2, 21, 30)).containsOnly(State.HISTORY_BREAK);
     assertThat(listStates(2, 49, 50, 61))
         .containsExactly(State.HISTORY_BREAK, State.SAVED, State.PENDING);
     assertThat(evaluateToken(2, 50).flagged()).isTrue();
@@ -185,6 +190,59 @@ class TokenRulesTest {
     addTimeline(3, List.of(70L), List.of());
     saveCuts(3, 70, 70);
     assertThat(listStates(3, 1)).containsOnly(State.SAVED);
+  }
+
+  @Test
+  void breakGivesNoFinalVerdictThatALaterTopologyReverses() {
+    HistoryBreak first = new HistoryBreak("db", 1, 10, "old disk");
+    addTimeline(1, List.of(1L), List.of(first));
+    saveCuts(1, 1, 10);
+    assertThat(listStates(1, 20)).as("the reseed is in transit").containsOnly(State.PENDING);
+
+    sources.clear();
+    addTimeline(1, List.of(1L, 20L), List.of(first, new HistoryBreak("db", 20, 30, "old image")));
+    saveCuts(1, 20, 30);
+    assertThat(listStates(1, 19, 20)).containsExactly(State.HISTORY_BREAK, State.PENDING);
+
+    sources.clear();
+    addTimeline(1, List.of(1L, 20L), List.of(first));
+    assertThat(listStates(1, 19, 20))
+        .as("the second break is withdrawn")
+        .containsExactly(State.HISTORY_BREAK, State.SAVED);
+  }
+
+  @Test
+  void promotionMakesABreakFinal() {
+    addTimeline(1, List.of(1L), List.of(new HistoryBreak("db", 1, 10, "old disk")));
+    saveCuts(2, 1, 10);
+
+    assertThat(listStates(1, 10, 11)).containsExactly(State.HISTORY_BREAK, State.LOST);
+  }
+
+  @Test
+  void uncommittedBreakDelaysTheWaitAndThenFlagsIt() {
+    addTimeline(1, List.of(1L), List.of());
+    saveCuts(1, 1, 10);
+    pendingBreaks = List.of(HistoryBreak.createFromCopy("db", 1, 10, "claim"));
+    assertThat(listStates(1, 5)).as("the break follows the cut").containsOnly(State.SAVED);
+
+    pendingBreaks = List.of(HistoryBreak.createFromCopy("db", 1, 4, "claim"));
+    assertThat(listStates(1, 5)).containsOnly(State.PENDING);
+
+    overdueBreaks = pendingBreaks;
+    assertThat(evaluateToken(1, 5))
+        .returns(State.SAVED, WaitResult::state)
+        .returns(true, WaitResult::flagged);
+  }
+
+  @Test
+  void proofAboveTheTokensEpochIsNotComparedWithAnEarlierCut() {
+    addTimeline(1, List.of(1L), List.of());
+    saveCuts(1, 1, 10);
+    proofEpochOffset = 1;
+    verdict = Verdict.ABSENT;
+
+    assertThat(listStates(1, 9, 10)).containsExactly(State.HISTORY_BREAK, State.PENDING);
   }
 
   private void addTimeline(int timeline, List<Long> generationEpochs, List<HistoryBreak> breaks) {
@@ -218,7 +276,7 @@ class TokenRulesTest {
   private WaitResult evaluateToken(int timeline, long epoch) {
     Topology topology =
         sources.isEmpty() ? Topology.NONE : new Topology(sources.getLast().timeline(), 1, sources);
-    WriteProof proof = new WriteProof(proofSource, 100, 1, epoch, 0, 0, 1);
+    WriteProof proof = new WriteProof(proofSource, 100, 1, epoch + proofEpochOffset, 0, 0, 1);
     TokenRules rules =
         new TokenRules(
             new CausalToken(
@@ -227,7 +285,14 @@ class TokenRulesTest {
                 new HybridTimestamp(epoch, 0, 0),
                 isComplete,
                 List.of(proof)),
-            new SavedHistory(watermark, topology, retention, lost));
+            new SavedHistory(
+                watermark,
+                topology,
+                retention,
+                lost,
+                CutFlags.create(topology, retention)
+                    .addOverdueBreaks(overdueBreaks)
+                    .addPendingBreaks(pendingBreaks)));
     return rules
         .findResultWithoutProofs()
         .orElseGet(() -> rules.evaluateVerdicts(List.of(verdict)));
