@@ -74,10 +74,10 @@ public final class Scrubber {
     clock = platform.clock();
     this.writer = writer;
     for (int index = 0; index < THREAD_COUNT; index++) {
-      idleThreads.add(
-          new ScrubThread(
-              platform.loop().createWorker("scrub-" + index),
-              new StoreReader(platform.disk(), layout)));
+      // A cached page would hide damage on the device.
+      StoreReader reader = new StoreReader(platform.disk(), layout);
+      reader.bypassCache();
+      idleThreads.add(new ScrubThread(platform.loop().createWorker("scrub-" + index), reader));
     }
     dueAtNanos = clock.getMonotonicNanos() + PAUSE_BETWEEN_PASSES_NANOS;
     platform.loop().scheduleRepeatedly(TICK_NANOS, this::startSteps);

@@ -219,6 +219,12 @@ public record ClusterStatus(
     public static final String UNREACHABLE = "unreachable";
     public static final String FENCED = "fenced";
 
+    /** The node answers, but does not persist what the others decide, as with a hung disk. */
+    public static final String LAGGING = "lagging";
+
+    /** Exceeds the age of a report that a status still uses. */
+    private static final Duration MAX_LAG = Duration.ofSeconds(5);
+
     private static final Set<String> WORKING_STATES = Set.of(UP, "shipping", LEADER, FOLLOWER);
 
     public NodeStatus(String name, Role role, String state) {
@@ -231,12 +237,16 @@ public record ClusterStatus(
 
     /** Returns the status of the standby that has sent the detailed {@code report}. */
     static NodeStatus ofStandby(
-        StandbyConfig standby, NodeReport report, LostCuts lostCuts, Duration epochInterval) {
+        StandbyConfig standby,
+        NodeReport report,
+        IntervalSet savedEpochs,
+        LostCuts lostCuts,
+        Duration epochInterval) {
       StorageReport storage = report.storage();
       return new NodeStatus(
           standby.name(),
           Role.STANDBY,
-          formatState(report, lostCuts, epochInterval),
+          formatState(report, savedEpochs, lostCuts, epochInterval),
           standby.getGroup(),
           storage.usedBytes(),
           storage.limitBytes(),
@@ -253,8 +263,17 @@ public record ClusterStatus(
      * repair {@code lostCuts}, so lacking them is no lag.
      */
     public static String formatState(NodeReport report, LostCuts lostCuts, Duration epochInterval) {
+      return formatState(report, IntervalSet.EMPTY, lostCuts, epochInterval);
+    }
+
+    /** Also compares the node with the cluster's {@code savedEpochs}, which it may not know. */
+    private static String formatState(
+        NodeReport report, IntervalSet savedEpochs, LostCuts lostCuts, Duration epochInterval) {
       if (report.recovering()) {
         return "recovering";
+      }
+      if (isLagging(report, savedEpochs, epochInterval)) {
+        return LAGGING;
       }
       if (report.storage().full()) {
         return "full";
@@ -266,6 +285,24 @@ public record ClusterStatus(
               || lagEpochs * epochInterval.toMillis() > StatusBuilder.OVERDUE_MARGIN_MS
           ? "repairing"
           : UP;
+    }
+
+    /** Returns whether the durable watermark in {@code report} is far behind the saved cuts. */
+    static boolean isLagging(NodeReport report, IntervalSet savedEpochs, Duration epochInterval) {
+      return isLagging(
+          report.watermark().epoch(),
+          savedEpochs.unite(report.storage().missingCuts()),
+          epochInterval);
+    }
+
+    /**
+     * Counts the {@code savedEpochs} after {@code knownEpoch}, because a gap need not take time.
+     */
+    static boolean isLagging(long knownEpoch, IntervalSet savedEpochs, Duration epochInterval) {
+      return savedEpochs.subtract(IntervalSet.ofRange(0, knownEpoch)).listRanges().stream()
+              .mapToLong(range -> range.last() - range.first() + 1)
+              .sum()
+          > MAX_LAG.dividedBy(epochInterval) + 1;
     }
 
     public static boolean isWorkingState(String state) {

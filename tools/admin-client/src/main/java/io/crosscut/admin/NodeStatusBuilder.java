@@ -6,6 +6,7 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.protocol.message.LostCuts;
@@ -23,12 +24,15 @@ import java.util.function.BinaryOperator;
 final class NodeStatusBuilder {
   private final ClusterConfig config;
   private final Map<String, NodeReport> reportsByNode;
+  private final IntervalSet savedEpochs;
   private final LostCuts lostCuts;
   private final Map<String, CoordinatorReport> coordinators = new HashMap<>();
   private final Map<String, NodeVersion> versions = new HashMap<>();
 
-  NodeStatusBuilder(ClusterConfig config, Map<String, NodeReport> reportsByNode) {
+  NodeStatusBuilder(
+      ClusterConfig config, IntervalSet savedEpochs, Map<String, NodeReport> reportsByNode) {
     this.config = config;
+    this.savedEpochs = savedEpochs;
     this.reportsByNode = reportsByNode;
     lostCuts =
         reportsByNode.values().stream()
@@ -68,7 +72,7 @@ final class NodeStatusBuilder {
           new NodeStatus(
               coordinator.name(),
               Role.COORDINATOR,
-              report == null ? NodeStatus.UNREACHABLE : report.state(),
+              report == null ? NodeStatus.UNREACHABLE : formatState(report),
               versions.get(coordinator.name())));
     }
     for (SourceStatusBuilder source : sourcesByName.values()) {
@@ -95,6 +99,23 @@ final class NodeStatusBuilder {
     return nodes;
   }
 
+  /** A coordinator whose disk hangs keeps reporting its last role, term and epoch. */
+  private String formatState(CoordinatorReport report) {
+    for (CoordinatorReport leader : coordinators.values()) {
+      if (leader.state().equals(NodeStatus.LEADER) && NodeStatus.isWorkingState(report.state())) {
+        boolean isDeposed =
+            report.state().equals(NodeStatus.LEADER) && report.term() < leader.term();
+        IntervalSet openedEpochs =
+            savedEpochs.intersect(IntervalSet.ofRange(0, leader.openEpoch()));
+        if (isDeposed
+            || NodeStatus.isLagging(report.openEpoch(), openedEpochs, config.getEpochInterval())) {
+          return NodeStatus.LAGGING;
+        }
+      }
+    }
+    return report.state();
+  }
+
   private NodeStatus createStandbyStatus(StandbyConfig standby) {
     NodeReport report = reportsByNode.get(standby.name());
     return report == null
@@ -107,6 +128,6 @@ final class NodeStatusBuilder {
             null,
             null,
             null)
-        : NodeStatus.ofStandby(standby, report, lostCuts, config.getEpochInterval());
+        : NodeStatus.ofStandby(standby, report, savedEpochs, lostCuts, config.getEpochInterval());
   }
 }

@@ -70,7 +70,7 @@ final class StatusBuilder {
     this.reading = reading;
     savedEpoch = reading.watermark().epoch();
     epochIntervalMs = config.getEpochInterval().toMillis();
-    nodeBuilder = new NodeStatusBuilder(config, reportsByNode);
+    nodeBuilder = new NodeStatusBuilder(config, reading.watermark().savedEpochs(), reportsByNode);
     topology
         .listCurrentSources()
         .forEach(source -> sourcesByName.put(source.getName(), new SourceStatusBuilder(source)));
@@ -79,7 +79,10 @@ final class StatusBuilder {
           workingNodesByGroup.computeIfAbsent(standby.getGroup(), _ -> new ArrayList<>());
       NodeReport report = reportsByNode.get(standby.name());
       if (report != null && !report.recovering()) {
-        workingNodes.add(report);
+        if (!NodeStatus.isLagging(
+            report, reading.watermark().savedEpochs(), config.getEpochInterval())) {
+          workingNodes.add(report);
+        }
         for (SourceReport sourceReport : report.sources()) {
           SourceStatusBuilder source = sourcesByName.get(sourceReport.source());
           if (source != null) {

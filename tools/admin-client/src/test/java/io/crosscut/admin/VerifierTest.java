@@ -14,6 +14,7 @@ import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.config.TlsConfig;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CatalogProtocol.Query;
+import io.crosscut.protocol.message.CatalogProtocol.ReadLocalReport;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
 import io.crosscut.protocol.message.CatalogProtocol.Verification;
@@ -25,7 +26,9 @@ import io.crosscut.protocol.tls.Credentials;
 import io.crosscut.protocol.transport.SystemEventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -61,8 +64,35 @@ class VerifierTest {
     assertThat(receivedQueries).hasSizeBetween(2, 4);
   }
 
+  /** The node's own watermark is at cut 5, so it reports no missing cut. */
+  @Test
+  void reportsANodeThatLacksTheSavedWatermark() throws IOException {
+    NodeResult result =
+        verifyStandby(
+            _ -> false,
+            1,
+            node -> Verifier.verifyCuts(node, QUERY, IntervalSet.ofRange(1, 9), Duration.ZERO));
+
+    assertThat(result.isIntact()).isFalse();
+    assertThat(result.missingCuts()).containsExactly(new IntervalSet.Range(6, 9));
+  }
+
+  @FunctionalInterface
+  private interface NodeVerifier {
+    NodeResult verifyNode(StandbyClient node) throws IOException;
+  }
+
   /** {@code closesConnection} receives the number of queries so far. */
   private NodeResult verifyStandby(IntPredicate closesConnection, int finalQueryCount)
+      throws IOException {
+    return verifyStandby(
+        closesConnection,
+        finalQueryCount,
+        node -> Verifier.verifyNode(node, QUERY, IntervalSet.ofRange(1, 5)));
+  }
+
+  private NodeResult verifyStandby(
+      IntPredicate closesConnection, int finalQueryCount, NodeVerifier verifier)
       throws IOException {
     try (PortReservation ports = new PortReservation();
         SystemEventLoop loop = new SystemEventLoop()) {
@@ -87,6 +117,9 @@ class VerifierTest {
                     receivedQueries.add(request.query());
                     if (closesConnection.test(receivedQueries.size())) {
                       connection.close();
+                    } else if (request.query() instanceof ReadLocalReport) {
+                      connection.send(
+                          new Reply(request.id(), LaggingNodeTest.createReport(5, Map.of())));
                     } else {
                       boolean finished = receivedQueries.size() >= finalQueryCount;
                       connection.send(
@@ -100,10 +133,8 @@ class VerifierTest {
           () ->
               Acceptor.listen(
                   server, standby.address(), Hello.create(config, Role.STANDBY, NAME), sessions));
-      return Verifier.verifyNode(
-          StandbyClient.connect(client, standby, Hello.createOperator(config)),
-          QUERY,
-          IntervalSet.ofRange(1, 5));
+      return verifier.verifyNode(
+          StandbyClient.connect(client, standby, Hello.createOperator(config)));
     }
   }
 }

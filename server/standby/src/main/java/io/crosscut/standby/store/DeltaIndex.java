@@ -33,6 +33,7 @@ final class DeltaIndex implements Closeable {
   private final Map<Path, DiskFile> openFiles = new LinkedHashMap<>();
   private final NavigableSet<Path> unsyncedPaths = new ConcurrentSkipListSet<>();
   private @Nullable ReadFile readFile;
+  private boolean bypassesReadCache;
 
   DeltaIndex(Disk disk, Path storeDirectory) {
     this.disk = disk;
@@ -52,6 +53,14 @@ final class DeltaIndex implements Closeable {
     unsyncedPaths.add(path);
   }
 
+  /**
+   * Makes {@link #readPosition} read the device. Slots that are written later are then certain to
+   * be readable only after {@link #close}.
+   */
+  void bypassReadCache() {
+    bypassesReadCache = true;
+  }
+
   /** Keeps the file open until {@link #close}, or until another is read. */
   long readPosition(SequenceId sequence, long epoch) throws IOException {
     if (readFile == null
@@ -61,6 +70,9 @@ final class DeltaIndex implements Closeable {
       readFile =
           new ReadFile(
               sequence, epoch / SLOTS_PER_FILE, disk.openForReading(getPath(sequence, epoch)));
+      if (bypassesReadCache) {
+        readFile.file().bypassReadCache(0);
+      }
     }
     ByteBuffer slot = ByteBuffer.allocate(Long.BYTES);
     readFile.file().read(slot, getSlotOffset(epoch));

@@ -255,12 +255,14 @@ public final class StoreReader implements Closeable {
 
   private StoreFiles createFiles(Path storeDirectory) {
     LogReader log = new LogReader(disk, StoreLayout.getLogDirectory(storeDirectory));
+    DeltaIndex index = new DeltaIndex(disk, storeDirectory);
     if (bypassesCache) {
+      index.bypassReadCache();
       // The frames of a base are adjacent, and those of a delta are not.
       log.bypassCache(
           storeDirectory.equals(layout.getDeltaDirectory()) ? 0 : BASE_READ_AHEAD_BYTES);
     }
-    return new StoreFiles(log, new DeltaIndex(disk, storeDirectory));
+    return new StoreFiles(log, index);
   }
 
   /** Releases files, which may have been deleted, and cached positions. Reading can continue. */
