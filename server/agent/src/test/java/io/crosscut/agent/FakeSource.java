@@ -6,6 +6,7 @@ import io.crosscut.connector.source.EpochStamping;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MarkerProgressStore;
+import io.crosscut.connector.source.MarkerProgressStore.MarkerProgress;
 import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.Sealing;
@@ -13,9 +14,11 @@ import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceSnapshot;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,9 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
 
   /** The {@code previous} argument of each {@link #placeMarkers} that placed a marker. */
   final List<@Nullable Marker> previousMarkers = new ArrayList<>();
+
+  /** The records that a cursor finds before its next marker. */
+  final Queue<byte[]> unreadRecords = new ArrayDeque<>();
 
   long highestEpoch;
   boolean needsSnapshot;
@@ -94,8 +100,13 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
       public void readOpenEpoch(long epoch, int maxBytes, RecordSink sink) {}
 
       @Override
-      public boolean readToMarker(Marker end, int maxBytes, RecordSink sink) {
-        return true;
+      public boolean readToMarker(Marker end, int maxBytes, RecordSink sink) throws IOException {
+        for (int byteCount = 0; byteCount < maxBytes && !unreadRecords.isEmpty(); ) {
+          byte[] record = unreadRecords.remove();
+          sink.acceptRecord(0, record, 0, record.length);
+          byteCount += record.length;
+        }
+        return unreadRecords.isEmpty();
       }
     };
   }
