@@ -119,9 +119,12 @@ class GroupRestoreTest {
     try (StandinClient client =
         new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()))) {
       data.writeRound(client, round);
-      runCommand("wait", "--token=" + client.getCausalContext().exportToken(), "--timeout=3m")
-          .requireSuccess();
-      return client.getCausalContext().getTimestamp().epoch();
+      // The confirmed cut can precede the token's epoch, which may not be saved yet.
+      return runCommand(
+              "wait", "--token=" + client.getCausalContext().exportToken(), "--timeout=3m")
+          .parseJson()
+          .required("epoch")
+          .asLong();
     }
   }
 
