@@ -139,11 +139,20 @@ public final class Acceptor {
       states.put(connection, state);
     }
 
+    /** A message can take longer than the timeout on a slow link. */
+    @Override
+    public void onProgress(Connection connection) {
+      ConnectionState state = states.get(connection);
+      if (state != null && state.session != null) {
+        state.lastReceivedAtNanos = clock.getMonotonicNanos();
+      }
+    }
+
     @Override
     public void onMessage(Connection connection, Message message) {
       ConnectionState state = requireNonNull(states.get(connection));
       if (state.session != null) {
-        state.lastReceivedAtNanos = clock.getMonotonicNanos();
+        onProgress(connection);
         if (message instanceof Ping) {
           connection.send(message);
         } else if (!(message instanceof Padding)) {
