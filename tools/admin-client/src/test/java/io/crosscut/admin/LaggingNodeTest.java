@@ -79,6 +79,7 @@ class LaggingNodeTest {
             false,
             LostCuts.NONE,
             LostCuts.NONE,
+            List.of(),
             List.of()),
         0L,
         0L,
