@@ -101,6 +101,26 @@ public final class StandinRestoreTarget implements RestoreTarget {
   /** A directory is startable once it has an identity. */
   @Override
   public void completeRestore(ClusterView config) throws IOException {
+    // A service that has an identity may have run, and its own transactions are not in doubt.
+    if (!hasAnyIdentity(config)) {
+      resolveTransactions(config);
+    }
+    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
+      openSource(standin.toSourceTopology()).markComplete();
+      DataDirectory.writeIdentity(disk, resolveSource(standin.name()), standin.getIdentity(config));
+    }
+  }
+
+  private boolean hasAnyIdentity(ClusterView config) throws IOException {
+    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
+      if (DataDirectory.readIdentity(disk, resolveSource(standin.name())).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void resolveTransactions(ClusterView config) throws IOException {
     Map<String, InDoubtResolver.Shard> shardsByStream = new HashMap<>();
     for (StandinConfig standin : config.listSources(StandinConfig.class)) {
       StateStore store = openSource(standin.toSourceTopology()).getStore();
@@ -112,9 +132,6 @@ public final class StandinRestoreTarget implements RestoreTarget {
         ServiceDirectories.fromConfig(config).getShardStreams().stream()
             .map(stream -> requireNonNull(shardsByStream.get(stream)))
             .toList());
-    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
-      DataDirectory.writeIdentity(disk, resolveSource(standin.name()), standin.getIdentity(config));
-    }
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.crosscut.admin.RestorePlan.SourcePlan;
 import io.crosscut.admin.TaskScope;
 import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.restore.SourceWriter;
+import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Futures;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.CorruptDataException;
@@ -18,11 +19,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Brings a target to a saved cut, all sources in parallel, and verifies what it writes. */
 public final class Restorer {
@@ -31,6 +35,8 @@ public final class Restorer {
   public interface Planner {
     RestorePlan planRestore(long epoch) throws IOException;
   }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Restorer.class);
 
   /** Bounds the memory of a restore with many sources. */
   private static final int MAX_CONCURRENT_SOURCES = 8;
@@ -42,6 +48,7 @@ public final class Restorer {
   private final Duration retryTimeout;
   private final ProgressCounters counters = new ProgressCounters();
   private final SourceRestorer sourceRestorer;
+  private final Set<String> unverifiedSourceNames = ConcurrentHashMap.newKeySet();
 
   /** A source fails when its next data has been unavailable for {@code retryTimeout}. */
   public Restorer(
@@ -56,9 +63,38 @@ public final class Restorer {
     return counters.sumCounts();
   }
 
+  /**
+   * Makes the application of the next cut read all that the target has already, and restore each
+   * damaged source again.
+   */
+  public void requestVerification() throws IOException {
+    unverifiedSourceNames.addAll(target.listSourceNames());
+  }
+
+  /**
+   * Reads {@code sources} of {@code target}, and throws {@link CorruptDataException} unless they
+   * are intact and have applied {@code expectedByteCount} bytes. Contacts no standby.
+   */
+  public static void verifySources(
+      RestoreTarget target, List<SourceTopology> sources, long expectedByteCount)
+      throws IOException {
+    long byteCount = 0;
+    for (SourceTopology source : sources) {
+      SourceWriter writer = target.openSource(source);
+      SourceVerifier verifier = new SourceVerifier(writer, source.streams().size());
+      verifier.readStoredData();
+      verifier.requireIntactBlobs();
+      byteCount += SourceProgress.readFrom(writer).map(SourceProgress::byteCount).orElse(0L);
+    }
+    if (byteCount != expectedByteCount) {
+      throw new CorruptDataException(
+          "the sources have " + byteCount + " of the " + expectedByteCount + " applied bytes");
+    }
+  }
+
   /** Applies what the target lacks of a cut, without making it durable. */
   public void applyCut(RestorePlan plan) throws IOException {
-    var _ = processSources(plan, source -> applyWithRetries(plan.epoch(), source, null));
+    var _ = processSources(plan, source -> applyVerified(plan.epoch(), source, null));
   }
 
   /** Makes everything that was applied durable. */
@@ -74,14 +110,15 @@ public final class Restorer {
   }
 
   /**
-   * Applies what the target lacks of a cut, makes it durable, and returns the digest of the logical
-   * state.
+   * Verifies what the target has, applies what it lacks of a cut, makes that durable, and returns
+   * the digest of the logical state.
    *
    * @param temporaryFile a free path on a disk with 24 bytes of space for each mutation
    * @param readsBack whether to also read all stored data, and compare it with the digest
    */
   public String restoreCut(RestorePlan plan, Path temporaryFile, boolean readsBack)
       throws IOException {
+    requestVerification();
     Map<String, StreamDigest> streamDigests = new ConcurrentHashMap<>();
     var _ =
         processSources(
@@ -103,7 +140,7 @@ public final class Restorer {
     try (DigestLog digestLog =
             new DigestLog(temporaryFile, streamCount, DigestLog.DEFAULT_MAX_TABLE_KEYS);
         TaskScope scope = new TaskScope(Executors.newSingleThreadExecutor())) {
-      SourceWriter writer = applyWithRetries(epoch, plan, digestLog);
+      SourceWriter writer = applyVerified(epoch, plan, digestLog);
       Future<List<StreamDigest>> computation =
           digestLog.isStarted() ? scope.submitTask(digestLog::computeDigests) : null;
       writer.syncRecords();
@@ -134,6 +171,40 @@ public final class Restorer {
     }
     counters.resetCounts(plan);
     return TaskScope.mapInParallel(plan.sources(), MAX_CONCURRENT_SOURCES, function);
+  }
+
+  /** Damaged data from the standbys is no reason to delete the source, so it is not caught. */
+  private SourceWriter applyVerified(long epoch, SourcePlan plan, @Nullable DigestLog digestLog)
+      throws IOException {
+    SourceTopology source = plan.source();
+    if (!unverifiedSourceNames.remove(source.name())) {
+      return applyWithRetries(epoch, plan, digestLog);
+    }
+    SourceVerifier verifier;
+    try {
+      verifier = new SourceVerifier(target.openSource(source), source.streams().size());
+      verifier.readStoredData();
+    } catch (CorruptDataException damage) {
+      return rebuildSource(epoch, plan, digestLog, damage);
+    }
+    SourceWriter writer = applyWithRetries(epoch, plan, digestLog);
+    try {
+      verifier.requireIntactBlobs();
+      return writer;
+    } catch (CorruptDataException damage) {
+      return rebuildSource(epoch, plan, digestLog, damage);
+    }
+  }
+
+  private SourceWriter rebuildSource(
+      long epoch, SourcePlan plan, @Nullable DigestLog digestLog, CorruptDataException damage)
+      throws IOException {
+    LOGGER.warn(
+        "restoring source {} again, because its copy is damaged ({}); check the output disk",
+        plan.source().name(),
+        damage.getMessage());
+    target.deleteSource(plan.source().name());
+    return applyWithRetries(epoch, plan, digestLog);
   }
 
   /** Each retry has a new plan, because a compaction may have replaced the data of the old one. */

@@ -1,7 +1,9 @@
 package io.crosscut.connector.restore;
 
+import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.connector.source.RecordSink;
+import io.crosscut.platform.codec.CorruptDataException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,4 +49,16 @@ public interface SourceWriter {
    * {@code append} for each entry in offset order. Calls may be concurrent.
    */
   void scanStream(int streamIndex, MutationVisitor visitor) throws IOException;
+
+  /**
+   * Checks the checksums of stored records that {@link #scanStream} does not read. If either throws
+   * {@link CorruptDataException}, the source is deleted and restored again.
+   */
+  default void verifyRecords() throws IOException {}
+
+  /**
+   * Reads {@code blob}, and throws {@link CorruptDataException} if it is absent or damaged. Calls
+   * may be concurrent.
+   */
+  default void verifyBlob(BlobReference blob) throws IOException {}
 }

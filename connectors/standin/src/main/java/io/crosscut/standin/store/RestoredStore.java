@@ -6,10 +6,13 @@ import static java.util.Objects.requireNonNullElseGet;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.restore.SourceWriter.Batch;
 import io.crosscut.connector.restore.SourceWriter.BlobWriter;
+import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.codec.CorruptDataException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,12 +22,16 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /** Writes the state store and the blobs of a data directory for a restore. */
 public final class RestoredStore implements SourceWriter, Closeable {
   static final byte[] PROGRESS_KEY =
       StoreKeys.createKey(StoreKeys.SERVER_INDEX, StoreKeys.RESTORE_PROGRESS);
 
+  private final Disk disk;
+  private final Path dataDirectory;
   private final StateStore store;
   private final BlobFiles blobs;
   private final boolean hasBlobs;
@@ -39,22 +46,28 @@ public final class RestoredStore implements SourceWriter, Closeable {
    */
   public RestoredStore(Disk disk, Path dataDirectory, boolean hasBlobs, boolean isBulkLoad)
       throws IOException {
+    this.disk = disk;
+    this.dataDirectory = dataDirectory;
     this.hasBlobs = hasBlobs;
     blobs = new BlobFiles(disk, dataDirectory);
     if (hasBlobs) {
       blobs.createDirectories();
     }
     AtomicReference<Options> bulkOptions = new AtomicReference<>();
-    store =
-        new StateStore(
-            RocksDatabase.open(
-                dataDirectory,
-                true,
-                options -> {
-                  if (isBulkLoad) {
-                    bulkOptions.set(configureBulkLoad(options));
-                  }
-                }));
+    try {
+      RocksDatabase database =
+          RocksDatabase.open(
+              dataDirectory,
+              true,
+              options -> {
+                if (isBulkLoad) {
+                  bulkOptions.set(configureBulkLoad(options));
+                }
+              });
+      store = CompletionMarker.requireMarker(dataDirectory, new StateStore(database));
+    } catch (IOException e) {
+      throw classifyFailure(e);
+    }
     // Finding the blob that a record replaces needs the preceding batches to be visible.
     tableLoader =
         isBulkLoad && !hasBlobs
@@ -115,7 +128,40 @@ public final class RestoredStore implements SourceWriter, Closeable {
 
   @Override
   public void scanStream(int streamIndex, MutationVisitor visitor) throws IOException {
-    store.scanStream(streamIndex, visitor);
+    try {
+      store.scanStream(streamIndex, visitor);
+    } catch (IOException e) {
+      throw classifyFailure(e);
+    }
+  }
+
+  @Override
+  public void verifyRecords() throws IOException {
+    try {
+      store.getHandle().verifyChecksum();
+    } catch (RocksDBException e) {
+      throw classifyFailure(StateStore.createReadError(e));
+    }
+  }
+
+  @Override
+  public void verifyBlob(BlobReference blob) throws IOException {
+    blobs.copyBlob(blob, OutputStream.nullOutputStream());
+  }
+
+  /** Makes every later opening of the store fail unless it has all that was written so far. */
+  public void markComplete() throws IOException {
+    syncRecords();
+    CompletionMarker.writeMarker(disk, dataDirectory, store);
+  }
+
+  /** Returns a {@link CorruptDataException} if RocksDB attributes {@code failure} to damage. */
+  private static IOException classifyFailure(IOException failure) {
+    return failure.getCause() instanceof RocksDBException cause
+            && cause.getStatus() != null
+            && cause.getStatus().getCode() == Status.Code.Corruption
+        ? new CorruptDataException(String.valueOf(failure.getMessage()), cause)
+        : failure;
   }
 
   /** Closes the store without flushing it. Every batch must be closed. */

@@ -58,7 +58,8 @@ public final class StateStore implements Closeable {
 
   /** Opens the store of a data directory that the caller has locked. */
   public static StateStore open(Path dataDirectory, boolean createsIfAbsent) throws IOException {
-    return new StateStore(RocksDatabase.open(dataDirectory, createsIfAbsent, _ -> {}));
+    return CompletionMarker.requireMarker(
+        dataDirectory, new StateStore(RocksDatabase.open(dataDirectory, createsIfAbsent, _ -> {})));
   }
 
   public StateWriter getWriter() {

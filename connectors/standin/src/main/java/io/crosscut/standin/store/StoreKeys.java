@@ -31,6 +31,9 @@ final class StoreKeys {
   /** The progress of the restore that writes this store. */
   static final byte RESTORE_PROGRESS = 100;
 
+  /** See {@link CompletionMarker}. */
+  static final byte RESTORE_COMPLETION = 101;
+
   private StoreKeys() {}
 
   static byte[] createKey(int streamIndex, int kind, byte... suffix) {
