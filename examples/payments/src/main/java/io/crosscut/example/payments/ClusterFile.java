@@ -25,6 +25,14 @@ final class ClusterFile {
     clusterId = UUID.fromString(root.required("cluster_id").asString());
   }
 
+  UUID getClusterId() {
+    return clusterId;
+  }
+
+  int getTimeline() {
+    return root.path("timeline").asInt(1);
+  }
+
   /** One client serves all threads of a process, so tokens pass between them by themselves. */
   StandinClient createServiceClient() {
     Map<String, InetSocketAddress> addressesByStream = new HashMap<>();
@@ -36,8 +44,7 @@ final class ClusterFile {
             InetSocketAddress.createUnresolved(address.getHost(), address.getPort()));
       }
     }
-    return new StandinClient(
-        new ServiceDirectory(clusterId, root.path("timeline").asInt(1), addressesByStream));
+    return new StandinClient(new ServiceDirectory(clusterId, getTimeline(), addressesByStream));
   }
 
   SavedCutClient createSavedCutClient() throws IOException {

@@ -2,6 +2,8 @@ package io.crosscut.example.payments;
 
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -9,7 +11,11 @@ import tools.jackson.databind.json.JsonMapper;
 record Payment(String id, String merchant, long amountCents) {
   private static final Pattern NAME = Pattern.compile("[\\w-]{1,64}");
   private static final JsonMapper JSON =
-      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build();
 
   Payment {
     if (!Stream.of(id, merchant).allMatch(name -> name != null && NAME.matcher(name).matches())) {

@@ -39,12 +39,13 @@ public final class PaymentApplication {
     StandinClient services = cluster.createServiceClient();
     PaymentService service =
         isPayout
-            ? new PayoutService(cluster.createSavedCutClient())
+            ? new PayoutService(
+                cluster.createSavedCutClient(), new SimulatedBank(cluster.getClusterId()))
             : new CheckoutService(URI.create(arguments[3]));
     int port = Integer.parseInt(arguments[2]);
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
-    server.createContext("/", new PaymentEndpoint(services, service));
+    server.createContext("/", new PaymentEndpoint(cluster, services, service));
     server.setExecutor(Executors.newFixedThreadPool(THREAD_COUNT));
     server.start();
     return server;

@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import io.crosscut.client.CausalToken;
 import io.crosscut.client.EndedTimelineException;
 import io.crosscut.standinclient.StandinClient;
 import java.io.IOException;
@@ -24,10 +25,12 @@ final class PaymentEndpoint implements HttpHandler {
   static final String TOKEN_HEADER = "Crosscut-Token";
   private static final int MAX_BODY_BYTES = 4096;
 
+  private final ClusterFile cluster;
   private final StandinClient services;
   private final PaymentService service;
 
-  PaymentEndpoint(StandinClient services, PaymentService service) {
+  PaymentEndpoint(ClusterFile cluster, StandinClient services, PaymentService service) {
+    this.cluster = cluster;
     this.services = services;
     this.service = service;
   }
@@ -57,14 +60,27 @@ final class PaymentEndpoint implements HttpHandler {
     if (tokens.isEmpty() && service.requiresToken()) {
       return new Response(HTTP_BAD_REQUEST, "send the causal token in " + TOKEN_HEADER);
     }
+    Payment payment;
     try {
-      tokens.forEach(scope.getCausalContext()::importToken);
-      return service.processPayment(Payment.parseJson(body), scope);
+      for (String token : tokens) {
+        if (CausalToken.parse(token).requireCluster(cluster.getClusterId()).timeline()
+            > cluster.getTimeline()) {
+          return new Response(
+              HTTP_UNAVAILABLE,
+              "this service still uses the region from before a failover; restart it with the"
+                  + " promoted crosscut.toml, and repeat the request");
+        }
+        scope.getCausalContext().importToken(token);
+      }
+      payment = Payment.parseJson(body);
     } catch (EndedTimelineException e) {
-      return new Response(HTTP_GONE, "this request did nothing: " + e.getMessage());
+      return new Response(HTTP_GONE, "this request paid nothing out: " + e.getMessage());
     } catch (JacksonException | IllegalArgumentException e) {
       return new Response(HTTP_BAD_REQUEST, "invalid request: " + e.getMessage());
-    } catch (CompletionException | IOException e) {
+    }
+    try {
+      return service.processPayment(payment, scope);
+    } catch (CompletionException | IllegalArgumentException | JacksonException | IOException e) {
       return new Response(HTTP_UNAVAILABLE, e + "; repeat the request");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -8,6 +8,7 @@ import io.crosscut.client.wait.NotSavedException;
 import io.crosscut.client.wait.SavedCut;
 import io.crosscut.client.wait.SavedCutClient;
 import io.crosscut.standinclient.StandinClient;
+import java.io.IOException;
 import java.time.Duration;
 
 /**
@@ -17,10 +18,11 @@ final class PayoutService implements PaymentService {
   private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(30);
 
   private final SavedCutClient backup;
-  private final SimulatedBank bank = new SimulatedBank();
+  private final SimulatedBank bank;
 
-  PayoutService(SavedCutClient backup) {
+  PayoutService(SavedCutClient backup, SimulatedBank bank) {
     this.backup = backup;
+    this.bank = bank;
   }
 
   @Override
@@ -30,12 +32,20 @@ final class PayoutService implements PaymentService {
 
   @Override
   public Response processPayment(Payment payment, StandinClient services)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     // A retry publishes again, so consumers deduplicate by the payment's id.
     services.getQueue().publish("settlement", payment.merchant(), payment.toJson()).join();
     try {
       // The token names the message and, through the imported token, the receipt and the rows.
       SavedCut cut = backup.awaitSaved(services.getCausalContext().exportToken(), SAVE_TIMEOUT);
+      if (cut.flagged()) {
+        // The token's writes are saved, but they can depend on a write that a service has lost.
+        return new Response(
+            HTTP_GONE,
+            "this request paid nothing out: cut "
+                + cut.epoch()
+                + " is flagged; reconcile the payment, and repeat it after 'crosscut acknowledge'");
+      }
       bank.transferMoney(payment);
       return new Response(HTTP_OK, payment.id() + " is paid out, and saved in cut " + cut.epoch());
     } catch (NotSavedException e) {

@@ -1,18 +1,38 @@
 package io.crosscut.example.payments;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
 
 /**
  * Prints each transfer. Like a bank's API, it ignores a repeated idempotency key and has no undo.
+ * It keeps the keys outside the payout service and the cluster, so they outlast a restart and a
+ * failover. A row in the cluster cannot replace them, because it is not atomic with the transfer.
  */
 final class SimulatedBank {
-  private final Set<String> idempotencyKeys = ConcurrentHashMap.newKeySet();
+  private final Path keyDirectory;
 
-  void transferMoney(Payment payment) {
-    if (idempotencyKeys.add(payment.id())) {
+  SimulatedBank(UUID clusterId) throws IOException {
+    keyDirectory =
+        Files.createDirectories(
+            Path.of(
+                System.getProperty("user.home"), ".crosscut-example-bank", clusterId.toString()));
+  }
+
+  void transferMoney(Payment payment) throws IOException {
+    try {
+      // This atomic step is the transfer. A payment's id is a valid file name.
+      Files.createFile(keyDirectory.resolve(payment.id()));
       System.out.println(
           "Transferred " + payment.amountCents() + " cents to " + payment.merchant());
+    } catch (FileAlreadyExistsException repeatedKey) {
+      // An earlier request has made the transfer.
+    }
+    try (FileChannel directory = FileChannel.open(keyDirectory)) {
+      directory.force(true);
     }
   }
 }
