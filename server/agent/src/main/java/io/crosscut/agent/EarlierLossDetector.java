@@ -5,10 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Clock;
-import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
-import io.crosscut.protocol.message.CatalogProtocol.Request;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
-import io.crosscut.protocol.message.CatalogProtocol.Verdicts;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.util.ArrayList;
@@ -33,6 +30,7 @@ final class EarlierLossDetector {
   private final ReplicaGroups groups;
   private final Map<LostWrites, Verdict> verdicts = new HashMap<>();
   private List<LostWrites> queriedLosses = List.of();
+  private ProofQuery query = new ProofQuery(0, 0, List.of());
   private long requestId;
   private long nextQueryAtNanos;
 
@@ -47,37 +45,22 @@ final class EarlierLossDetector {
     if (losses.isEmpty()) {
       return Set.of();
     }
-    List<StandbyLink> links =
-        groups.listConnectedGroups().stream().flatMap(group -> group.getLinks().stream()).toList();
-    collectVerdicts(links);
+    List<Verdict> answers = query.collectVerdicts(groups);
+    for (int index = 0; index < answers.size(); index++) {
+      verdicts.put(queriedLosses.get(index), answers.get(index));
+    }
     verdicts.keySet().retainAll(new HashSet<>(losses));
     if (clock.getMonotonicNanos() - nextQueryAtNanos >= 0) {
       nextQueryAtNanos = clock.getMonotonicNanos() + QUERY_INTERVAL_NANOS;
-      sendQuery(losses, history, links);
+      sendQuery(losses, history);
     }
     return losses.stream()
         .filter(loss -> verdicts.get(loss) == Verdict.ABSENT)
         .collect(Collectors.toSet());
   }
 
-  /** One node can hold a history that was never saved, so two must have the same hash chain. */
-  private void collectVerdicts(List<StandbyLink> links) {
-    Map<Long, Verdicts> answersByChain = new HashMap<>();
-    for (StandbyLink link : links) {
-      Verdicts answer = link.findVerdicts(requestId).orElse(null);
-      if (answer != null && answer.verdicts().size() == queriedLosses.size()) {
-        Verdicts other = answersByChain.put(answer.chain(), answer);
-        for (int index = 0; other != null && index < queriedLosses.size(); index++) {
-          verdicts.put(
-              queriedLosses.get(index),
-              answer.verdicts().get(index).getStronger(other.verdicts().get(index)));
-        }
-      }
-    }
-  }
-
   /** Takes the cuts in turn, because one that has expired gets no answer. */
-  private void sendQuery(List<LostWrites> losses, SourceHistory history, List<StandbyLink> links) {
+  private void sendQuery(List<LostWrites> losses, SourceHistory history) {
     Map<Long, List<LostWrites>> lossesByCut = new TreeMap<>();
     for (LostWrites loss : losses) {
       if (!verdicts.containsKey(loss)) {
@@ -94,9 +77,8 @@ final class EarlierLossDetector {
     queriedLosses = lossesByCut.getOrDefault(epoch, List.of());
     List<Proof> proofs =
         queriedLosses.stream().map(loss -> new Proof(loss.position(), loss.fingerprint())).toList();
-    Request request =
-        new Request(requestId, new CheckProofs(history.getSequenceAt(epoch), epoch, proofs));
-    links.forEach(link -> link.sendControlMessage(request));
+    query = new ProofQuery(requestId, epoch, proofs);
+    query.sendRequest(groups, history);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Clock;
+import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
@@ -57,6 +58,7 @@ final class WriterElection {
   private final Runnable listener;
   private final CopyTracker copies;
   private final EarlierLossDetector earlierLosses;
+  private final ForkDetector fork;
   private final VoteWithdrawal withdrawal;
   private final @Nullable Marker startMarker;
   private final WriterWitnesses witnesses;
@@ -90,6 +92,7 @@ final class WriterElection {
     clock = context.platform().clock();
     process = groups.getProcess();
     earlierLosses = new EarlierLossDetector(clock, groups);
+    fork = new ForkDetector(clock, groups);
     withdrawal = new VoteWithdrawal(clock);
     copies = new CopyTracker(clock, context.source()::comparePositions);
     MarkerEntry lastEntry = context.journal().getLastEntry();
@@ -155,24 +158,35 @@ final class WriterElection {
 
   /**
    * Returns a cut that was saved before the loss, if the standbys' manifests may be from after it:
-   * only an earlier writer's tail has revealed the loss, or this source has taken writes since a
-   * writer elsewhere replaced it.
+   * only an earlier writer's tail has revealed the loss, this source has taken writes since a
+   * writer elsewhere replaced it, or it is a copy that may have run beside the last writer.
    */
   OptionalLong findLastIntactEpoch() {
-    LongStream replacedEpochs =
+    SourceInspection result = inspection;
+    if (history == null || result == null) {
+      return lastIntactEpoch;
+    }
+    SequenceId sequence = history.getCurrentSequence();
+    List<LastWriter> formerWriters =
         witnesses
             .streamVotes()
             .flatMap(vote -> Stream.ofNullable(vote.predecessor()))
             .flatMap(writer -> Stream.ofNullable(writer.formerWriter()))
             .filter(
                 former ->
-                    history != null
-                        && former.sequence().equals(history.getCurrentSequence())
-                        && former.location().equals(process.location)
-                        && inspection != null
-                        && inspection.isPast(context.source(), former.tail()))
-            .mapToLong(LastWriter::savedEpoch);
-    return LongStream.concat(lastIntactEpoch.stream(), replacedEpochs).min();
+                    former.sequence().equals(sequence)
+                        && former.location().equals(process.location))
+            .toList();
+    LongStream.Builder epochs = LongStream.builder();
+    lastIntactEpoch.ifPresent(epochs);
+    formerWriters.stream()
+        .filter(former -> result.isPast(context.source(), former.tail()))
+        .mapToLong(LastWriter::savedEpoch)
+        .forEach(epochs);
+    if (formerWriters.isEmpty() && isRelocated() && !result.isEmptyDisk()) {
+      epochs.add(fork.getLastClosedEpoch());
+    }
+    return epochs.build().min();
   }
 
   List<RefusedCopy> listRefusedCopies() {
@@ -328,6 +342,8 @@ final class WriterElection {
         detectsRollback);
     if (priority == Priority.WRITER) {
       result.competitors().forEach(competitor -> copies.recordCompetitor(competitor, source));
+    } else if (isRelocated() && !isRefused() && !source.isCurrentGenerationBroken()) {
+      fork.compareLog(result, startMarker, savedEpoch, source);
     }
     copies.retainCopies(
         witnesses

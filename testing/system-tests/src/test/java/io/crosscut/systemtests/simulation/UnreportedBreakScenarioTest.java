@@ -102,6 +102,46 @@ final class UnreportedBreakScenarioTest extends Scenario {
   }
 
   @Test
+  void copyThatReplacesItsOriginalFlagsTheCutsAfterItsFirstWrite() throws IOException {
+    startSystem(1);
+    SourceCopy copy = SourceCopy.bootClone(system, source, oldDisk, CLONE);
+    simulation.runFor(Duration.ofMillis(100));
+    long closedEpoch = system.checker.getSavedEpoch();
+    copy.setReceivesRequests(true);
+    simulation.runFor(Duration.ofSeconds(2));
+    region.recordBreak(source);
+    region.getHost(source).losePower();
+
+    copy.startAgent(CLONE);
+    system.runUntil(
+        "the copy has reported a break",
+        () -> getHistory(source).isCurrentGenerationBroken(),
+        TIMEOUT);
+
+    assertThat(getHistory(source).findCurrentBreak().orElseThrow().lastClosedEpoch())
+        .isBetween(10L, closedEpoch);
+  }
+
+  @Test
+  void oldImageWithoutWritesThatReplacesItsOriginalFlagsNoSavedCut() throws IOException {
+    startSystem(1);
+    SourceCopy copy = SourceCopy.bootClone(system, source, oldDisk, CLONE);
+    simulation.runFor(Duration.ofSeconds(1));
+    long announcedEpoch = system.checker.getAnnouncedEpoch();
+    region.recordBreak(source);
+    region.getHost(source).losePower();
+
+    copy.startAgent(CLONE);
+    system.runUntil(
+        "the copy has reported a break",
+        () -> getHistory(source).isCurrentGenerationBroken(),
+        TIMEOUT);
+
+    assertThat(getHistory(source).findCurrentBreak().orElseThrow().lastClosedEpoch())
+        .isGreaterThanOrEqualTo(announcedEpoch);
+  }
+
+  @Test
   void noCutIsSavedBetweenTheComparisonOfAnImageAndItsReport() {
     startSystem(1);
     runImageWhileTheAgentIsDown();
