@@ -4,9 +4,10 @@ import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.admin.process.LocalNode;
+import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.client.CausalContext;
 import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
 import java.net.URI;
@@ -112,12 +113,14 @@ final class PaymentsExampleTest extends ClusterTestBase {
   @Order(Integer.MAX_VALUE)
   void paysNothingWhileTheCutsAreFlagged() throws Exception {
     StandinConfig database = SampleData.findStandin(cluster.getConfig(), "database");
-    client.getDatabase().put("lost", new byte[1]).join();
+    client.getDatabase().put("before-break", new byte[1]).join();
     awaitEarlierWrites();
-    List<LocalNode> nodes = listNodesNamed(database.name());
-    cluster.killNodes(nodes);
-    new SystemDisk().deleteRecursively(database.dataDirectory());
-    cluster.startNodes(nodes);
+    AgentConfig agent = cluster.getConfig().findAgentOf(database.name()).orElseThrow();
+    cluster.killNodes(listNodesNamed(agent.name(), database.name()));
+    new SystemDisk().deleteRecursively(agent.dataDirectory());
+    deleteMarkerRecords(database.name());
+    ClusterReadiness.startAndAwait(cluster, listNodesNamed(database.name()));
+    cluster.startNodes(listNodesNamed(agent.name()));
     waitUntil("the break is committed", () -> getHistory(database).isCurrentGenerationBroken());
     CrosscutProcess.runInProcess(appendConfig(new Object[] {"reseed"}, "--source", database.name()))
         .requireSuccess();

@@ -123,11 +123,11 @@ final class UnreportedBreakScenarioTest extends Scenario {
   }
 
   @Test
-  void oldImageWithoutWritesThatReplacesItsOriginalFlagsNoSavedCut() throws IOException {
+  void oldImageWithoutWritesThatReplacesItsOriginalKeepsLaterCutsUnflagged() throws IOException {
     startSystem(1);
     SourceCopy copy = SourceCopy.bootClone(system, source, oldDisk, CLONE);
-    simulation.runFor(Duration.ofSeconds(1));
     long announcedEpoch = system.checker.getAnnouncedEpoch();
+    simulation.runFor(Duration.ofSeconds(1));
     region.recordBreak(source);
     region.getHost(source).losePower();
 
