@@ -108,6 +108,7 @@ final class RaftStorage implements RaftStore, Closeable {
             record -> replayUpdate(BinaryCodec.decode(record.body(), Update.class)),
             e -> recordDamage(String.valueOf(e.getMessage())));
     log.preallocate();
+    log.disablePositionSync();
     if (log.getEndPosition() > 0 && !disk.exists(checkpointPath)) {
       // A member writes a checkpoint when it joins a group, before its first update.
       recordDamage(checkpointPath + " is missing");

@@ -3,6 +3,7 @@ package io.crosscut.platform.storage;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.storage.LogReader.Entry;
+import io.crosscut.platform.storage.SyncedPositionFile.SyncedPosition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +19,8 @@ import java.util.Optional;
  *   <li>a later segment exists;
  *   <li>it is before the {@link SyncedPositionFile synced position} or the replay position;
  *   <li>a later entry starts a batch, and so was written after a sync;
- *   <li>a torn write cannot leave its content; see {@link SegmentInspector}.
+ *   <li>the synced position is not exact, and a torn write cannot leave its content; see {@link
+ *       SegmentInspector}.
  * </ul>
  */
 final class LogRecovery {
@@ -31,9 +33,11 @@ final class LogRecovery {
   record End(long position, long fingerprint, List<Entry> correctedEntries) {}
 
   private final RecordLog.EntryVisitor visitor;
+  private final SyncedPosition synced;
   private long fingerprint;
 
-  private LogRecovery(RecordLog.EntryVisitor visitor) {
+  private LogRecovery(RecordLog.EntryVisitor visitor, SyncedPosition synced) {
+    this.synced = synced;
     this.visitor = visitor;
   }
 
@@ -46,7 +50,8 @@ final class LogRecovery {
       boolean mayReuseSegments)
       throws IOException {
     // Read first: a running writer raises it only after the entries exist.
-    long syncedPosition = SyncedPositionFile.readPosition(disk, directory);
+    SyncedPosition synced = SyncedPositionFile.readValue(disk, directory);
+    long syncedPosition = synced.position();
     NavigableSet<Long> basePositions = LogFormat.listBasePositions(disk, directory);
     if (basePositions.isEmpty()) {
       if (Math.max(syncedPosition, replayPosition) > 0) {
@@ -56,7 +61,7 @@ final class LogRecovery {
     }
     long basePosition = basePositions.last();
     long startPosition = replayPosition == 0 ? basePositions.first() : replayPosition;
-    LogRecovery recovery = new LogRecovery(visitor);
+    LogRecovery recovery = new LogRecovery(visitor, synced);
     try (LogReader reader = new LogReader(disk, directory);
         DiskFile segment = LogFormat.openSegment(disk, directory, basePosition)) {
       long position = reader.scanEntries(startPosition, recovery::visitEntry);
@@ -127,6 +132,9 @@ final class LogRecovery {
       correctedEntries.add(corrected.get());
       visitEntry(corrected.get());
       position = reader.scanEntries(corrected.get().endPosition(), this::visitEntry);
+    }
+    if (synced.exact()) {
+      return new End(position, fingerprint, correctedEntries);
     }
     // The entry is tested last, because a running writer may have completed it meanwhile.
     if ((inspector.hasFlippedBodyBit(position, fingerprint)

@@ -183,6 +183,15 @@ public final class RecordLog implements Closeable {
   }
 
   /**
+   * Omits the second fsync of {@link #sync}, so that after a power loss some damage to the last
+   * entries equals a torn tail. It is for an owner that assumes after every reboot that the log may
+   * be old.
+   */
+  public void disablePositionSync() throws IOException {
+    syncedPositionFile.disableSync(syncedPosition);
+  }
+
+  /**
    * Overwrites trimmed segments instead of deleting them, for a log that is trimmed as fast as it
    * grows. It cannot be combined with {@link #bypassCache()} or {@link #preallocate}.
    */
@@ -250,8 +259,8 @@ public final class RecordLog implements Closeable {
     }
     writeBufferedEntries();
     segment.sync();
-    syncedPosition = endPosition;
     syncedPositionFile.writePosition(endPosition);
+    syncedPosition = endPosition;
     long evictablePosition = endPosition - CACHED_TAIL_BYTES;
     if (evictablePosition
         >= Math.max(evictedPosition, basePositions.last()) + EVICTION_STEP_BYTES) {
@@ -261,8 +270,9 @@ public final class RecordLog implements Closeable {
   }
 
   /**
-   * Makes the {@link SyncedPositionFile} durable, so that after a power loss any damage to the
-   * entries synced so far is still recognized. It may run on a second thread.
+   * After {@link #disablePositionSync}, makes the {@link SyncedPositionFile} durable, so that
+   * damage to the entries synced so far is reported after a power loss. It may run on a second
+   * thread.
    */
   public void syncPositionFile() throws IOException {
     syncedPositionFile.sync();

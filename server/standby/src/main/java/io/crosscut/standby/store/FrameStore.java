@@ -91,6 +91,7 @@ public final class FrameStore implements Closeable {
 
     regions = new LogRegions(checkpoint.regions());
     log = recoverLog(segmentBytes, checkpoint.logPosition(), stored.isEmpty());
+    log.disablePositionSync();
     commit();
     writeCheckpoint();
   }
@@ -157,6 +158,11 @@ public final class FrameStore implements Closeable {
         retention,
         new LinkedHashMap<>(sequences),
         log.getEndPosition() - log.getStartPosition());
+  }
+
+  /** Returns the end of the log, which grows with every entry. */
+  public long getEndPosition() {
+    return log.getEndPosition();
   }
 
   public RepairPlan planRepair(RepairRequest request) {

@@ -3,6 +3,7 @@ package io.crosscut.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,7 +32,6 @@ final class SourceFailureScenarioTest extends Scenario {
         ".*",
         "placeMarkers",
         "readToMarker",
-        "readBlob",
         "getHighestEpoch",
         "isSealedAt",
         "retainFrom"
@@ -39,6 +39,22 @@ final class SourceFailureScenarioTest extends Scenario {
   void failingCallBlocksCutsUntilItSucceeds(String methodPattern) {
     Runnable repair = failures.failCalls(method -> method.matches(methodPattern));
     requireBlockedCuts();
+
+    repair.run();
+    awaitRecovery();
+    assertThat(getHistory(source).generations()).hasSize(1);
+  }
+
+  /** A retry can still ship the cuts that precede the first commit of an unread blob. */
+  @Test
+  void failingBlobReadBlocksEveryCutWithANewBlobUntilItSucceeds() throws IOException {
+    Runnable repair = failures.failCalls("readBlob"::equals);
+    system.runUntil("the agent reports the error", this::isFailureReported, TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
+    int savedBlobCount = countSavedBlobs();
+    simulation.runFor(FAULT_DURATION);
+    requireBlockedCuts();
+    assertThat(countSavedBlobs()).isEqualTo(savedBlobCount);
 
     repair.run();
     awaitRecovery();
@@ -174,6 +190,16 @@ final class SourceFailureScenarioTest extends Scenario {
     long savedEpoch = system.checker.getSavedEpoch();
     simulation.runFor(FAULT_DURATION);
     assertThat(system.checker.getSavedEpoch()).isEqualTo(savedEpoch);
+  }
+
+  private int countSavedBlobs() throws IOException {
+    return system
+        .checker
+        .savedCuts
+        .getContent(system.checker.getSavedEpoch())
+        .get(source)
+        .listBlobs()
+        .size();
   }
 
   private void awaitRecovery() {
