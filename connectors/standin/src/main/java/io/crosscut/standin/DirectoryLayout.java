@@ -1,7 +1,9 @@
 package io.crosscut.standin;
 
+import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.UsageException;
+import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.standin.log.CommitLog;
@@ -10,8 +12,10 @@ import io.crosscut.standin.store.StateStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The content of a data directory. Records and stored keys name a stream by its index in {@code
@@ -19,7 +23,7 @@ import java.util.Optional;
  *
  * @param isRestored whether the state store has data that the log does not
  */
-record DirectoryLayout(String service, List<String> streams, boolean isRestored) {
+public record DirectoryLayout(String service, List<String> streams, boolean isRestored) {
   private static final FileFormat FORMAT = new FileFormat("XLAY", 2, 1);
   private static final String FILE_NAME = "layout";
 
@@ -27,36 +31,83 @@ record DirectoryLayout(String service, List<String> streams, boolean isRestored)
     return AtomicFiles.readValue(disk, directory.resolve(FILE_NAME), FORMAT, DirectoryLayout.class);
   }
 
+  /** Acts like {@link #read}, but is also empty if the file is damaged. */
+  static Optional<DirectoryLayout> readIfIntact(Disk disk, Path directory) throws IOException {
+    try {
+      return read(disk, directory);
+    } catch (CorruptDataException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns {@code source} with its streams in the order of their indexes in {@code directory}. */
+  public static SourceTopology orderStreams(Disk disk, Path directory, SourceTopology source)
+      throws IOException {
+    return readIfIntact(disk, directory)
+        .map(layout -> layout.addStreams(source.streams()).streams())
+        .map(streams -> new SourceTopology(source.name(), source.service(), streams))
+        .orElse(source);
+  }
+
   /**
-   * Stores the layout of {@code standin}, which may only add streams at the end of the stored list.
+   * Stores and returns the layout with only the streams that the directory has served.
+   *
+   * @throws UsageException see {@link #checkTable}
    */
-  static DirectoryLayout update(Disk disk, StandinConfig standin) throws IOException {
+  static DirectoryLayout recover(Disk disk, StandinConfig standin, boolean hasAgent)
+      throws IOException {
     Path directory = standin.dataDirectory();
     // A damaged file may have been a restored directory's. The empty service forces the rewrite.
     DirectoryLayout replacement = new DirectoryLayout("", standin.streams(), true);
     DirectoryLayout stored =
         AtomicFiles.readValueOrReplacement(
                 disk, directory.resolve(FILE_NAME), FORMAT, DirectoryLayout.class, replacement)
-            .orElse(new DirectoryLayout(standin.service(), List.of(), false));
-    if (Collections.indexOfSubList(standin.streams(), stored.streams()) != 0) {
-      throw new UsageException(
-          "data_directory "
-              + directory
-              + " contains the streams "
-              + stored.streams()
-              + "; list them first and in this order in [[standin]] '"
-              + standin.name()
-              + "'");
-    }
+            .orElse(new DirectoryLayout("", standin.streams(), false));
     if (stored.isRestored()) {
       CommitLog.adoptRestoredDirectory(disk, directory, stored.streams().size());
     }
+    int servedCount =
+        CommitLog.readServedStreamCount(disk, directory).orElse(stored.streams().size());
     DirectoryLayout layout =
-        new DirectoryLayout(standin.service(), standin.streams(), stored.isRestored());
+        new DirectoryLayout(standin.service(), stored.streams(), stored.isRestored())
+            .limitStreams(servedCount);
+    layout.checkTable(standin, hasAgent);
     if (!layout.equals(stored)) {
       layout.write(disk, directory);
     }
     return layout;
+  }
+
+  /**
+   * Throws a {@link UsageException} unless {@code standin} starts with {@link #streams}. With
+   * {@code hasAgent} it may list them in any order, because it must have the order of the topology.
+   */
+  void checkTable(StandinConfig standin, boolean hasAgent) {
+    if (hasAgent
+        ? !new HashSet<>(standin.streams()).containsAll(streams)
+        : Collections.indexOfSubList(standin.streams(), streams) != 0) {
+      throw new UsageException(
+          "data_directory "
+              + standin.dataDirectory()
+              + " contains the streams "
+              + streams
+              + (hasAgent ? "; list them all" : "; list them first and in this order")
+              + " in [[standin]] '"
+              + standin.name()
+              + "'");
+    }
+  }
+
+  DirectoryLayout limitStreams(long maxCount) {
+    return new DirectoryLayout(service, streams.stream().limit(maxCount).toList(), isRestored);
+  }
+
+  /** Returns this layout with those of {@code addedStreams} that it lacks at the end. */
+  DirectoryLayout addStreams(List<String> addedStreams) {
+    return new DirectoryLayout(
+        service,
+        Stream.concat(streams.stream(), addedStreams.stream()).distinct().toList(),
+        isRestored);
   }
 
   void write(Disk disk, Path directory) throws IOException {

@@ -8,13 +8,14 @@ import io.crosscut.standinclient.ServiceDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Refuses a configuration under which clients would route an existing key to another stream. */
 final class RoutingGuard {
   private static final FileFormat FORMAT = new FileFormat("XRTE", 2, 1);
-  private static final String FILE_NAME = "routing";
+  static final String FILE_NAME = "routing";
 
   /** The hashed stream counts of the stream groups in one data directory. */
   record StoredRouting(Map<String, Integer> hashedCountsByPrefix) {}
@@ -26,22 +27,36 @@ final class RoutingGuard {
     checkCounts(ServiceDirectory.countHashedStreams(previousStreams), directory);
   }
 
-  /** Checks {@code directory} against the routing of the stand-in's data, and stores additions. */
-  static void updateRouting(Disk disk, StandinConfig standin, ServiceDirectory directory)
+  /** Returns the hashed stream counts that {@code dataDirectory} stores, by prefix. */
+  static Map<String, Integer> readRouting(Disk disk, Path dataDirectory) throws IOException {
+    return AtomicFiles.readValueOrReplacement(
+            disk,
+            dataDirectory.resolve(FILE_NAME),
+            FORMAT,
+            StoredRouting.class,
+            new StoredRouting(Map.of()))
+        .map(StoredRouting::hashedCountsByPrefix)
+        .orElse(Map.of());
+  }
+
+  /**
+   * Checks {@code directory} against the stored routing of {@code servedStreams}, and stores the
+   * routing of those streams alone.
+   */
+  static void updateRouting(
+      Disk disk, Path dataDirectory, List<String> servedStreams, ServiceDirectory directory)
       throws IOException {
-    Path file = standin.dataDirectory().resolve(FILE_NAME);
-    Map<String, Integer> storedCounts =
-        AtomicFiles.readValueOrReplacement(
-                disk, file, FORMAT, StoredRouting.class, new StoredRouting(Map.of()))
-            .map(StoredRouting::hashedCountsByPrefix)
-            .orElse(Map.of());
-    checkCounts(storedCounts, directory);
-    Map<String, Integer> counts = new TreeMap<>(storedCounts);
-    for (String stream : standin.streams()) {
+    Map<String, Integer> counts = new TreeMap<>();
+    for (String stream : servedStreams) {
       counts.put(ServiceDirectory.getPrefix(stream), directory.getHashedCount(stream));
     }
+    Map<String, Integer> storedCounts = readRouting(disk, dataDirectory);
+    Map<String, Integer> servedCounts = new TreeMap<>(storedCounts);
+    servedCounts.keySet().retainAll(counts.keySet());
+    checkCounts(servedCounts, directory);
     if (!counts.equals(storedCounts)) {
-      AtomicFiles.writeValue(disk, file, FORMAT, new StoredRouting(counts));
+      AtomicFiles.writeValue(
+          disk, dataDirectory.resolve(FILE_NAME), FORMAT, new StoredRouting(counts));
     }
   }
 

@@ -49,7 +49,7 @@ public record StandinConfig(
 
   /** Returns the identity of this stand-in's data directory in {@code cluster}. */
   public DataDirectory.Identity getIdentity(ClusterView cluster) {
-    return new DataDirectory.Identity(cluster.clusterId(), getRole(), name);
+    return new DataDirectory.Identity(cluster.clusterId(), getRole(), name, cluster.getTimeline());
   }
 
   @Override

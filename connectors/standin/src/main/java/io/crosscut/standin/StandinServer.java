@@ -34,11 +34,8 @@ import java.net.BindException;
 import java.net.ServerSocket;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** A running server for the streams of one {@code [[standin]]} table. */
 public final class StandinServer implements Closeable {
@@ -50,13 +47,10 @@ public final class StandinServer implements Closeable {
   private static final long COLLECTOR_INTERVAL_MS = 1000;
 
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-  private final Map<String, Integer> streamIndexes = new ConcurrentHashMap<>();
-  private final Map<String, Integer> hashedCountsByStream = new ConcurrentHashMap<>();
+
   private final ResourceStack resources;
   private final String name;
-  private final Disk disk;
-  private final CommitLog log;
-  private final Service service;
+  private final ServedStreams streams;
   private final Trimmer trimmer;
   private volatile ClusterConfig config;
 
@@ -70,7 +64,7 @@ public final class StandinServer implements Closeable {
       throws IOException {
     this.config = config;
     this.name = name;
-    this.disk = disk;
+
     this.resources = resources;
     StandinConfig standin = config.getSource(name, StandinConfig.class);
     ServiceDirectory serviceDirectory = ServiceDirectories.fromConfig(config);
@@ -78,30 +72,40 @@ public final class StandinServer implements Closeable {
     resources.add(DataDirectory.lock(disk, directory, config.getIdentity(standin)));
     ServerSocket serverSocket = resources.add(ServerSocketChannel.open().socket());
     bindSocket(serverSocket, standin);
-    resources.add(lockControlBlock());
-    RoutingGuard.updateRouting(disk, standin, serviceDirectory);
-    DirectoryLayout layout = DirectoryLayout.update(disk, standin);
+    resources.add(lockControlBlock(disk));
+    DirectoryLayout layout =
+        DirectoryLayout.recover(disk, standin, config.findAgentOf(name).isPresent());
+    TimelineGuard.checkEmptyDirectory(config, standin, layout);
+    RoutingGuard.updateRouting(disk, directory, layout.streams(), serviceDirectory);
     StateStore store = resources.add(layout.openStore(directory));
     WritePipeline pipeline =
         resources.add(
             new WritePipeline(
                 config, name, clock, disk, controlBlocks, store, layout.createApplier(store)));
-    log = pipeline.getLog();
-    service =
+    CommitLog log = pipeline.getLog();
+    TimelineGuard timeline = new TimelineGuard(config, standin, disk);
+    timeline.awaitEvidence(log);
+    Service service =
         resources.add(
             switch (ServiceType.fromConfig(standin)) {
               case DATABASE ->
                   new DatabaseService(
-                      standin.streams(), serviceDirectory, store, clock, log::readClock);
+                      layout.streams(), serviceDirectory, store, clock, log::readClock);
               case QUEUE -> new QueueService(standin, store, clock);
               case OBJECTS -> new ObjectService(store, new BlobFiles(disk, directory));
             });
     FrameLoop loop = resources.add(new FrameLoop("standin-io"));
     CommitThread commitThread =
         resources.add(new CommitThread(pipeline, service, loop, failure::complete));
-    indexStreams(standin.streams(), serviceDirectory);
-    serveStreams();
-    startTask("standin-admission", ADMISSION_INTERVAL_MS, this::serveStreams);
+    streams = new ServedStreams(config, name, disk, layout, log, service);
+    streams.serveAdmittedStreams();
+    startTask(
+        "standin-admission",
+        ADMISSION_INTERVAL_MS,
+        () -> {
+          timeline.pollConfirmation(log);
+          streams.serveAdmittedStreams();
+        });
     WritePacer pacer = resources.add(new WritePacer(store));
     startTask("standin-pacer", PACER_INTERVAL_MS, pacer::updateRate);
     startTask(
@@ -122,8 +126,8 @@ public final class StandinServer implements Closeable {
             new ServerContext(
                 config.clusterId(),
                 config.getTimeline(),
-                streamIndexes,
-                hashedCountsByStream,
+                streams.streamIndexes,
+                streams.hashedCountsByStream,
                 service,
                 loop,
                 commitThread,
@@ -134,7 +138,7 @@ public final class StandinServer implements Closeable {
   /**
    * A copy of the cluster on the same host would otherwise replace or share this server's block.
    */
-  private Closeable lockControlBlock() throws IOException {
+  private Closeable lockControlBlock(Disk disk) throws IOException {
     PrivateFiles.createDirectories(config.getControlDirectory());
     return disk.tryLock(config.getControlLockFile(name))
         .orElseThrow(
@@ -178,7 +182,7 @@ public final class StandinServer implements Closeable {
   public synchronized void updateConfig(ClusterConfig edited) {
     StandinConfig previous = config.getSource(name, StandinConfig.class);
     StandinConfig standin = edited.getSource(name, StandinConfig.class);
-    ServiceDirectory serviceDirectory = ServiceDirectories.fromConfig(edited);
+
     if (edited.getTimeline() != config.getTimeline()
         || !edited.getControlDirectory().equals(config.getControlDirectory())
         || !standin.address().equals(previous.address())
@@ -191,8 +195,7 @@ public final class StandinServer implements Closeable {
               + "' has changed; restart that stand-in");
     }
     try {
-      RoutingGuard.updateRouting(disk, standin, serviceDirectory);
-      DirectoryLayout.update(disk, standin);
+      streams.updateConfig(edited);
     } catch (IOException e) {
       throw new UsageException(
           "cannot store the streams in "
@@ -202,8 +205,7 @@ public final class StandinServer implements Closeable {
               + "); repair the disk and edit the file again",
           e);
     }
-    service.updateStreams(standin.streams(), serviceDirectory);
-    indexStreams(standin.streams(), serviceDirectory);
+
     config = edited;
   }
 
@@ -222,18 +224,6 @@ public final class StandinServer implements Closeable {
 
   private void startTask(String threadName, long intervalMs, PeriodicTask.Task task) {
     resources.add(new PeriodicTask(threadName, intervalMs, task, failure::complete));
-  }
-
-  private void serveStreams() throws IOException {
-    ClusterConfig current = config;
-    log.serveStreams(
-        current.getSource(name, StandinConfig.class).streams().size(),
-        current.findAgentOf(name).isPresent());
-  }
-
-  private void indexStreams(List<String> streams, ServiceDirectory directory) {
-    streams.forEach(stream -> hashedCountsByStream.put(stream, directory.getHashedCount(stream)));
-    streams.forEach(stream -> streamIndexes.putIfAbsent(stream, streamIndexes.size()));
   }
 
   private void trimBacklog() throws IOException {

@@ -6,6 +6,7 @@ import io.crosscut.connector.config.ClusterView;
 import io.crosscut.connector.source.Admission;
 import io.crosscut.connector.source.BlobAccess;
 import io.crosscut.connector.source.BlobObject;
+import io.crosscut.connector.source.CommittedSource;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.EpochStamping;
 import io.crosscut.connector.source.LogPosition;
@@ -23,6 +24,7 @@ import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.connector.source.SourceReplacedException;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.connector.source.TopologyBinding;
 import io.crosscut.connector.source.UploadListing;
 import io.crosscut.connector.source.UploadListing.Upload;
 import io.crosscut.platform.Clock;
@@ -51,6 +53,7 @@ public final class StandinSource
     implements Source,
         EpochStamping,
         Admission,
+        TopologyBinding,
         MarkerProgressStore,
         Sealing,
         BlobAccess,
@@ -65,6 +68,7 @@ public final class StandinSource
   private final Function<ClusterView, ControlBlockDirectory> controlBlocks;
   private final StateReader.Factory stateReaders;
   private final String blockName;
+  private final int timeline;
 
   /** Follows edits of {@code control_directory} and of the stand-in's {@code data_directory}. */
   private final Supplier<? extends ClusterView> config;
@@ -75,6 +79,7 @@ public final class StandinSource
   private BlobFiles blobs;
   private @Nullable ControlBlock controlBlock;
   private @Nullable PublishedLog log;
+  private @Nullable TopologyCheck topologyCheck;
 
   /** The caller may read the blobs of the records after this position. */
   private long neededPosition = Long.MAX_VALUE;
@@ -92,6 +97,7 @@ public final class StandinSource
       Function<ClusterView, ControlBlockDirectory> controlBlocks) {
     this.config = config;
     name = standinName;
+    timeline = config.get().getTimeline();
     standin = config.get().getSource(standinName, StandinConfig.class);
     this.clock = clock;
     this.stateReaders = stateReaders;
@@ -110,10 +116,13 @@ public final class StandinSource
       if (control.isEmpty() || control.get().load(ControlBlock.Field.READY) == 0) {
         return false;
       }
+      StandinConfig table = current.getSource(name, StandinConfig.class);
+      TimelineGuard.requireTimeline(disk, table.dataDirectory(), timeline);
       close();
-      standin = current.getSource(name, StandinConfig.class);
+      standin = table;
       blobs = new BlobFiles(disk, standin.dataDirectory());
       controlBlock = control.get();
+      topologyCheck = new TopologyCheck(disk, standin.dataDirectory(), controlBlock);
       log = new PublishedLog(standin, disk, controlBlock);
       return log.isCurrent();
     }
@@ -159,6 +168,11 @@ public final class StandinSource
   }
 
   @Override
+  public void followTopology(CommittedSource source) throws IOException {
+    requireNonNull(topologyCheck).followTopology(source);
+  }
+
+  @Override
   public void admitStreams(int streamCount, long firstEpoch) {
     getLog().admitStreams(streamCount, firstEpoch);
   }
@@ -166,7 +180,7 @@ public final class StandinSource
   @Override
   public void confirmHistory() throws IOException {
     getLog().checkNotDiverged();
-    HistoryConfirmation.confirmHistory(requireNonNull(controlBlock));
+    HistoryConfirmation.confirmHistory(requireNonNull(controlBlock), timeline);
   }
 
   @Override
@@ -181,6 +195,7 @@ public final class StandinSource
 
   @Override
   public SourceSnapshot openSnapshot() throws IOException {
+    requireNonNull(topologyCheck).acceptStreamOrder();
     getLog().acceptHistory();
     long retainPosition = getLog().getRetainPosition();
     // Nothing may be trimmed until the snapshot's position is known.
@@ -190,6 +205,7 @@ public final class StandinSource
       SnapshotPin pin = resources.add(SnapshotPin.create(disk, standin.dataDirectory(), clock));
       StateReader state =
           resources.add(stateReaders.openReader(standin.dataDirectory(), pin.createDirectory()));
+      state.setStreamOrder(getMapping().listDirectoryIndexes());
       long position = state.getPosition();
       long fingerprint = LogPosition.fromMarker(getLog().createMarker(0, position)).fingerprint();
       pin.writePosition(position);
@@ -332,12 +348,22 @@ public final class StandinSource
             stateReaders.openReader(standin.dataDirectory(), pin.createDirectory())) {
       for (BlobObject object : objects) {
         // A state from before the object's commit lacks it even if it is live.
-        if (state.getPosition() >= object.commitPosition() && !state.containsObject(object)) {
+        if (state.getPosition() >= object.commitPosition()
+            && !state.containsObject(
+                new BlobObject(
+                    getMapping().getDirectoryIndex(object.streamIndex()),
+                    object.key(),
+                    object.blob(),
+                    object.commitPosition()))) {
           blobIds.add(object.blob().id());
         }
       }
     }
     return blobIds;
+  }
+
+  private StreamMapping getMapping() {
+    return requireNonNull(topologyCheck).getMapping();
   }
 
   private PublishedLog getLog() {
@@ -359,6 +385,7 @@ public final class StandinSource
     private final StateReader state;
     private final long fingerprint;
     private final Closeable resources;
+    private final StreamMapping mapping = getMapping();
     private boolean isClosed;
 
     Snapshot(StateReader state, long fingerprint, Closeable resources) {
@@ -382,7 +409,7 @@ public final class StandinSource
       if (isClosed) {
         throw new IllegalStateException("the snapshot of '" + standin.name() + "' is closed");
       }
-      return state.readRecords(maxBytes, sink);
+      return state.readRecords(maxBytes, mapping.translateRecords(sink));
     }
 
     @Override
@@ -393,6 +420,7 @@ public final class StandinSource
   }
 
   private final class Cursor implements SourceCursor {
+    private final StreamMapping mapping = getMapping();
     private final long historyVersion;
     private long position;
 
@@ -404,7 +432,10 @@ public final class StandinSource
     @Override
     public void readOpenEpoch(long epoch, int maxBytes, RecordSink sink) throws IOException {
       getLog().checkHistoryVersion(historyVersion);
-      position = getLog().readBlocks(position, Long.MAX_VALUE, epoch, maxBytes, sink);
+      position =
+          getLog()
+              .readBlocks(
+                  position, Long.MAX_VALUE, epoch, maxBytes, mapping.translateRecords(sink));
     }
 
     @Override
@@ -421,7 +452,14 @@ public final class StandinSource
                 + markerPosition);
       }
       long startPosition = position;
-      position = getLog().readBlocks(position, markerPosition, Long.MAX_VALUE, maxBytes, sink);
+      position =
+          getLog()
+              .readBlocks(
+                  position,
+                  markerPosition,
+                  Long.MAX_VALUE,
+                  maxBytes,
+                  mapping.translateRecords(sink));
       if (position == startPosition || position >= markerPosition) {
         // Fails if the log ends before the marker or no longer has a block boundary there.
         verifyMarker(marker);

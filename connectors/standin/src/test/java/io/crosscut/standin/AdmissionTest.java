@@ -86,6 +86,7 @@ final class AdmissionTest {
         .isEqualTo(StandinException.Code.NOT_ADMITTED);
     assertThat(publishMessage(FIRST_STREAM).clock().epoch()).isEqualTo(2);
 
+    source.followTopology(TestCluster.createCommittedSource(cluster.config, "queue", 4, 3));
     source.admitStreams(4, 3);
     waitUntil(() -> publishMessage("queue/audits/0").failure() == null);
     Marker second = source.placeMarker(2, previous);

@@ -61,6 +61,13 @@ final class ModelState implements TrimmableState, LogRecord.Visitor {
     Content flushed = readContent(disk, dataDirectory);
     return new StateReader() {
       @Override
+      public void setStreamOrder(List<Integer> firstIndexes) {
+        if (!firstIndexes.isEmpty()) {
+          throw new UnsupportedOperationException("the model has no layout to reorder");
+        }
+      }
+
+      @Override
       public long getPosition() {
         return flushed.position();
       }

@@ -286,6 +286,7 @@ final class SnapshotTest {
 
   private StandinSource startSource(String name) throws IOException {
     StandinSource source = cluster.startServers(name).openSource(name);
+    source.followTopology(TestCluster.createCommittedSource(cluster.config, name, 2, 1));
     source.admitStreams(2, 1);
     source.confirmHistory();
     cluster.restartServer(name);

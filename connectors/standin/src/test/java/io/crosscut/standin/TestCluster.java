@@ -5,6 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.connector.config.SourceConfig;
+import io.crosscut.connector.source.CommittedSource;
+import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.ResourceStack;
 import io.crosscut.platform.system.PortReservation;
@@ -18,6 +21,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -185,8 +189,22 @@ final class TestCluster implements Closeable {
   /** Does what an agent does for a new source. */
   void admitStreams(String name, int streamCount, long firstEpoch) throws IOException {
     StandinSource source = openSource(name);
+    source.followTopology(createCommittedSource(config, name, streamCount, firstEpoch));
     source.admitStreams(streamCount, firstEpoch);
     source.confirmHistory();
+  }
+
+  /**
+   * Returns the first {@code streamCount} streams of {@code name} in {@code applied} as committed.
+   */
+  static CommittedSource createCommittedSource(
+      ClusterConfig applied, String name, int streamCount, long firstEpoch) {
+    SourceConfig table = applied.getSource(name);
+    return new CommittedSource(
+        new SourceTopology(name, table.service(), table.streams().subList(0, streamCount)),
+        Collections.nCopies(streamCount, firstEpoch),
+        applied.sources().stream().map(SourceConfig::toSourceTopology).toList(),
+        false);
   }
 
   /** Returns a source that is ready. */

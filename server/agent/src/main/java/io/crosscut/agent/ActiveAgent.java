@@ -2,6 +2,7 @@ package io.crosscut.agent;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.connector.source.CommittedSource;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.epoch.EpochFeed;
@@ -31,6 +32,7 @@ final class ActiveAgent implements EpochFeed.Listener {
   private final SourceContext context;
   private final SourceAccess access;
   private final String sourceName;
+  private final boolean startedWithEmptyJournal;
   private final ReplicaGroups groups;
   private final SealController seal;
   private final WriterElection election;
@@ -46,6 +48,7 @@ final class ActiveAgent implements EpochFeed.Listener {
     this.groups = groups;
     access = context.access();
     sourceName = self.source();
+    startedWithEmptyJournal = context.journal().getLastEpoch() == 0;
     seal = new SealController(context, groups);
     election = new WriterElection(context, groups, this::advanceState);
     feed =
@@ -149,10 +152,36 @@ final class ActiveAgent implements EpochFeed.Listener {
     }
     deferredTopology = null;
     context.progress().topologyEpoch = topology.epoch();
-    context.progress().streamCount = source.streamFirstEpochs().size();
+    context
+        .source()
+        .setCommittedSource(
+            new CommittedSource(
+                source.definition(),
+                source.streamFirstEpochs(),
+                topology.listCurrentSources().stream().map(SourceHistory::definition).toList(),
+                requiresPromotedData(topology, source)));
     groups.followSource(source);
     election.followSource(source);
     generations.followSource(source);
+  }
+
+  /**
+   * A promotion creates the first sources of each timeline after the first. A separate backup lacks
+   * the preceding timeline, which names them, so it requires promoted data of all its first sources
+   * until they have a marker.
+   */
+  private boolean requiresPromotedData(Topology topology, SourceHistory source) {
+    if (source.timeline() == 1 || !source.breaks().stream().allMatch(HistoryBreak::isFromCopy)) {
+      return false;
+    }
+    List<SourceHistory> predecessors = topology.listSourcesAt(source.getFirstEpoch() - 1);
+    return predecessors.isEmpty()
+        ? startedWithEmptyJournal && source.generations().size() == 1
+        : predecessors.stream()
+            .anyMatch(
+                predecessor ->
+                    predecessor.timeline() < source.timeline()
+                        && predecessor.getName().equals(source.getName()));
   }
 
   /** Keeps the records and snapshots of {@code sourceName} from being stored as another source. */

@@ -5,15 +5,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.crosscut.connector.source.Source;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Role;
+import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.epoch.EpochFeed;
 import io.crosscut.protocol.marker.MarkerJournal;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import io.crosscut.protocol.topology.Topology;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +57,7 @@ public final class Agent {
     this.config = config;
     this.self = self;
     this.source = new SourceAdapter(source);
+    this.source.setConfiguredStreams(config.getSource(self.source()).streams());
     hello = Hello.create(config, Role.AGENT, self.name());
     access = new SourceAccess(platform, this.source);
 
@@ -90,6 +95,9 @@ public final class Agent {
    * the event loop.
    */
   public void updateConfig(ClusterConfig edited) {
+    edited
+        .findSource(self.source())
+        .ifPresent(table -> source.setConfiguredStreams(table.streams()));
     groups.updateConfig(edited);
   }
 
@@ -141,10 +149,30 @@ public final class Agent {
   private Optional<Ownership> tryTakeOwnership() throws IOException {
     Optional<Closeable> lock =
         DataDirectory.tryClaim(platform.disk(), self.dataDirectory(), config.getIdentity(self));
-    return lock.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            new Ownership(lock.get(), new MarkerJournal(platform.disk(), self.dataDirectory())));
+    if (lock.isEmpty()) {
+      return Optional.empty();
+    }
+    if (!DataDirectory.hasTimeline(platform.disk(), self.dataDirectory())) {
+      bindTimeline();
+    }
+    return Optional.of(
+        new Ownership(lock.get(), new MarkerJournal(platform.disk(), self.dataDirectory())));
+  }
+
+  /** Adds the timeline to the directory's identity, unless its stored topology has another one. */
+  private void bindTimeline() throws IOException {
+    Path directory = self.dataDirectory();
+    DataDirectory.Identity identity = config.getIdentity(self);
+    int storedTimeline =
+        EpochFeed.readStoredTopology(platform.disk(), directory)
+            .map(Topology::timeline)
+            .orElse(identity.timeline());
+    if (storedTimeline != identity.timeline()) {
+      throw new UsageException(
+          DataDirectory.describeOtherTimeline(
+              directory, identity.withTimeline(storedTimeline), identity.timeline()));
+    }
+    DataDirectory.writeIdentity(platform.disk(), directory, identity);
   }
 
   private void awaitSource(MarkerJournal journal) {

@@ -7,7 +7,6 @@ import java.util.concurrent.atomic.AtomicLong;
 /** What the event loop and the source thread tell each other about shipping. */
 final class ClusterProgress {
   volatile long topologyEpoch;
-  volatile int streamCount;
 
   /**
    * The newest cut that any standby has acknowledged as saved; negative before the first

@@ -210,7 +210,10 @@ final class GenerationController {
       Generation generation, @Nullable OpenSnapshot seed) throws IOException {
     MarkerJournal journal = context.journal();
     long firstEpoch = generation.firstEpoch();
+    // No marker is placed in a directory that contradicts the topology.
+    context.source().followTopology();
     if (seed != null) {
+      context.source().requireStreamsInTopology(seed.streamCount(), firstEpoch);
       checkInvariant(
           firstEpoch > seed.highestEpoch(),
           "generation %s would start with a snapshot that contains epoch %s",
@@ -313,6 +316,7 @@ final class GenerationController {
 
       lastClosedEpoch =
           Math.min(lastClosedEpoch, election.findLastIntactEpoch().orElse(lastClosedEpoch));
+      lastClosedEpoch = Math.min(lastClosedEpoch, context.access().getLastValidEpoch());
       changeSender.accept(
           new ReportBreak(
               source.getName(),

@@ -27,6 +27,7 @@ final class SourceAccess {
   private final SnapshotReader.Threads snapshotThreads;
 
   private volatile @Nullable String divergence;
+  private volatile long lastValidEpoch = Long.MAX_VALUE;
   private volatile @Nullable String damage;
   private volatile Worker.Task<Boolean> reconnectionTask = () -> true;
 
@@ -113,9 +114,21 @@ final class SourceAccess {
     }
   }
 
+  /** Call this on the source thread. */
+  void recordDivergence(SourceDivergedException cause) {
+    lastValidEpoch = Math.min(getLastValidEpoch(), cause.getLastValidEpoch());
+    recordDivergence(String.valueOf(cause.getMessage()));
+  }
+
+  /** See {@link SourceDivergedException#getLastValidEpoch}. */
+  long getLastValidEpoch() {
+    return lastValidEpoch;
+  }
+
   /** Accepts the source's present history, of which a snapshot has been opened. */
   void clearDivergence() {
     divergence = null;
+    lastValidEpoch = Long.MAX_VALUE;
     damage = null;
   }
 
@@ -139,7 +152,7 @@ final class SourceAccess {
       }
       damage = String.valueOf(e.getMessage());
     } catch (SourceDivergedException e) {
-      recordDivergence(String.valueOf(e.getMessage()));
+      recordDivergence(e);
     }
     return Optional.empty();
   }

@@ -1,8 +1,11 @@
 package io.crosscut.agent;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.connector.source.Admission;
 import io.crosscut.connector.source.BlobAccess;
 import io.crosscut.connector.source.BlobObject;
+import io.crosscut.connector.source.CommittedSource;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.EpochStamping;
 import io.crosscut.connector.source.LossEvidence;
@@ -20,11 +23,15 @@ import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceReplacedException;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.connector.source.TopologyBinding;
 import io.crosscut.connector.source.UploadListing;
+import io.crosscut.platform.UsageException;
 import io.crosscut.platform.Worker;
+import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -47,10 +54,21 @@ final class SourceAdapter {
 
   private final Source source;
   private boolean isReady;
-  private int admittedStreamCount;
+  private volatile @Nullable CommittedSource committed;
+  private volatile List<String> configuredStreams = List.of();
 
   SourceAdapter(Source source) {
     this.source = source;
+  }
+
+  /** Takes the source's entry in the newest topology. Any thread may call this. */
+  void setCommittedSource(CommittedSource committed) {
+    this.committed = committed;
+  }
+
+  /** Takes the streams of the source's table in the newest file. Any thread may call this. */
+  void setConfiguredStreams(List<String> streams) {
+    configuredStreams = streams;
   }
 
   boolean isReady() throws IOException {
@@ -69,15 +87,70 @@ final class SourceAdapter {
     return callSource(
         "place markers",
         () -> {
-          List<Marker> markers = source.placeMarkers(firstEpoch, lastEpoch, previous);
-          // Only a source with Admission learns of the topology's streams.
-          if (!markers.isEmpty() && markers.getFirst().positions().size() < admittedStreamCount) {
-            throw new IOException(
-                "the source has %d of the topology's %d streams; update its configuration"
-                    .formatted(markers.getFirst().positions().size(), admittedStreamCount));
+          List<Marker> markers = new ArrayList<>();
+          for (Marker marker : source.placeMarkers(firstEpoch, lastEpoch, previous)) {
+            markers.add(selectCommittedStreams(marker));
           }
           return markers;
         });
+  }
+
+  /**
+   * Removes the positions of the streams that the topology adds after the epoch of {@code marker}.
+   */
+  private Marker selectCommittedStreams(Marker marker) throws IOException {
+    CommittedSource current = committed;
+    if (current == null) {
+      return marker;
+    }
+    int streamCount = current.countStreamsAt(marker.epoch());
+    if (marker.positions().size() < streamCount) {
+      throw new IOException(
+          "the source has %d of the topology's %d streams; update its configuration"
+              .formatted(marker.positions().size(), streamCount));
+    }
+    if (!(source instanceof TopologyBinding)) {
+      compareConfiguredStreams(current.definition().streams().subList(0, streamCount));
+    }
+    if (source instanceof Admission) {
+      return new Marker(marker.epoch(), marker.positions().subList(0, streamCount));
+    }
+    // Without admission, a stream can have records before its first epoch.
+    requireStreamsInTopology(marker.positions().size(), Topology.MAX_EPOCH);
+    return marker;
+  }
+
+  private void compareConfiguredStreams(List<String> committedStreams) throws IOException {
+    List<String> configured = configuredStreams;
+    for (int index = 0; index < Math.min(configured.size(), committedStreams.size()); index++) {
+      if (!configured.get(index).equals(committedStreams.get(index))) {
+        throw new IOException(
+            "stream %d of the source is '%s', but the topology has '%s'; update its configuration"
+                .formatted(index, configured.get(index), committedStreams.get(index)));
+      }
+    }
+  }
+
+  /**
+   * Ends the agent unless cut {@code epoch} has at least {@code streamCount} streams of the source.
+   */
+  void requireStreamsInTopology(int streamCount, long epoch) {
+    int committedCount = requireNonNull(committed).countStreamsAt(epoch);
+    if (streamCount > committedCount) {
+      throw new UsageException(
+          "the service has "
+              + streamCount
+              + " streams, but the backup's topology has "
+              + committedCount
+              + "; list them all in the configuration, and run 'crosscut topology apply'");
+    }
+  }
+
+  void followTopology() throws IOException {
+    CommittedSource current = committed;
+    if (current != null && source instanceof TopologyBinding capability) {
+      runAction("compare the source with the topology", () -> capability.followTopology(current));
+    }
   }
 
   Marker readTail() throws IOException {
@@ -126,7 +199,7 @@ final class SourceAdapter {
   }
 
   void admitStreams(int streamCount, long firstEpoch) throws IOException {
-    admittedStreamCount = streamCount;
+
     if (source instanceof Admission capability) {
       runAction("admit streams", () -> capability.admitStreams(streamCount, firstEpoch));
     }

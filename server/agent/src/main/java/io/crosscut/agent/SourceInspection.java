@@ -48,6 +48,11 @@ record SourceInspection(
       Collection<WriterVote> votes)
       throws IOException {
     SourceAdapter source = context.source();
+    try {
+      source.followTopology();
+    } catch (SourceDivergedException e) {
+      context.access().recordDivergence(e);
+    }
     boolean isMarkerMissing = false;
     for (NewestMarker marker : markers) {
       isMarkerMissing |= !hasMarker(context, history, marker);

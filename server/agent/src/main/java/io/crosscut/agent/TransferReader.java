@@ -2,13 +2,13 @@ package io.crosscut.agent;
 
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.SourceCursor;
-import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.frame.DeltaEncoder;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.marker.MarkerJournal;
+import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -83,15 +83,9 @@ final class TransferReader {
   }
 
   private void finishDelta(MarkerEntry entry) throws IOException {
-    int servedCount = entry.marker().positions().size();
-    if (servedCount > progress.streamCount) {
-      throw new UsageException(
-          "the service has "
-              + servedCount
-              + " streams, but the backup's topology has "
-              + progress.streamCount
-              + "; list them all in the configuration, and run 'crosscut topology apply'");
-    }
+    source.requireStreamsInTopology(encoder.getUsedStreamCount(), Topology.MAX_EPOCH);
+    // Second, so that it compares the names of at least those streams.
+    source.followTopology();
     DeltaManifest.Context context =
         new DeltaManifest.Context(
             progress.topologyEpoch, progress.getSavedEpoch(), source.isSealedAt(entry.marker()));

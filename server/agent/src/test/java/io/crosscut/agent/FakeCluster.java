@@ -4,6 +4,7 @@ import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Connection;
+import io.crosscut.platform.Disk;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -104,6 +105,10 @@ final class FakeCluster {
                 AGENT.name(),
                 platform -> agent = Agent.start(platform, CONFIG, AGENT.name(), "host", source));
     runFor(Duration.ofSeconds(1));
+  }
+
+  Disk openAgentDisk() {
+    return simulation.getHost(AGENT.source()).getDisk().openDirectly();
   }
 
   AgentReport getReport() {

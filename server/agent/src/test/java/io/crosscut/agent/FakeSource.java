@@ -44,6 +44,12 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
   /** Makes {@link #placeMarkers} break its contract, by omitting the last marker. */
   boolean omitsLastMarker;
 
+  /** The number of positions in each placed marker. */
+  int streamCount = 1;
+
+  /** If set, each delta has an empty record of this stream. */
+  @Nullable Integer recordStreamIndex;
+
   static Marker createMarker(long epoch) {
     return LogPosition.START.toMarker(epoch, 1);
   }
@@ -62,7 +68,7 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
     highestEpoch = Math.max(highestEpoch, lastEpoch + 1);
     markerProgress = new MarkerProgress(previous == null ? 0 : previous.epoch(), lastEpoch);
     return LongStream.rangeClosed(firstEpoch, omitsLastMarker ? lastEpoch - 1 : lastEpoch)
-        .mapToObj(FakeSource::createMarker)
+        .mapToObj(epoch -> LogPosition.START.toMarker(epoch, streamCount))
         .toList();
   }
 
@@ -101,6 +107,9 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
 
       @Override
       public boolean readToMarker(Marker end, int maxBytes, RecordSink sink) throws IOException {
+        if (recordStreamIndex != null) {
+          sink.acceptRecord(recordStreamIndex, new byte[0], 0, 0);
+        }
         for (int byteCount = 0; byteCount < maxBytes && !unreadRecords.isEmpty(); ) {
           byte[] record = unreadRecords.remove();
           sink.acceptRecord(0, record, 0, record.length);

@@ -50,7 +50,8 @@ final class ProofChecker {
 
   private Verdict checkProof(Proof proof) throws IOException {
     long position = proof.position();
-    if (position == 0) {
+    // A restored service has data at position 0, and then has another fingerprint there.
+    if (new LogPosition(position, proof.fingerprint()).equals(LogPosition.START)) {
       return Verdict.MATCHES;
     }
     if (position >= LogPosition.fromMarker(cutMarker).offset()) {

@@ -2,17 +2,19 @@ package io.crosscut.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.BlobReference;
+import io.crosscut.connector.source.CommittedSource;
 import io.crosscut.connector.source.MutationReader;
 import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.StandinConnector;
 import io.crosscut.standin.StandinSource;
 import java.io.BufferedInputStream;
@@ -28,6 +30,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -82,8 +85,14 @@ final class SeparateCopy implements Closeable {
         new StandinConnector()
             .createSource(() -> config, standinName, new SystemClock(), new SystemDisk());
     CrosscutProcess.waitUntil(standinName + " has published its log", source::isReady);
-    source.admitStreams(
-        config.getSource(standinName, StandinConfig.class).streams().size(), FIRST_EPOCH);
+    SourceTopology definition = config.getSource(standinName).toSourceTopology();
+    source.followTopology(
+        new CommittedSource(
+            definition,
+            Collections.nCopies(definition.streams().size(), FIRST_EPOCH),
+            config.sources().stream().map(SourceConfig::toSourceTopology).toList(),
+            false));
+    source.admitStreams(definition.streams().size(), FIRST_EPOCH);
     source.confirmHistory();
     Address linkAddress = config.standbys().getFirst().getAddressFromPrimary();
     senderSocket = new Socket(linkAddress.host(), linkAddress.port());

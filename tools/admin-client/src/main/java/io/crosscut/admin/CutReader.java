@@ -11,6 +11,7 @@ import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,13 @@ final class CutReader {
   interface StartReader {
     StoredStart readStart() throws IOException;
   }
+
+  /**
+   * The stored data of one source in a cut.
+   *
+   * @param topologyEpoch an epoch whose topology has the stream of every record in {@code ranges}
+   */
+  private record SourceRanges(List<DeltaRange> ranges, long topologyEpoch) {}
 
   private static final int MAX_CONCURRENT_SOURCES = 32;
 
@@ -92,32 +100,56 @@ final class CutReader {
     }
     return new RestorePlan(
         epoch,
-        TaskScope.mapInParallel(
-            sources,
-            MAX_CONCURRENT_SOURCES,
-            source ->
-                new SourcePlan(
-                    readDefinition(source, epoch),
-                    listRanges(
-                        deltas,
-                        () -> deltas.readStart(source.getSequenceAt(epoch), epoch),
-                        source.getSequenceAt(epoch),
-                        epoch))),
+        planSources(topology, deltas, sequence -> deltas.readStart(sequence, epoch), epoch),
         breaks);
   }
 
-  /** A service that ran without an agent can have data in a stream before the stream was added. */
-  private SourceTopology readDefinition(SourceHistory source, long epoch) throws IOException {
-    if (source.streamFirstEpochs().getLast() <= epoch) {
-      return source.definition();
+  /** Returns the sources of cut {@code epoch}. {@code starts} returns a sequence's start for it. */
+  static List<SourcePlan> planSources(
+      Topology topology,
+      DeltaReader deltas,
+      TaskScope.IoFunction<SequenceId, StoredStart> starts,
+      long epoch)
+      throws IOException {
+    List<SourceRanges> storedSources =
+        TaskScope.mapInParallel(
+            topology.listSourcesAt(epoch),
+            MAX_CONCURRENT_SOURCES,
+            source ->
+                readSourceRanges(
+                    deltas, () -> starts.apply(source.getSequenceAt(epoch)), source, epoch));
+    // Only one version of the topology, for all sources, is certain to be a valid configuration.
+    long topologyEpoch =
+        storedSources.stream().mapToLong(SourceRanges::topologyEpoch).reduce(epoch, Math::max);
+    List<SourcePlan> plans = new ArrayList<>();
+    for (SourceHistory source : topology.listSourcesAt(topologyEpoch)) {
+      plans.add(
+          new SourcePlan(
+              source.getDefinitionAt(topologyEpoch),
+              source.getFirstEpoch() <= epoch
+                  ? storedSources.get(plans.size()).ranges()
+                  : List.of(createEmptyRange(source))));
     }
-    return source.getFirstStreams(
-        deltas
-            .readDeltas(source.getSequenceAt(epoch), epoch, epoch)
-            .getFirst()
-            .manifest()
-            .chains()
-            .length);
+    return plans;
+  }
+
+  private static SourceRanges readSourceRanges(
+      DeltaReader deltas, StartReader starts, SourceHistory source, long epoch) throws IOException {
+    List<DeltaRange> ranges = listRanges(deltas, starts, source.getSequenceAt(epoch), epoch);
+    List<Long> firstEpochs = source.streamFirstEpochs();
+    if (firstEpochs.getLast() <= epoch) {
+      return new SourceRanges(ranges, epoch);
+    }
+    int usedCount =
+        StreamUsage.countUsedStreams(
+            deltas, ranges, source.getDefinitionAt(epoch).streams().size());
+    return new SourceRanges(ranges, firstEpochs.get(usedCount - 1));
+  }
+
+  private static DeltaRange createEmptyRange(SourceHistory source) {
+    long firstEpoch = source.getFirstEpoch();
+    return new DeltaRange(
+        source.getSequenceAt(firstEpoch), firstEpoch, firstEpoch - 1, new long[0]);
   }
 
   /**

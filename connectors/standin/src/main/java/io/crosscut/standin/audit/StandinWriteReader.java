@@ -11,6 +11,7 @@ import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.Json;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.standin.DirectoryLayout;
 import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,7 +41,8 @@ public final class StandinWriteReader implements StrandedWriteReader {
     StandinConfig standin = cluster.getSource(source.name(), StandinConfig.class);
     Path directory = standin.dataDirectory();
     if (!DataDirectory.readIdentity(disk, directory)
-        .equals(Optional.of(standin.getIdentity(cluster)))) {
+        .map(standin.getIdentity(cluster)::isCompatibleWith)
+        .orElse(false)) {
       return WriteSource.createEmpty(
           Coverage.State.ABSENT,
           directory
@@ -48,8 +50,9 @@ public final class StandinWriteReader implements StrandedWriteReader {
               + " --merge");
     }
     LogRange range = LogRange.locateCut(disk, standin, markers);
+    SourceTopology stored = DirectoryLayout.orderStreams(disk, directory, source);
     return (values, visitor) ->
-        new LogScan(disk, source, directory, range, markers.epoch()).scanWrites(values, visitor);
+        new LogScan(disk, stored, directory, range, markers.epoch()).scanWrites(values, visitor);
   }
 
   @Override

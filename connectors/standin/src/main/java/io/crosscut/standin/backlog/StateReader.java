@@ -5,6 +5,7 @@ import io.crosscut.connector.source.RecordSink;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** An unchanging view of a service's state, for the agent's process. */
 public interface StateReader extends Closeable {
@@ -25,6 +26,12 @@ public interface StateReader extends Closeable {
 
   /** See {@link io.crosscut.connector.source.SourceSnapshot#getEstimatedBytes}. */
   long getEstimatedBytes() throws IOException;
+
+  /**
+   * Makes {@link #readRecords}, which must not have been called yet, start with the streams {@code
+   * firstIndexes}, a permutation of the lowest indexes.
+   */
+  void setStreamOrder(List<Integer> firstIndexes);
 
   /** See {@link io.crosscut.connector.source.SourceSnapshot#readRecords}. */
   boolean readRecords(int maxBytes, RecordSink sink) throws IOException;

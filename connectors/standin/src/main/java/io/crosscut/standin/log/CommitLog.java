@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -127,6 +128,31 @@ public final class CommitLog implements Closeable {
     if (!LogHistory.getFile(disk, dataDirectory).exists()) {
       new Admission(streamCount, 0).write(disk, dataDirectory);
       LogHistory.getFile(disk, dataDirectory).writeValue(LogHistory.RESTORED);
+    }
+  }
+
+  /**
+   * Returns how many streams a stopped service has served; empty if it has data but has lost that
+   * count.
+   */
+  public static OptionalInt readServedStreamCount(Disk disk, Path dataDirectory)
+      throws IOException {
+    int streamCount = Admission.recover(disk, dataDirectory).streamCount();
+    return streamCount > 0 || !hasData(disk, dataDirectory)
+        ? OptionalInt.of(streamCount)
+        : OptionalInt.empty();
+  }
+
+  private static boolean hasData(Disk disk, Path dataDirectory) throws IOException {
+    LogHistory history = LogHistory.readIfIntact(disk, dataDirectory).orElse(LogHistory.EMPTY);
+    if (!history.startsWithEmptyState() || history.trimPosition() > 0) {
+      return true;
+    }
+    try (LogReader reader = new LogReader(disk, getLogDirectory(dataDirectory))) {
+      var _ = reader.readEntry(0);
+      return true;
+    } catch (CorruptDataException absent) {
+      return false;
     }
   }
 
@@ -296,6 +322,17 @@ public final class CommitLog implements Closeable {
   /** Returns the end of the published records. */
   public Checkpoint getCheckpoint() {
     return published;
+  }
+
+  /** Returns whether an agent of {@code timeline} has confirmed this log's history. */
+  public boolean isConfirmedOn(int timeline) {
+    return control.load(Field.CONFIRMED_TIMELINE) == timeline
+        && HistoryConfirmation.isConfirmed(control);
+  }
+
+  /** See {@link Field#COMMITTED_STREAMS_HASH}. */
+  public long getCommittedStreamsHash() {
+    return control.load(Field.COMMITTED_STREAMS_HASH);
   }
 
   /** Returns how many of the first streams may serve requests. */

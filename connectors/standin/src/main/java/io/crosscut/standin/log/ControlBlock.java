@@ -62,7 +62,15 @@ public interface ControlBlock {
     /** The epoch of the marker at {@code SAVED_POSITION}; 0 until an agent has stored one. */
     SAVED_EPOCH,
     /** Stored after the {@link LostWritesFile}, and changes with it; 0 if that is empty. */
-    LOST_WRITES_HASH
+    LOST_WRITES_HASH,
+    /**
+     * Identifies the names and the routing of the streams in a committed topology; 0 if unknown.
+     */
+    COMMITTED_STREAMS_HASH,
+    /**
+     * The timeline of the agent that has stored {@code CONFIRMED_HISTORY_VERSION}, stored second.
+     */
+    CONFIRMED_TIMELINE
   }
 
   long load(Field field);

@@ -11,9 +11,10 @@ public final class HistoryConfirmation {
   private HistoryConfirmation() {}
 
   /** For the agent. Has no effect on a service whose history the agent has not accepted. */
-  public static void confirmHistory(ControlBlock control) {
+  public static void confirmHistory(ControlBlock control, int timeline) {
     control.store(
         Field.CONFIRMED_HISTORY_VERSION, control.load(Field.ACCEPTED_HISTORY_VERSION) + 1);
+    control.store(Field.CONFIRMED_TIMELINE, timeline);
   }
 
   static boolean isConfirmed(ControlBlock control) {

@@ -20,8 +20,9 @@ import io.crosscut.standinclient.wire.Request;
 import io.crosscut.standinclient.wire.StreamChecksum;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -59,7 +60,7 @@ final class ClientConnection {
    * The streams that refused a write for lack of admission. They stay closed until the client opens
    * them, so that the requests in flight do not overtake the refused one.
    */
-  private final BitSet closedStreamIndexes = new BitSet();
+  private final Set<String> closedStreams = new HashSet<>();
 
   private @Nullable Request pendingUpload;
 
@@ -132,19 +133,20 @@ final class ClientConnection {
         return;
       }
       Integer streamIndex = server.streamIndexes().get(request.stream());
-      if (streamIndex == null) {
+      if (streamIndex == null && !server.hashedCountsByStream().containsKey(request.stream())) {
         throw new IllegalArgumentException(
             "this server does not host stream '"
                 + request.stream()
                 + "'; update the client's configuration");
       }
       if (request.operation() == Operation.OPEN_STREAM) {
-        closedStreamIndexes.clear(streamIndex);
+        closedStreams.remove(request.stream());
       }
-      if (streamIndex >= server.log().getServedStreamCount()
-          || closedStreamIndexes.get(streamIndex)) {
+      if (streamIndex == null
+          || streamIndex >= server.log().getServedStreamCount()
+          || closedStreams.contains(request.stream())) {
         if (request.operation().getKind() == Operation.Kind.WRITE) {
-          closedStreamIndexes.set(streamIndex);
+          closedStreams.add(request.stream());
         }
         throw new StandinException(
             StandinException.Code.NOT_ADMITTED,
@@ -156,7 +158,8 @@ final class ClientConnection {
                     : " has an empty data_directory, which waits for its agent, the coordinators"
                         + " and two standbys; if 'crosscut status' shows its source as diverged,"
                         + " restart it with its own disk, fail over, or accept the loss with"
-                        + " 'crosscut reseed'"));
+                        + " 'crosscut reseed'")
+                + "; the server's configuration must have the streams of 'crosscut topology show'");
       }
       // Only a write adopts the epoch of its token.
       if (request.operation().getKind() == Operation.Kind.WRITE

@@ -10,7 +10,8 @@ import java.util.UUID;
 /**
  * What the connections of one server share.
  *
- * @param streamIndexes a concurrent map, which gains the streams that are added to the server
+ * @param streamIndexes a concurrent map, which gains each stream before the server serves it
+ * @param hashedCountsByStream a concurrent map of the configured streams
  */
 public record ServerContext(
     UUID clusterId,

@@ -15,6 +15,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Cache;
@@ -58,6 +61,12 @@ public final class FlushedStateReader implements StateReader {
   private final long position;
   private final RocksIterator iterator;
 
+  /** The streams that are still to be read out of index order, starting with the current one. */
+  private final Deque<Integer> reorderedIndexes = new ArrayDeque<>();
+
+  /** The stream from which the rest is read in index order. */
+  private int firstOrderedIndex;
+
   private FlushedStateReader(Path directory, Path blobDirectory) throws IOException {
     this.blobDirectory = blobDirectory;
     RocksDB opened = null;
@@ -98,24 +107,57 @@ public final class FlushedStateReader implements StateReader {
   }
 
   @Override
+  public void setStreamOrder(List<Integer> firstIndexes) {
+    reorderedIndexes.addAll(firstIndexes);
+    firstOrderedIndex = firstIndexes.size();
+    seekCurrentStream();
+  }
+
+  @Override
   public boolean readRecords(int maxBytes, RecordSink sink) throws IOException {
-    for (long byteCount = 0; iterator.isValid(); iterator.next()) {
+    for (long byteCount = 0; hasRecord(); iterator.next()) {
       if (byteCount >= Math.max(1, maxBytes)) {
         return false;
       }
       byte[] key = iterator.key();
       record.clear();
       StateStore.decodeMutation(key, iterator.value(), mutations);
-      int streamIndex = Short.toUnsignedInt(ByteBuffer.wrap(key).getShort());
-      sink.acceptRecord(streamIndex, record.getArray(), 0, record.getSize());
+      sink.acceptRecord(getStreamIndex(key), record.getArray(), 0, record.getSize());
       byteCount += record.getSize();
+    }
+    return true;
+  }
+
+  /** Moves the iterator to the next stream if it has passed the end of a reordered one. */
+  private boolean hasRecord() throws IOException {
+    while (!reorderedIndexes.isEmpty()
+        && !(isIteratorValid() && getStreamIndex(iterator.key()) == reorderedIndexes.getFirst())) {
+      reorderedIndexes.removeFirst();
+      seekCurrentStream();
+    }
+    return isIteratorValid();
+  }
+
+  private boolean isIteratorValid() throws IOException {
+    if (iterator.isValid()) {
+      return true;
     }
     try {
       iterator.status();
     } catch (RocksDBException e) {
       throw createReadError(e);
     }
-    return true;
+    return false;
+  }
+
+  private void seekCurrentStream() {
+    iterator.seek(
+        StoreKeys.createKey(
+            reorderedIndexes.isEmpty() ? firstOrderedIndex : reorderedIndexes.getFirst(), 0));
+  }
+
+  private static int getStreamIndex(byte[] key) {
+    return Short.toUnsignedInt(ByteBuffer.wrap(key).getShort());
   }
 
   @Override

@@ -18,8 +18,37 @@ import org.slf4j.LoggerFactory;
 
 /** Ties a directory to one node of one cluster, and to one process at a time. */
 public final class DataDirectory {
-  /** The owner of a data directory. */
-  public record Identity(UUID clusterId, Role role, String name) {}
+  /**
+   * The owner of a data directory.
+   *
+   * @param timeline {@link #ANY_TIMELINE} for a node that outlasts a promotion, and in a directory
+   *     whose timeline is not proven yet
+   */
+  public record Identity(UUID clusterId, Role role, String name, int timeline) {
+    public static final int ANY_TIMELINE = 0;
+
+    public Identity(UUID clusterId, Role role, String name) {
+      this(clusterId, role, name, ANY_TIMELINE);
+    }
+
+    public Identity withTimeline(int newTimeline) {
+      return new Identity(clusterId, role, name, newTimeline);
+    }
+
+    /**
+     * Returns whether {@code other} is the same node, and is not known to be of another timeline.
+     */
+    public boolean isCompatibleWith(Identity other) {
+      return isSameNode(other)
+          && (timeline == other.timeline
+              || timeline == ANY_TIMELINE
+              || other.timeline == ANY_TIMELINE);
+    }
+
+    private boolean isSameNode(Identity other) {
+      return equals(other.withTimeline(timeline));
+    }
+  }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final FileFormat FORMAT = new FileFormat("XIDN", 2, 1);
@@ -36,7 +65,8 @@ public final class DataDirectory {
 
   /**
    * Locks {@code directory} until the result is closed, and claims it if it is absent or empty, or
-   * if its identity is damaged beyond correction and has no intact copy.
+   * if its identity is damaged beyond correction and has no intact copy. Only an absent or empty
+   * directory gets the timeline of {@code identity}; see {@link #hasTimeline}.
    *
    * @throws UsageException if another process, another node or unrelated files occupy it
    */
@@ -63,7 +93,7 @@ public final class DataDirectory {
       owner = Optional.empty();
       isDamaged = true;
     }
-    if (owner.isPresent() && !owner.get().equals(identity)) {
+    if (owner.isPresent() && !owner.get().isSameNode(identity)) {
       throw new UsageException(
           String.format(
               "data_directory %s belongs to %s '%s' of cluster %s; give '%s' a directory of its"
@@ -73,6 +103,9 @@ public final class DataDirectory {
               owner.get().name(),
               owner.get().clusterId(),
               identity.name()));
+    }
+    if (owner.isPresent() && !owner.get().isCompatibleWith(identity)) {
+      throw new UsageException(describeOtherTimeline(directory, owner.get(), identity.timeline()));
     }
     if (owner.isEmpty() && !isDamaged && !NAMES_IN_UNUSED_DIRECTORY.containsAll(names)) {
       throw new UsageException(
@@ -89,9 +122,37 @@ public final class DataDirectory {
             directory.resolve(IDENTITY_FILE),
             identity.name());
       }
-      getIdentityFile(disk, directory).repairFiles(identity);
+      getIdentityFile(disk, directory)
+          .repairFiles(
+              owner.orElse(isDamaged ? identity.withTimeline(Identity.ANY_TIMELINE) : identity));
     }
     return lock;
+  }
+
+  /**
+   * Returns whether the claimed {@code directory} is bound to a timeline. Otherwise its node calls
+   * {@link #writeIdentity} once it has evidence of one.
+   */
+  public static boolean hasTimeline(Disk disk, Path directory) throws IOException {
+    return readIdentity(disk, directory)
+        .filter(owner -> owner.timeline() != Identity.ANY_TIMELINE)
+        .isPresent();
+  }
+
+  /**
+   * Returns the error message for {@code directory} of {@code owner} on {@code configuredTimeline}.
+   */
+  public static String describeOtherTimeline(
+      Path directory, Identity owner, int configuredTimeline) {
+    return "data_directory %s belongs to timeline %d, but the configuration has timeline %d; use the configuration of timeline %2$d, or give '%s' %s"
+        .formatted(
+            directory,
+            owner.timeline(),
+            configuredTimeline,
+            owner.name(),
+            owner.role() == Role.AGENT
+                ? "an empty directory"
+                : "its directory of timeline " + configuredTimeline);
   }
 
   /** Locks {@code directory} whatever its identity; empty if a process is using it. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crosscut.connector.config.ClusterView;
 import io.crosscut.connector.config.SourceConfig;
+import io.crosscut.platform.Role;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
@@ -197,7 +198,12 @@ public record ClusterConfig(
   }
 
   public DataDirectory.Identity getIdentity(NodeConfig node) {
-    return new DataDirectory.Identity(clusterId, node.getRole(), node.name());
+    boolean endsWithTimeline = node.getRole() == Role.AGENT || node.getRole() == Role.STANDIN;
+    return new DataDirectory.Identity(
+        clusterId,
+        node.getRole(),
+        node.name(),
+        endsWithTimeline ? getTimeline() : DataDirectory.Identity.ANY_TIMELINE);
   }
 
   private static <T extends NodeConfig> T getNode(List<T> nodes, String kind, String name) {

@@ -3,6 +3,7 @@ package io.crosscut.protocol.epoch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.connector.source.EpochKey;
+import io.crosscut.platform.Disk;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Role;
@@ -151,6 +152,19 @@ public final class EpochFeed {
           updateWriterStatus();
           platform.loop().scheduleRepeatedly(WRITER_POLL_NANOS, this::updateWriterStatus);
         });
+  }
+
+  /** Returns the topology in an agent's data directory, unless it is absent or damaged. */
+  public static Optional<Topology> readStoredTopology(Disk disk, Path agentDirectory)
+      throws IOException {
+    try {
+      return AtomicFiles.readValue(
+              disk, agentDirectory.resolve(FILE_NAME), FORMAT, StoredState.class)
+          .map(StoredState::topology)
+          .filter(topology -> !topology.equals(Topology.NONE));
+    } catch (CorruptDataException _) {
+      return Optional.empty();
+    }
   }
 
   /** Sends {@code change} once. Repeat it until a topology shows the result. */

@@ -27,6 +27,7 @@ public final class DeltaEncoder implements RecordSink {
   private long epoch;
   private long previousChain;
   private int recordFrameCount;
+  private int usedStreamCount;
   private long recordCount;
   private long recordBytes;
   private long blobBytes;
@@ -61,6 +62,11 @@ public final class DeltaEncoder implements RecordSink {
     return blobBytes;
   }
 
+  /** Returns 1 more than the highest stream index of all records so far, or 0. */
+  public int getUsedStreamCount() {
+    return usedStreamCount;
+  }
+
   /** Makes the next record frames smaller or cheaper. */
   public void setMinimizesSize(boolean value) {
     compression = value ? Compression.ZSTD : Compression.LZ4;
@@ -73,6 +79,7 @@ public final class DeltaEncoder implements RecordSink {
   @Override
   public void acceptRecord(int streamIndex, byte[] bytes, int offset, int length)
       throws IOException {
+    usedStreamCount = Math.max(usedStreamCount, streamIndex + 1);
     chains.addRecord(streamIndex, bytes, offset, length);
     BlobExtent.findObjects(streamIndex, bytes, offset, length, blobConsumer);
     int previousSize = frameContent.getSize();

@@ -40,6 +40,13 @@ record FlushedState(int writeCount, Checkpoint checkpoint) {
     Iterator<ModelState.Element> elements = state.iterator();
     return new StateReader() {
       @Override
+      public void setStreamOrder(List<Integer> firstIndexes) {
+        if (!firstIndexes.isEmpty()) {
+          throw new UnsupportedOperationException("the model has no layout to reorder");
+        }
+      }
+
+      @Override
       public long getPosition() {
         return checkpoint.position();
       }

@@ -1,0 +1,29 @@
+package io.crosscut.standin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.crosscut.platform.codec.Hashes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+
+/** Lets a service compare its configuration with the topology through one control block field. */
+final class StreamHashes {
+  private StreamHashes() {}
+
+  /**
+   * Returns, for each non-empty prefix of {@code streams}, a hash of its names and of their {@code
+   * hashedCounts}.
+   */
+  static List<Long> hashPrefixes(List<String> streams, ToIntFunction<String> hashedCounts) {
+    List<Long> hashes = new ArrayList<>();
+    long hash = 0;
+    for (String stream : streams) {
+      byte[] name = stream.getBytes(UTF_8);
+      hash = Hashes.extendChain(hash, Hashes.computeHash(name, 0, name.length));
+      hash = Hashes.extendChain(hash, hashedCounts.applyAsInt(stream));
+      hashes.add(hash);
+    }
+    return hashes;
+  }
+}

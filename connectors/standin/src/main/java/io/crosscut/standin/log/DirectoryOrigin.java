@@ -1,0 +1,58 @@
+package io.crosscut.standin.log;
+
+import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.platform.Disk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** What the log's history and the placed epoch show about the timeline of a data directory. */
+public final class DirectoryOrigin {
+  private DirectoryOrigin() {}
+
+  /**
+   * Throws unless {@code dataDirectory} can be the output of the promotion whose timeline has its
+   * first marker in {@code firstEpoch}.
+   */
+  public static void requirePromotedData(Disk disk, Path dataDirectory, long firstEpoch)
+      throws IOException {
+    Optional<LogHistory> history = LogHistory.readIfIntact(disk, dataDirectory);
+    long placedEpoch = readPlacedEpoch(disk, dataDirectory);
+    if (history.filter(LogHistory::startsWithEmptyState).isPresent()
+        || (placedEpoch > 0 && placedEpoch < firstEpoch)) {
+      String message =
+          "data_directory "
+              + dataDirectory
+              + " lacks the data that 'crosscut promote' has written for this timeline";
+      // Unless this directory has markers of the timeline, its cuts are those of another one.
+      throw placedEpoch < firstEpoch
+          ? new SourceDivergedException(message)
+          : new SourceDivergedException(message, firstEpoch - 1);
+    }
+  }
+
+  /** Returns whether {@code dataDirectory} was restored, and has never had a marker. */
+  public static boolean isRestoredWithoutMarkers(Disk disk, Path dataDirectory) throws IOException {
+    return !readHistory(disk, dataDirectory).startsWithEmptyState()
+        && readPlacedEpoch(disk, dataDirectory) == 0;
+  }
+
+  /** Returns whether {@code marker} was placed in {@code dataDirectory}. */
+  public static boolean hasMarker(Disk disk, Path dataDirectory, Marker marker) throws IOException {
+    LogPosition position = LogPosition.fromMarker(marker);
+    long placedEpoch = readPlacedEpoch(disk, dataDirectory);
+    // An agent of version 1.0.0 stores no placed epoch.
+    return readHistory(disk, dataDirectory).matchesRun(position.offset(), position.fingerprint())
+        && (placedEpoch == 0 || placedEpoch >= marker.epoch());
+  }
+
+  private static LogHistory readHistory(Disk disk, Path dataDirectory) throws IOException {
+    return LogHistory.readIfIntact(disk, dataDirectory).orElse(LogHistory.EMPTY);
+  }
+
+  private static long readPlacedEpoch(Disk disk, Path dataDirectory) throws IOException {
+    return new PlacedEpochFile(disk, dataDirectory).readProgress().placedEpoch();
+  }
+}

@@ -1,0 +1,80 @@
+package io.crosscut.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyChange.DefineSources;
+import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The topology alone decides which streams an agent backs up in each epoch. */
+class CommittedStreamsTest {
+  private final FakeCluster cluster = new FakeCluster();
+  private final FakeSource source = cluster.source;
+
+  @Test
+  void lateMarkerLacksAStreamThatWasAddedAfterItsEpoch() {
+    cluster.startAgent();
+    cluster.openEpochs(4);
+    source.streamCount = 2;
+    appendStream("db/added/2");
+    long changeEpoch = cluster.getOpenEpoch();
+    cluster.openEpochs(2);
+
+    assertThat(source.previousMarkers)
+        .endsWith(
+            LogPosition.START.toMarker(changeEpoch - 1, 1),
+            LogPosition.START.toMarker(changeEpoch, 2));
+  }
+
+  /** An agent with a new directory can receive an older topology than its predecessor admitted. */
+  @Test
+  void shipsWhileTheServiceHasAnUnusedStreamOfALaterTopology() {
+    source.streamCount = 2;
+    cluster.startAgent();
+    cluster.openEpochs(4);
+
+    assertThat(cluster.getReport().state()).isEqualTo(AgentState.SHIPPING);
+    assertThat(cluster.getReport().markerEpoch()).isEqualTo(3);
+  }
+
+  @Test
+  void completesNoDeltaWithARecordOfAStreamThatTheTopologyLacks() {
+    source.streamCount = 2;
+    source.recordStreamIndex = 1;
+    cluster.startAgent();
+
+    assertThatThrownBy(() -> cluster.openEpochs(4))
+        .hasMessageContaining("the service has 2 streams, but the backup's topology has 1");
+  }
+
+  @Test
+  void placesNoMarkerWhileItsConfigurationNamesAnotherStreamThanTheTopology() {
+    cluster.topology = Topology.NONE.applyChange(defineStreams(List.of("db/other")), 1, 0);
+    cluster.startAgent();
+    cluster.openEpochs(4);
+
+    assertThat(cluster.getReport().state()).isEqualTo(AgentState.SOURCE_FAILING);
+    assertThat(cluster.getReport().detail()).contains("is 'db/0', but the topology has 'db/other'");
+    assertThat(cluster.getReport().markerEpoch()).isZero();
+  }
+
+  private void appendStream(String stream) {
+    cluster.commitChange(defineStreams(List.of("db/0", stream)));
+  }
+
+  private static DefineSources defineStreams(List<String> streams) {
+    return new DefineSources(
+        List.of(
+            new SourceDefinition(
+                new SourceTopology(FakeCluster.AGENT.source(), "database", streams),
+                FakeCluster.AGENT.name(),
+                1),
+            DefineSources.fromConfig(FakeCluster.CONFIG).sources().getLast()));
+  }
+}
