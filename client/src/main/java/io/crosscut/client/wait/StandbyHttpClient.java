@@ -13,8 +13,11 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.CRL;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -28,6 +31,10 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 final class StandbyHttpClient {
   private final UUID clusterId;
   private final Path trustFile;
+
+  /** Those of every content so far, so that an older file undoes no revocation. */
+  private final Set<CRL> revocationLists = new HashSet<>();
+
   private String trustText;
   private HttpClient client;
   private boolean isClientOutdated;
@@ -102,7 +109,7 @@ final class StandbyHttpClient {
     try {
       return HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
-          .sslContext(StandbyTrustManager.createContext(clusterId, pemText))
+          .sslContext(StandbyTrustManager.createContext(clusterId, pemText, revocationLists))
           .build();
     } catch (GeneralSecurityException e) {
       throw new IOException(

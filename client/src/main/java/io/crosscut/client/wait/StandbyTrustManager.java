@@ -12,9 +12,9 @@ import java.security.cert.CRL;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,13 +44,16 @@ final class StandbyTrustManager extends X509ExtendedTrustManager {
     this.revocationLists = revocationLists;
   }
 
-  /** Returns a context with the certificates and revocation lists in {@code pemText}. */
-  static SSLContext createContext(UUID clusterId, String pemText)
+  /**
+   * Returns a context with the certificates in {@code pemText}, and with {@code revocationLists},
+   * to which it adds those in {@code pemText}.
+   */
+  static SSLContext createContext(UUID clusterId, String pemText, Set<CRL> revocationLists)
       throws IOException, GeneralSecurityException {
     CertificateFactory parser = CertificateFactory.getInstance("X.509");
     KeyStore certificates = KeyStore.getInstance(KeyStore.getDefaultType());
     certificates.load(null);
-    List<CRL> revocationLists = new ArrayList<>();
+
     for (Matcher block = PEM_BLOCK.matcher(pemText); block.find(); ) {
       InputStream input = new ByteArrayInputStream(block.group().getBytes(ISO_8859_1));
       if (block.group(1).equals("CERTIFICATE")) {
@@ -69,7 +72,9 @@ final class StandbyTrustManager extends X509ExtendedTrustManager {
     SSLContext context = SSLContext.getInstance("TLSv1.3");
     context.init(
         null,
-        new TrustManager[] {new StandbyTrustManager(clusterId, validator, revocationLists)},
+        new TrustManager[] {
+          new StandbyTrustManager(clusterId, validator, List.copyOf(revocationLists))
+        },
         null);
     return context;
   }

@@ -8,10 +8,13 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /** Files and directories that only their owner can access, from the moment of their creation. */
@@ -28,20 +31,47 @@ public final class PrivateFiles {
     return Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(DIRECTORY_MODE));
   }
 
-  /** Replaces {@code file} atomically and durably. */
-  public static void replaceFile(Path file, String content) throws IOException {
+  /**
+   * Replaces {@code file} atomically and durably.
+   *
+   * @param template if it exists and the caller is root, the result gets its owner and group
+   * @param isSecret if false, the result also gets the mode of an existing {@code template}
+   */
+  public static void replaceFile(Path file, String content, Path template, boolean isSecret)
+      throws IOException {
     Path directory = requireNonNull(file.toAbsolutePath().getParent());
     Path temporaryFile =
         Files.createTempFile(
             directory, ".", ".tmp", PosixFilePermissions.asFileAttribute(FILE_MODE));
     try {
-      Files.writeString(temporaryFile, content, WRITE, SYNC);
+      if (Files.exists(template)) {
+        copyAccess(template, temporaryFile, isSecret);
+      }
+      Files.writeString(temporaryFile, content, WRITE, SYNC, LinkOption.NOFOLLOW_LINKS);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
     try (FileChannel channel = FileChannel.open(directory, READ)) {
       channel.force(true);
+    }
+  }
+
+  private static void copyAccess(Path template, Path createdFile, boolean isSecret)
+      throws IOException {
+    if (!isSecret) {
+      Set<PosixFilePermission> mode = EnumSet.copyOf(FILE_MODE);
+      mode.addAll(Files.getPosixFilePermissions(template));
+      Files.setPosixFilePermissions(createdFile, mode);
+    }
+    if (Files.getAttribute(createdFile, "unix:uid").equals(0)) {
+      for (String attribute : List.of("unix:gid", "unix:uid")) {
+        Files.setAttribute(
+            createdFile,
+            attribute,
+            Files.getAttribute(template, attribute),
+            LinkOption.NOFOLLOW_LINKS);
+      }
     }
   }
 

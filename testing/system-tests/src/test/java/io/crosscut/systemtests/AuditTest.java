@@ -206,6 +206,12 @@ class AuditTest {
         authority ->
             authority.revokeKeys(config.standbys().stream().map(NodeConfig::name).toList()));
     awaitRefusal(waitClient, config.clusterId(), "is revoked");
+
+    Files.copy(
+        config.getTlsDirectory().resolve("trust.pem"),
+        edited.getTlsDirectory().resolve("trust.pem"),
+        StandardCopyOption.REPLACE_EXISTING);
+    awaitRefusal(waitClient, config.clusterId(), "is revoked");
   }
 
   @Test

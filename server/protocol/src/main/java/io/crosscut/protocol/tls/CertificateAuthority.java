@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,8 +25,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Issues, rotates and revokes a cluster's certificates. Its whole state is authority.pem, from
- * which trust.pem is derived. Each operation returns the files that must be copied to hosts.
+ * Issues, rotates and revokes a cluster's certificates. Its state is authority.pem, which may be an
+ * older copy, and so is completed from trust.pem. Each operation returns the files that must be
+ * copied to hosts.
  */
 public final class CertificateAuthority {
   public static final int DEFAULT_VALIDITY_DAYS = 365;
@@ -47,6 +49,11 @@ public final class CertificateAuthority {
 
   /** The unrevoked certificates of each identity. The last one supersedes the others. */
   private final Map<PeerIdentity, List<X509Certificate>> issued = new LinkedHashMap<>();
+
+  private PemFile trust = new PemFile(List.of(), List.of(), List.of());
+
+  /** The last lists of the retired authorities, for the processes that meet an older trust.pem. */
+  private final List<X509CRL> retiredLists = new ArrayList<>();
 
   private CertificateAuthority(ClusterConfig config) {
     this.config = config;
@@ -119,10 +126,14 @@ public final class CertificateAuthority {
         revoked.add(certificates.removeFirst());
       }
     }
-    issuers
-        .subList(0, issuers.size() - 1)
-        .removeIf(issuer -> streamIssuedCertificates().noneMatch(issuer::hasIssued));
-    return writeRevocations(revoked);
+    revokeCertificates(revoked);
+    for (Issuer issuer : List.copyOf(issuers.subList(0, issuers.size() - 1))) {
+      if (streamIssuedCertificates().noneMatch(issuer::hasIssued)) {
+        issuers.remove(issuer);
+        retiredLists.add(issuer.revocationList());
+      }
+    }
+    return writeState();
   }
 
   /** Revokes every certificate of {@code names}, and deletes their key files. */
@@ -133,7 +144,8 @@ public final class CertificateAuthority {
       revoked.addAll(issued.remove(identity));
       Files.deleteIfExists(directory.getKeyFile(identity));
     }
-    return writeRevocations(revoked);
+    revokeCertificates(revoked);
+    return writeState();
   }
 
   /** Lists the authorities, the unrevoked certificates, and the identities that lack one. */
@@ -216,11 +228,13 @@ public final class CertificateAuthority {
       recordCertificate(keyFile.certificates().getFirst());
       keyFiles.put(directory.getKeyFile(identity), keyFile);
     }
-    writeState();
+    List<Path> files = new ArrayList<>(writeState());
     for (Map.Entry<Path, PemFile> keyFile : keyFiles.entrySet()) {
-      keyFile.getValue().write(keyFile.getKey());
+      Path file = keyFile.getKey();
+      keyFile.getValue().write(file, Files.exists(file) ? file : directory.getTrustFile());
+      files.add(file);
     }
-    return List.copyOf(keyFiles.keySet());
+    return files;
   }
 
   private void recordCertificate(X509Certificate certificate) throws GeneralSecurityException {
@@ -229,12 +243,10 @@ public final class CertificateAuthority {
         .add(certificate);
   }
 
-  private List<Path> writeRevocations(List<X509Certificate> revoked)
-      throws IOException, GeneralSecurityException {
+  private void revokeCertificates(List<X509Certificate> revoked) throws GeneralSecurityException {
     for (int index = 0; index < issuers.size(); index++) {
       issuers.set(index, issuers.get(index).revokeCertificates(revoked));
     }
-    return writeState();
   }
 
   /** The file's first certificates are the authorities', in the order of their keys. */
@@ -257,26 +269,67 @@ public final class CertificateAuthority {
               certificates.get(index),
               state.revocationLists().get(index)));
     }
-    if (!issuers.getLast().belongsToCluster(config.clusterId())) {
+    if (!Issuer.belongsToCluster(issuers.getLast().certificate(), config.clusterId())) {
       throw new GeneralSecurityException("it does not belong to cluster_id " + config.clusterId());
     }
+    if (Files.exists(directory.getTrustFile())) {
+      mergeTrustFile();
+    }
     for (X509Certificate certificate : certificates.subList(issuerCount, certificates.size())) {
-      recordCertificate(certificate);
+      if (trust.revocationLists().stream().noneMatch(list -> list.isRevoked(certificate))) {
+        recordCertificate(certificate);
+      }
     }
   }
 
+  /** Adopts the revocations and retirements that an older copy of authority.pem lacks. */
+  private void mergeTrustFile() throws GeneralSecurityException {
+    trust = PemFile.read(directory.getTrustFile(), "copy it from one of the cluster's hosts");
+    if (TrustFiles.lacksNewestAuthority(listAuthorities(), trust.certificates())) {
+      throw new UsageException(
+          directory.getAuthorityFile()
+              + " lacks the newest authority in trust.pem; use the current copy. If that is lost,"
+              + " move both files away, run 'crosscut certificates issue', and copy trust.pem and"
+              + " the new keys to every host");
+    }
+    List<X509Certificate> retired =
+        TrustFiles.listRetiredAuthorities(listAuthorities(), trust.certificates());
+    issuers.removeIf(issuer -> retired.contains(issuer.certificate()));
+    retiredLists.addAll(trust.revocationLists());
+    for (int index = 0; index < issuers.size(); index++) {
+      Issuer issuer = issuers.get(index).addRevocations(trust.revocationLists());
+      issuers.set(index, issuer);
+      retiredLists.removeIf(
+          list ->
+              list.getIssuerX500Principal().equals(issuer.certificate().getSubjectX500Principal()));
+    }
+  }
+
+  private List<X509Certificate> listAuthorities() {
+    return issuers.stream().map(Issuer::certificate).toList();
+  }
+
+  /** Returns trust.pem if it has changed. */
   private List<Path> writeState() throws IOException, GeneralSecurityException {
-    PemFile trust =
-        new PemFile(
-            List.of(),
-            issuers.stream().map(Issuer::certificate).toList(),
-            issuers.stream().map(Issuer::revocationList).toList());
+    List<X509CRL> lists = issuers.stream().map(Issuer::revocationList).toList();
     new PemFile(
             issuers.stream().map(Issuer::key).toList(),
-            Stream.concat(trust.certificates().stream(), streamIssuedCertificates()).toList(),
-            trust.revocationLists())
-        .write(directory.getAuthorityFile());
-    trust.write(directory.getTrustFile());
+            Stream.concat(listAuthorities().stream(), streamIssuedCertificates()).toList(),
+            lists)
+        .write(directory.getAuthorityFile(), directory.getAuthorityFile());
+    if (trust.keys().isEmpty()
+        && trust.certificates().equals(listAuthorities())
+        && lists.stream()
+            .allMatch(
+                list -> TrustFiles.listMissingEntries(list, trust.revocationLists()).isEmpty())) {
+      return List.of();
+    }
+    trust =
+        new PemFile(
+            List.of(),
+            listAuthorities(),
+            Stream.concat(retiredLists.stream(), lists.stream()).toList());
+    trust.write(directory.getTrustFile(), directory.getTrustFile());
     return List.of(directory.getTrustFile());
   }
 }

@@ -19,16 +19,23 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An immutable reading of one identity's key file and of trust.pem. */
 public final class Credentials {
   /** How long before a certificate's expiry nodes and {@code certificates list} warn. */
   public static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Credentials.class);
 
   static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
 
@@ -40,6 +47,10 @@ public final class Credentials {
   private final PeerIdentity identity;
   private final LoadedFile loadedKey;
   private final LoadedFile loadedTrust;
+
+  /** The lists of earlier readings that have an entry which {@link #loadedTrust} lacks. */
+  private final List<X509CRL> retainedLists;
+
   private final ClusterTrustManager trustManager;
   private final SslContext clientContext;
   private final SslContext serverContext;
@@ -49,7 +60,9 @@ public final class Credentials {
       PeerIdentity identity,
       LoadedFile loadedKey,
       LoadedFile loadedTrust,
+      List<X509CRL> retainedLists,
       boolean verifiesKey) {
+    this.retainedLists = retainedLists;
     this.directory = directory;
     this.identity = identity;
     this.loadedKey = loadedKey;
@@ -66,7 +79,10 @@ public final class Credentials {
       }
       PrivateKey key = keyFile.keys().getFirst();
       X509Certificate certificate = keyFile.certificates().getFirst();
-      trustManager = new ClusterTrustManager(identity.clusterId(), trustFile);
+      trustManager =
+          new ClusterTrustManager(
+              identity.clusterId(),
+              new PemFile(List.of(), trustFile.certificates(), listRevocationLists()));
       if (verifiesKey) {
         requireUsableKey(key, certificate);
       }
@@ -120,15 +136,59 @@ public final class Credentials {
         identity,
         new LoadedFile(directory.getKeyFile(identity)),
         new LoadedFile(directory.getTrustFile()),
+        List.of(),
         /* verifiesKey= */ true);
   }
 
-  /** Reads trust.pem again, even if it revokes this key. Returns this object if it is unchanged. */
+  /**
+   * Reads trust.pem again, even if it revokes this key, and keeps every earlier revocation. Returns
+   * this object if it is unchanged.
+   */
   public Credentials reloadTrust() {
     LoadedFile current = loadedTrust.reloadFile();
-    return current.content.equals(loadedTrust.content)
-        ? this
-        : new Credentials(directory, identity, loadedKey, current, /* verifiesKey= */ false);
+    if (current.content.equals(loadedTrust.content)) {
+      return this;
+    }
+    List<X509CRL> omittedLists =
+        listRevocationLists().stream()
+            .filter(
+                list ->
+                    !TrustFiles.listMissingEntries(list, current.content.revocationLists())
+                        .isEmpty())
+            .toList();
+    Credentials reloaded =
+        new Credentials(
+            directory, identity, loadedKey, current, omittedLists, /* verifiesKey= */ false);
+    requireCurrentAuthorities(current.content.certificates());
+    if (!omittedLists.isEmpty()) {
+      LOGGER.error(
+          "{} lacks revocations, which this process keeps only until it ends; {}",
+          directory.getTrustFile(),
+          REMEDY);
+    }
+    return reloaded;
+  }
+
+  private List<X509CRL> listRevocationLists() {
+    return Stream.concat(retainedLists.stream(), loadedTrust.content.revocationLists().stream())
+        .toList();
+  }
+
+  private void requireCurrentAuthorities(List<X509Certificate> authorities) {
+    if (!authorities.stream()
+        .allMatch(authority -> Issuer.belongsToCluster(authority, identity.clusterId()))) {
+      throw new UsageException(
+          "%s does not belong to cluster_id %s; %s"
+              .formatted(directory.getTrustFile(), identity.clusterId(), REMEDY));
+    }
+    List<X509Certificate> loaded = loadedTrust.content.certificates();
+    if (TrustFiles.lacksNewestAuthority(authorities, loaded)
+        || !TrustFiles.listRetiredAuthorities(authorities, loaded).isEmpty()) {
+      throw new UsageException(
+          directory.getTrustFile()
+              + " is older than the file that this process has loaded; "
+              + REMEDY);
+    }
   }
 
   /** Reads the key file again. Returns this object if it is unchanged. */
@@ -136,7 +196,8 @@ public final class Credentials {
     LoadedFile current = loadedKey.reloadFile();
     return current.content.equals(loadedKey.content)
         ? this
-        : new Credentials(directory, identity, current, loadedTrust, /* verifiesKey= */ true);
+        : new Credentials(
+            directory, identity, current, loadedTrust, retainedLists, /* verifiesKey= */ true);
   }
 
   public SslHandler createHandler(ByteBufAllocator allocator, boolean isClient) {

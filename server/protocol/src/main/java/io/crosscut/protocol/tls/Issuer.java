@@ -10,10 +10,12 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509CRL;
+import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Date;
 import java.util.List;
@@ -64,8 +66,8 @@ record Issuer(PrivateKey key, X509Certificate certificate, X509CRL revocationLis
         signRevocationList(new JcaX509v2CRLBuilder(name, Date.from(Instant.now())), key));
   }
 
-  boolean belongsToCluster(UUID clusterId) {
-    return certificate.getSubjectX500Principal().getName().endsWith(",O=" + clusterId);
+  static boolean belongsToCluster(X509Certificate authority, UUID clusterId) {
+    return authority.getSubjectX500Principal().getName().endsWith(",O=" + clusterId);
   }
 
   boolean hasIssued(X509Certificate issued) {
@@ -117,6 +119,27 @@ record Issuer(PrivateKey key, X509Certificate certificate, X509CRL revocationLis
         .filter(this::hasIssued)
         .forEach(
             revoked -> builder.addCRLEntry(revoked.getSerialNumber(), now, CRLReason.unspecified));
+    return new Issuer(key, certificate, signRevocationList(builder, key));
+  }
+
+  /** Returns this authority with the entries of those of {@code lists} that it has signed. */
+  Issuer addRevocations(List<X509CRL> lists) throws GeneralSecurityException {
+    List<X509CRLEntry> missingEntries = new ArrayList<>();
+    for (X509CRL list : lists) {
+      if (list.getIssuerX500Principal().equals(certificate.getSubjectX500Principal())) {
+        list.verify(certificate.getPublicKey());
+        missingEntries.addAll(TrustFiles.listMissingEntries(list, List.of(revocationList)));
+      }
+    }
+    if (missingEntries.isEmpty()) {
+      return this;
+    }
+    X509v2CRLBuilder builder =
+        new JcaX509v2CRLBuilder(revocationList).setThisUpdate(Date.from(Instant.now()));
+    for (X509CRLEntry entry : missingEntries) {
+      builder.addCRLEntry(
+          entry.getSerialNumber(), entry.getRevocationDate(), CRLReason.unspecified);
+    }
     return new Issuer(key, certificate, signRevocationList(builder, key));
   }
 

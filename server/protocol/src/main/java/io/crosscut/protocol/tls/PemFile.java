@@ -103,8 +103,10 @@ record PemFile(
 
   /**
    * Certificates come last, so that a partly copied file never trusts one without its revocations.
+   *
+   * @param template see {@link PrivateFiles#replaceFile}
    */
-  void write(Path file) throws IOException, GeneralSecurityException {
+  void write(Path file, Path template) throws IOException, GeneralSecurityException {
     StringBuilder text = new StringBuilder();
     keys.forEach(key -> text.append(formatBlock(KEY_LABEL, key.getEncoded())));
     for (X509CRL revocationList : revocationLists) {
@@ -117,7 +119,7 @@ record PemFile(
       throw new UsageException(
           file + " would exceed " + MAX_FILE_BYTES + " bytes; run 'crosscut certificates retire'");
     }
-    PrivateFiles.replaceFile(file, text.toString());
+    PrivateFiles.replaceFile(file, text.toString(), template, !keys.isEmpty());
   }
 
   private static String formatBlock(String label, byte[] der) {
