@@ -45,19 +45,16 @@ final class DashboardRoutes {
                 "the only parameter is history_s, from 0 to " + AgeHistory.MAX_SECONDS);
           }
           StatusReading reading = source.readStatus(Integer.parseInt(matcher.group(1)));
+          ClusterStatus status = PublicStatus.removeSourceDetails(reading.status());
           DashboardData data =
               new DashboardData(
-                  nodeName,
-                  clusterId,
-                  reading.status(),
-                  Notice.listNotices(reading.status()),
-                  reading.ageHistory());
+                  nodeName, clusterId, status, Notice.listNotices(status), reading.ageHistory());
           return new Response(HTTP_OK, "application/json", Json.MAPPER.writeValueAsString(data));
         });
     routes.put(
         "/health/backup",
         _ -> {
-          ClusterStatus status = source.readStatus(0).status();
+          ClusterStatus status = PublicStatus.removeSourceDetails(source.readStatus(0).status());
           return Response.ofHealth(status.state().isFresh(), StatusText.formatSummary(status));
         });
     return routes;
