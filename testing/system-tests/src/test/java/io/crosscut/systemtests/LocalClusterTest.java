@@ -145,6 +145,25 @@ class LocalClusterTest {
     assertThat(listProcessesUsing(directory)).isEmpty();
   }
 
+  @Test
+  void failureOfTheBackupLeavesTheServicesRunning() throws Exception {
+    try (Launcher launcher = new Launcher(Launcher.Lifetime.ATTACHED);
+        LocalCluster cluster =
+            LocalCluster.create(directory, ClusterPlan.createDefault(), true, launcher)) {
+      Files.createFile(
+          Files.createDirectories(cluster.getConfig().getStandby("standby-0").dataDirectory())
+              .resolve("unrelated"));
+    }
+    Result up = runCommand("local", "up", "--dir", directory);
+    assertThat(up.exitCode()).isEqualTo(1);
+    assertThat(
+            runCommand("local", "ps", "--dir", directory, "--json")
+                .parseJson()
+                .findValuesAsString("name"))
+        .contains("database-0", "queue-0", "objects-0");
+    assertThat(up.errorOutput()).contains("standby-0 exited", "keep running");
+  }
+
   private Path getConfigFile() {
     return LocalCluster.getConfigFile(directory);
   }

@@ -2,7 +2,6 @@ package io.crosscut.bench.local;
 
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.system.SystemDisk;
-import io.crosscut.protocol.config.ConfigFiles;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -13,10 +12,15 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Operations on directory trees. */
 public final class Directories {
+  /** The names that a run creates, replaces or deletes in its directory. */
+  private static final Pattern RESERVED_NAME =
+      Pattern.compile("data|restores|logs|tls|no-backup|(crosscut|standins)\\.toml(\\.tmp)?");
+
   private Directories() {}
 
   /** Deletes {@code root} if it exists, without following symbolic links. */
@@ -43,7 +47,7 @@ public final class Directories {
                   entry ->
                       Files.isDirectory(entry)
                           ? !entry.endsWith("lost+found")
-                          : entry.endsWith(ConfigFiles.FILE_NAME))
+                          : RESERVED_NAME.matcher(String.valueOf(entry.getFileName())).matches())
               .findFirst();
       if (conflict.isPresent()) {
         throw new UsageException(

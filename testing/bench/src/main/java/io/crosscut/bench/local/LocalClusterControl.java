@@ -46,7 +46,9 @@ public final class LocalClusterControl {
 
   /**
    * Starts the nodes in {@code directory} that do not run, after creating a cluster if there is
-   * none, and waits until they are ready. If that fails, it stops the nodes that it has started.
+   * none, and waits until they are ready. If that fails, it stops the nodes that it has started,
+   * unless applications may already use the services: they are promoted, or all of an existing
+   * cluster's run.
    *
    * @param workload gives the topology; null for the default or the existing one
    */
@@ -54,7 +56,8 @@ public final class LocalClusterControl {
       throws IOException, InterruptedException {
     ClusterPlan plan =
         workload == null ? ClusterPlan.createDefault() : ClusterPlan.fromWorkload(workload, null);
-    if (!containsCluster(directory)) {
+    boolean isNew = !containsCluster(directory);
+    if (isNew) {
       Directories.requireUnused(directory);
       Files.createDirectories(directory);
     }
@@ -67,11 +70,21 @@ public final class LocalClusterControl {
       if (workload != null) {
         requireStreams(cluster, plan);
       }
+      requireUnmovedData(cluster);
       List<LocalNode> stoppedNodes =
           cluster.listNodes().stream().filter(node -> cluster.findProcess(node).isEmpty()).toList();
       try {
         ClusterReadiness.startAndAwait(cluster);
       } catch (IOException e) {
+        if (cluster.getConfig().getTimeline() > 1
+            || (!isNew
+                && cluster.listSourceNodes().stream()
+                    .allMatch(node -> cluster.findProcess(node).isPresent()))) {
+          throw new IOException(
+              e.getMessage()
+                  + "; the nodes that have started keep running, and 'local ps' lists them",
+              e);
+        }
         cluster.stopNodes(stoppedNodes);
         cluster.deleteControlBlocks();
         throw e;
@@ -173,6 +186,25 @@ public final class LocalClusterControl {
               + " has no "
               + ConfigFiles.FILE_NAME
               + "; pass the --dir that 'local up' was given");
+    }
+  }
+
+  /** The configuration has absolute paths, so a moved cluster would start empty at its old path. */
+  private static void requireUnmovedData(LocalCluster cluster) throws IOException {
+    Path directory = cluster.getDirectory();
+    for (LocalNode node : cluster.listNodes()) {
+      Path configured = node.dataDirectory();
+      for (Path parent : List.of(directory, directory.resolve(LocalCluster.DATA_DIRECTORY))) {
+        Path present = parent.resolve(node.name());
+        if (configured != null
+            && !configured.startsWith(directory)
+            && Files.isDirectory(present)
+            && !(Files.exists(configured) && Files.isSameFile(present, configured))) {
+          throw new UsageException(
+              "%s was moved or copied: the data of '%s' is in %s, but its data_directory is %s; replace the old path in %s"
+                  .formatted(directory, node.name(), present, configured, cluster.getConfigFile()));
+        }
+      }
     }
   }
 
