@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 class PublicStatusTest {
   @ParameterizedTest
@@ -21,9 +23,16 @@ class PublicStatusTest {
         "source objects-0 fails, and its agent retries: cannot read\naccount-17"
       })
   void endpointsShowTheSourceWithoutTheKey(String reason) throws IOException {
+    JsonNode sources = SampleStatus.readDocument().at("/status/sources");
+    ((ObjectNode) sources.get(0))
+        .put("blocking", true)
+        .withArrayProperty("streams")
+        .add("objects/1");
     StatusReading reading =
         SampleStatus.createReading(
             Map.of(
+                "sources",
+                sources,
                 "state",
                 "stale",
                 "blocking_streams",
