@@ -22,6 +22,9 @@ final class ShippingSession {
   private static final int MAX_TRANSFERS_BEFORE_READ_AHEAD = 4;
   private static final int POLLS_PER_UPLOAD_LISTING = 3;
 
+  /** Bounds the work of one poll, however many blobs a delta has. */
+  private static final int MAX_CHECKED_BLOBS_PER_POLL = 1024;
+
   private final SourceAccess access;
   private final Worker.Task<TransferBatch> recordReader;
   private final BlobReader blobReader;
@@ -30,7 +33,7 @@ final class ShippingSession {
   private final LongUnaryOperator windowLimit;
   private final Deque<Transfer> transfers = new ArrayDeque<>();
 
-  /** The blobs that were sent, of deltas that no node has completed yet. */
+  /** The blobs that were sent, until a poll finds that a node has completed their delta. */
   private final Deque<BlobTransfer> sentBlobs = new ArrayDeque<>();
 
   private final Runnable failureListener;
@@ -100,7 +103,7 @@ final class ShippingSession {
       // First, because the window may be closed to later epochs, as after a move.
       damagedBlobs.runTimers(transfers::addFirst);
     }
-    sentBlobs.removeIf(sent -> window.isDeltaComplete(sent.epoch()));
+
     while (hasWork() && window.hasCapacity(windowLimit.applyAsLong(getSendingEpoch()))) {
       Transfer next = transfers.peekFirst();
       if (next instanceof FrameTransfer(long epoch, Frame frame)) {
@@ -132,21 +135,20 @@ final class ShippingSession {
 
   /** A node that trims its log discards an upload's chunks until it has the delta's manifest. */
   private void requeueDiscardedBlob() {
-    if (reading) {
-      return;
+    for (int count = Math.min(sentBlobs.size(), MAX_CHECKED_BLOBS_PER_POLL); count > 0; count--) {
+      BlobTransfer sent = sentBlobs.removeFirst();
+      if (window.isDeltaComplete(sent.epoch())) {
+        continue;
+      }
+      if (!reading
+          && sent.epoch() <= getSendingEpoch()
+          && windowLimit.applyAsLong(sent.epoch()) > 0
+          && listNeededChunks(sent).findAny().isPresent()) {
+        transfers.addFirst(sent);
+      } else {
+        sentBlobs.addLast(sent);
+      }
     }
-    sentBlobs.stream()
-        .filter(
-            sent ->
-                sent.epoch() <= getSendingEpoch()
-                    && windowLimit.applyAsLong(sent.epoch()) > 0
-                    && listNeededChunks(sent).findAny().isPresent())
-        .findFirst()
-        .ifPresent(
-            sent -> {
-              sentBlobs.remove(sent);
-              transfers.addFirst(sent);
-            });
   }
 
   private IntStream listNeededChunks(BlobTransfer transfer) {

@@ -2,6 +2,7 @@ package io.crosscut.agent;
 
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.protocol.frame.DeltaEncoder;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.Frames;
@@ -21,6 +22,13 @@ final class TransferReader {
   private static final int MAX_BACKLOG_BATCH_BYTES = 12 * Frames.TARGET_BYTES;
 
   private static final int MAX_BATCH_TRANSFERS = 128;
+
+  /**
+   * A manifest lists all blobs of its delta in one frame, and a standby tracks each in memory. An
+   * epoch lasts as long as an outage of the agent or the coordinators, so nothing else bounds their
+   * number.
+   */
+  private static final int MAX_BLOBS_PER_DELTA = 300_000;
 
   /**
    * Stronger compression and later retransmission add delay, so they start well beyond a loss
@@ -69,17 +77,28 @@ final class TransferReader {
         && encoder.getTransferCount() < MAX_BATCH_TRANSFERS) {
       if (encoder.getEpoch() <= journal.getLastEpoch()) {
         MarkerEntry entry = journal.readEntry(encoder.getEpoch());
-        if (cursor.readToMarker(entry.marker(), Frames.TARGET_BYTES, encoder)) {
+        boolean isAtMarker = cursor.readToMarker(entry.marker(), Frames.TARGET_BYTES, encoder);
+        checkBlobCount();
+        if (isAtMarker) {
           finishDelta(entry);
         }
       } else {
         long previousBytes = encoder.getRecordBytes();
         cursor.readOpenEpoch(encoder.getEpoch(), Frames.TARGET_BYTES, encoder);
+        checkBlobCount();
         caughtUp = encoder.getRecordBytes() == previousBytes;
       }
     }
     encoder.finishFrame();
     return new TransferBatch(encoder.takeTransfers(), encoder.getEpoch(), caughtUp);
+  }
+
+  private void checkBlobCount() throws SourceTrimmedException {
+    if (encoder.getBlobCount() > MAX_BLOBS_PER_DELTA) {
+      throw new SourceTrimmedException(
+          "epoch %d has over %d uploads, which exceeds one delta; the source is seeded again"
+              .formatted(encoder.getEpoch(), MAX_BLOBS_PER_DELTA));
+    }
   }
 
   private void finishDelta(MarkerEntry entry) throws IOException {

@@ -67,6 +67,11 @@ public final class DeltaEncoder implements RecordSink {
     return usedStreamCount;
   }
 
+  /** Returns the number of blobs in the current delta. */
+  public int getBlobCount() {
+    return blobs.size();
+  }
+
   /** Makes the next record frames smaller or cheaper. */
   public void setMinimizesSize(boolean value) {
     compression = value ? Compression.ZSTD : Compression.LZ4;
