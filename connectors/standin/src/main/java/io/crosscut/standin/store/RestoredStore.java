@@ -33,6 +33,7 @@ public final class RestoredStore implements SourceWriter, Closeable {
   private final Disk disk;
   private final Path dataDirectory;
   private final StateStore store;
+  private final ValueFileCollector collector;
   private final BlobFiles blobs;
   private final boolean hasBlobs;
   private final @Nullable TableLoader tableLoader;
@@ -68,6 +69,7 @@ public final class RestoredStore implements SourceWriter, Closeable {
     } catch (IOException e) {
       throw classifyFailure(e);
     }
+    collector = new ValueFileCollector(store);
     // Finding the blob that a record replaces needs the preceding batches to be visible.
     tableLoader =
         isBulkLoad && !hasBlobs
@@ -123,6 +125,7 @@ public final class RestoredStore implements SourceWriter, Closeable {
     if (tableLoader != null) {
       tableLoader.flushBatches();
     }
+    collector.updateOption();
     store.getWriter().flushStore();
   }
 
