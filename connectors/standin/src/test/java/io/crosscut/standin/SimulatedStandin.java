@@ -49,7 +49,7 @@ final class SimulatedStandin {
 
   UUID acknowledgedBlobId;
   private BlobFiles blobs;
-  private Trimmer trimmer;
+  Trimmer trimmer;
   private long blobCount;
 
   SimulatedStandin(long seed) throws IOException {

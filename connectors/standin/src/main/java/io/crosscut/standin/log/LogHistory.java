@@ -51,6 +51,14 @@ public record LogHistory(List<Run> runs, long trimPosition) {
     return new MirroredFile<>(disk, dataDirectory.resolve(FILE_NAME), FORMAT, LogHistory.class);
   }
 
+  /**
+   * Durably raises the trim position to the state's last flush without needing free space. Recovery
+   * assumes that position when only the copy is left.
+   */
+  public static void trimToLastFlush(Disk disk, Path dataDirectory) throws IOException {
+    getFile(disk, dataDirectory).deleteOriginal();
+  }
+
   /** Returns this history with {@code run} in place of the runs that have left no block. */
   LogHistory addRun(Run run) {
     return new LogHistory(

@@ -46,7 +46,8 @@ final class RocksDatabase implements Closeable {
   private final Options options = createOptions();
   private final RocksDB database;
 
-  private RocksDatabase(Path directory, boolean createsIfAbsent, Consumer<Options> optionsEditor)
+  private RocksDatabase(
+      Path directory, boolean createsIfAbsent, boolean isReadOnly, Consumer<Options> optionsEditor)
       throws RocksDBException {
     options
         .setCreateIfMissing(createsIfAbsent)
@@ -85,7 +86,11 @@ final class RocksDatabase implements Closeable {
                 .setPartitionFilters(true));
     optionsEditor.accept(options);
     try {
-      database = openWithFallback(directory.toString());
+      database =
+          isReadOnly
+              ? RocksDB.openReadOnly(
+                  options.setUseDirectIoForFlushAndCompaction(false), directory.toString())
+              : openWithFallback(directory.toString());
     } catch (RocksDBException e) {
       closeOptions();
       throw e;
@@ -95,10 +100,23 @@ final class RocksDatabase implements Closeable {
   static RocksDatabase open(
       Path dataDirectory, boolean createsIfAbsent, Consumer<Options> optionsEditor)
       throws IOException {
+    return open(dataDirectory, createsIfAbsent, /* isReadOnly= */ false, optionsEditor);
+  }
+
+  static RocksDatabase openReadOnly(Path dataDirectory) throws IOException {
+    return open(dataDirectory, /* createsIfAbsent= */ false, /* isReadOnly= */ true, _ -> {});
+  }
+
+  private static RocksDatabase open(
+      Path dataDirectory,
+      boolean createsIfAbsent,
+      boolean isReadOnly,
+      Consumer<Options> optionsEditor)
+      throws IOException {
     loadLibrary(dataDirectory);
     Path directory = dataDirectory.resolve(DIRECTORY_NAME);
     try {
-      return new RocksDatabase(directory, createsIfAbsent, optionsEditor);
+      return new RocksDatabase(directory, createsIfAbsent, isReadOnly, optionsEditor);
     } catch (RocksDBException e) {
       throw new IOException("cannot open the state store " + directory + ": " + e.getMessage(), e);
     }

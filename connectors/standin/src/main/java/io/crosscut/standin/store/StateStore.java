@@ -62,6 +62,12 @@ public final class StateStore implements Closeable {
         dataDirectory, new StateStore(RocksDatabase.open(dataDirectory, createsIfAbsent, _ -> {})));
   }
 
+  /** Opens the last flush of a locked data directory, without writing to it. */
+  public static StateStore openReadOnly(Path dataDirectory) throws IOException {
+    return CompletionMarker.requireMarker(
+        dataDirectory, new StateStore(RocksDatabase.openReadOnly(dataDirectory)));
+  }
+
   public StateWriter getWriter() {
     return writer;
   }

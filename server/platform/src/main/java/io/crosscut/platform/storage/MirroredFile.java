@@ -1,5 +1,7 @@
 package io.crosscut.platform.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.codec.CorruptDataException;
@@ -62,6 +64,19 @@ public record MirroredFile<T>(Disk disk, Path path, FileFormat format, Class<T> 
         || !hasPresentVersion()) {
       writeValue(value);
     }
+  }
+
+  /**
+   * Durably leaves only the copy, which the original replaces if it is not intact. Needs no free
+   * space.
+   */
+  public void deleteOriginal() throws IOException {
+    if (isOriginalIntact() && readIfIntact(getCopyPath()).isEmpty()) {
+      disk.rename(path, getCopyPath());
+    } else {
+      disk.delete(path);
+    }
+    disk.syncDirectory(requireNonNull(path.toAbsolutePath().getParent()));
   }
 
   private boolean hasPresentVersion() throws IOException {

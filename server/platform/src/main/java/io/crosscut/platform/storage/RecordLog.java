@@ -308,6 +308,13 @@ public final class RecordLog implements Closeable {
     }
   }
 
+  /** Frees the segments that wait for reuse. Call it on the thread of {@link #trimBefore}. */
+  public void deleteSpareSegments() throws IOException {
+    if (spares != null) {
+      spares.deleteFiles();
+    }
+  }
+
   /** Syncs the log, and appends to a new file from now on. */
   public void startSegment() throws IOException {
     sync();

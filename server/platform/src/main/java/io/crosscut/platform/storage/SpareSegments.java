@@ -57,6 +57,13 @@ final class SpareSegments {
     LogFormat.createSegment(disk, directory, basePosition, fingerprint);
   }
 
+  void deleteFiles() throws IOException {
+    for (Path spare = files.poll(); spare != null; spare = files.poll()) {
+      disk.delete(spare);
+      disk.syncDirectory(directory);
+    }
+  }
+
   private boolean isReusable(Path path) throws IOException {
     if (!disk.exists(path) || disk.hasOtherLinks(path)) {
       return false;
