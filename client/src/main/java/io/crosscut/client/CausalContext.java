@@ -3,6 +3,8 @@ package io.crosscut.client;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,22 +35,25 @@ public final class CausalContext {
   public CausalContext(UUID clusterId, int timeline) {
     this.clusterId = clusterId;
     this.timeline = timeline;
-    greatest = new GreatestTimestamp();
+    greatest = new GreatestTimestamp(null);
     parent = null;
   }
 
   private CausalContext(CausalContext parent) {
     clusterId = parent.clusterId;
     timeline = parent.timeline;
-    greatest = parent.greatest;
+    greatest = new GreatestTimestamp(parent.greatest);
     this.parent = parent;
   }
 
   /**
-   * Returns a context for one unit of work, such as a payment. It shares this context's timestamp,
-   * but its tokens name only the writes that are seen through it. So they are short, and a write
-   * that other work has lost does not keep them from being confirmed. This context also sees all
-   * that the scope sees.
+   * Returns a context for one unit of work, such as a payment. Its writes follow every reply to the
+   * process and every import of this context, but its tokens name only the writes that are seen
+   * through it. So they are short, and a write that other work has lost does not keep them from
+   * being confirmed. This context's tokens also name those writes.
+   *
+   * <p>A token that the scope imports orders only the scope's writes, until a service has accepted
+   * one of them. If a service refuses it as forged, it refuses each later write of the scope too.
    */
   public CausalContext createScope() {
     return new CausalContext(this);
@@ -75,7 +80,7 @@ public final class CausalContext {
 
   /** Merges a reply that has no proof. No wait confirms a later token of this context. */
   public void observeTimestamp(HybridTimestamp timestamp) {
-    greatest.addImport(timestamp);
+    greatest.addUnverifiedReply(timestamp);
     addProofs(List.of(), /* isComplete= */ false);
   }
 
@@ -161,11 +166,17 @@ public final class CausalContext {
   }
 
   /**
-   * Undoes the import of a timestamp that a service has refused as forged, so that later requests
-   * carry the greatest of the other timestamps.
+   * Replaces the imports of a process's context by a timestamp that covers all authentic ones,
+   * after a service has refused one as forged. Does nothing in a scope, which is never continued
+   * without its imports.
+   *
+   * @param refused the timestamp of the refused write
+   * @param clockReader reads the clock of every source of the cluster, and returns the greatest
+   * @return fails if {@code clockReader} does; the imports then remain
    */
-  public void discardTimestamp(HybridTimestamp refused) {
-    greatest.removeImport(refused);
+  public CompletableFuture<?> replaceImports(
+      HybridTimestamp refused, Supplier<CompletableFuture<HybridTimestamp>> clockReader) {
+    return greatest.replaceImports(refused, clockReader);
   }
 
   private CausalToken parseToken(String encodedToken) {

@@ -2,30 +2,39 @@ package io.crosscut.client;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The maximum of the timestamps of replies and of imported tokens. Only a service can detect that
- * an import is forged, so imports are kept apart until a reply passes them. Removing a forged one
- * then leaves the maximum of the others. Thread-safe.
+ * The maximum of the timestamps of replies and of imported tokens. All contexts of a process share
+ * the replies. Only a service can detect that an import is forged, so an import affects just its
+ * own context and that one's scopes, until a reply passes it. Thread-safe.
  */
 final class GreatestTimestamp {
-  /** Beyond this the least import is dropped, which matters only if all others are forged. */
-  private static final int MAX_IMPORT_COUNT = 1024;
+  private final @Nullable GreatestTimestamp parent;
+  private final AtomicReference<HybridTimestamp> greatestReply;
 
-  private final AtomicReference<HybridTimestamp> greatestReply =
-      new AtomicReference<>(HybridTimestamp.ZERO);
-
-  /** Guarded by this. */
-  private final NavigableSet<HybridTimestamp> imports = new TreeSet<>();
-
+  /** Written under the lock of this. */
   private volatile HybridTimestamp greatestImport = HybridTimestamp.ZERO;
 
+  /** The greatest import since the start of the last replacement. Guarded by this. */
+  private HybridTimestamp greatestNewImport = HybridTimestamp.ZERO;
+
+  /** The running {@link #replaceImports}. Guarded by this. */
+  private @Nullable CompletableFuture<?> replacement;
+
+  GreatestTimestamp(@Nullable GreatestTimestamp parent) {
+    this.parent = parent;
+    greatestReply =
+        parent == null ? new AtomicReference<>(HybridTimestamp.ZERO) : parent.greatestReply;
+  }
+
   HybridTimestamp getTimestamp() {
-    // An import is removed only after a reply has passed it, so it is read first.
-    return HybridTimestamp.max(greatestImport, getGreatestReply());
+    // An import is removed only after the reply that replaces it was added, so it is read first.
+    return HybridTimestamp.max(
+        greatestImport, parent == null ? getGreatestReply() : parent.getTimestamp());
   }
 
   void addReply(HybridTimestamp timestamp) {
@@ -34,22 +43,52 @@ final class GreatestTimestamp {
     }
   }
 
+  /** Adds the clock of a service that verifies no token, as an import of the whole process. */
+  void addUnverifiedReply(HybridTimestamp timestamp) {
+    if (parent == null) {
+      addImport(timestamp);
+    } else {
+      parent.addUnverifiedReply(timestamp);
+    }
+  }
+
   void addImport(HybridTimestamp timestamp) {
     if (timestamp.compareTo(getGreatestReply()) > 0) {
       synchronized (this) {
-        imports.headSet(getGreatestReply(), true).clear();
-        imports.add(timestamp);
-        if (imports.size() > MAX_IMPORT_COUNT) {
-          imports.pollFirst();
-        }
-        greatestImport = imports.last();
+        greatestImport = HybridTimestamp.max(greatestImport, timestamp);
+        greatestNewImport = HybridTimestamp.max(greatestNewImport, timestamp);
       }
     }
   }
 
-  synchronized void removeImport(HybridTimestamp timestamp) {
-    imports.remove(timestamp);
-    greatestImport = imports.isEmpty() ? HybridTimestamp.ZERO : imports.last();
+  /** See {@link CausalContext#replaceImports}. */
+  CompletableFuture<?> replaceImports(
+      HybridTimestamp refused, Supplier<CompletableFuture<HybridTimestamp>> clockReader) {
+    CompletableFuture<HybridTimestamp> start = new CompletableFuture<>();
+    CompletableFuture<?> result = start;
+    synchronized (this) {
+      if (parent == null && greatestImport.compareTo(refused) >= 0) {
+        if (replacement == null) {
+          greatestNewImport = HybridTimestamp.ZERO;
+          replacement =
+              start
+                  .thenCompose(unused -> clockReader.get())
+                  .whenComplete((clock, failure) -> finishReplacement(clock));
+        }
+        result = replacement;
+      }
+    }
+    // Calls clockReader outside the lock.
+    start.complete(refused);
+    return result;
+  }
+
+  private synchronized void finishReplacement(@Nullable HybridTimestamp clock) {
+    if (clock != null) {
+      addReply(clock);
+      greatestImport = greatestNewImport;
+    }
+    replacement = null;
   }
 
   private HybridTimestamp getGreatestReply() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +14,7 @@ final class CausalContextTest {
   private static final UUID CLUSTER_ID = new UUID(1, 2);
   private static final HybridTimestamp TIMESTAMP =
       new HybridTimestamp(7, 1_800_000_000_000_000L, 3);
+  private static final HybridTimestamp FORGED = new HybridTimestamp(1_000_000_000, 0, 0);
   private static final String VERSION_1_TOKEN =
       "AQAAAAAAAAABAAAAAAAAAAIAAAACAAAAAAAAAAcABmUXKJiAAAAAAANq_xHT";
 
@@ -38,19 +40,50 @@ final class CausalContextTest {
   }
 
   @Test
-  void discardingAForgedTimestampKeepsThoseThatItHid() {
-    HybridTimestamp early = new HybridTimestamp(8, 0, 0);
-    HybridTimestamp forged = new HybridTimestamp(1_000_000_000, 0, 0);
-    context.importToken(new CausalToken(CLUSTER_ID, 2, forged).encode());
-    context.importToken(new CausalToken(CLUSTER_ID, 2, early).encode());
-    context.observeReply(TIMESTAMP, createProof(1, 100, 1));
-    assertThat(context.getTimestamp()).isEqualTo(forged);
+  void replacingAForgedImportKeepsTheImportsThatFollowTheStartOfTheClockRead() {
+    HybridTimestamp later = new HybridTimestamp(8, 0, 0);
+    context.importToken(encodeToken(FORGED));
+    CompletableFuture<HybridTimestamp> clock = new CompletableFuture<>();
+    CompletableFuture<?> replacement = context.replaceImports(FORGED, () -> clock);
+    context.importToken(encodeToken(later));
+    assertThat(context.getTimestamp()).isEqualTo(FORGED);
 
-    context.createScope().discardTimestamp(forged);
-    assertThat(context.getTimestamp()).isEqualTo(early);
-    context.discardTimestamp(early);
-    context.discardTimestamp(TIMESTAMP);
+    clock.complete(TIMESTAMP);
+    assertThat(replacement).isCompleted();
+    assertThat(context.getTimestamp()).isEqualTo(later);
+    context.replaceImports(later, () -> clock).join();
     assertThat(context.getTimestamp()).isEqualTo(TIMESTAMP);
+  }
+
+  @Test
+  void refusedImportStaysInAScopeAndAfterAFailedClockRead() {
+    CausalContext scope = context.createScope();
+    scope.importToken(encodeToken(FORGED));
+    scope.replaceImports(FORGED, () -> CompletableFuture.completedFuture(TIMESTAMP)).join();
+    assertThat(scope.getTimestamp()).isEqualTo(FORGED);
+
+    context.importToken(encodeToken(FORGED));
+    assertThat(
+            context.replaceImports(
+                FORGED, () -> CompletableFuture.failedFuture(new IllegalStateException())))
+        .isCompletedExceptionally();
+    assertThat(context.createScope().getTimestamp()).isEqualTo(FORGED);
+  }
+
+  @Test
+  void importsOfOtherScopesDoNotChangeAToken() {
+    for (int index = 0; index < 2_000; index++) {
+      context.createScope().importOrdering(encodeToken(new HybridTimestamp(1_000 + index, 0, 0)));
+    }
+    CausalContext payment = context.createScope();
+    payment.importToken(encodeToken(TIMESTAMP));
+
+    assertThat(exportToken(payment).timestamp()).isEqualTo(TIMESTAMP);
+    assertThat(context.getTimestamp()).isEqualTo(HybridTimestamp.ZERO);
+  }
+
+  private static String encodeToken(HybridTimestamp timestamp) {
+    return new CausalToken(CLUSTER_ID, 2, timestamp).encode();
   }
 
   @Test
@@ -94,7 +127,7 @@ final class CausalContextTest {
   void tokenOfFirstReleaseOrdersWritesButProvesNone() {
     CausalContext scope = context.createScope();
     scope.importOrdering(VERSION_1_TOKEN);
-    assertThat(context.getTimestamp()).isEqualTo(TIMESTAMP);
+    assertThat(scope.getTimestamp()).isEqualTo(TIMESTAMP);
     assertThat(exportToken(scope).isComplete()).isTrue();
 
     scope.importToken(VERSION_1_TOKEN);

@@ -66,6 +66,7 @@ final class ServerSession implements Closeable {
   private final InetSocketAddress address;
   private final long sessionId = SESSION_IDS.nextLong() | 1;
   private final CausalContext context;
+  private final ImportReplacer importReplacer;
   private final Duration outageTimeout;
 
   // Guarded by this.
@@ -100,10 +101,12 @@ final class ServerSession implements Closeable {
       StreamTable streams,
       InetSocketAddress address,
       CausalContext context,
+      ImportReplacer importReplacer,
       Duration outageTimeout) {
     this.streams = streams;
     this.address = address;
     this.context = context;
+    this.importReplacer = importReplacer;
     this.outageTimeout = outageTimeout;
   }
 
@@ -114,7 +117,7 @@ final class ServerSession implements Closeable {
       String stream,
       Consumer<FrameWriter> argumentWriter,
       Function<FrameReader, T> decoder) {
-    FrameWriter writer = Request.startFrame(operation, context.getTimestamp(), stream);
+    FrameWriter writer = Request.startFrame(operation, scope.getTimestamp(), stream);
     argumentWriter.accept(writer);
     PendingRequest<T> request =
         new PendingRequest<>(
@@ -352,10 +355,19 @@ final class ServerSession implements Closeable {
   }
 
   private void handleReply(PendingRequest<?> request, boolean isResentWrite, Reply reply) {
-    HybridTimestamp refusedToken = reply.readRefusedToken();
-    if (refusedToken != null) {
-      context.discardTimestamp(refusedToken);
+    Reply.TokenRefusal refusal = reply.readTokenRefusal();
+    if (refusal == null) {
+      finishRequest(request, isResentWrite, reply);
+    } else {
+      // The write fails after the replacement, so that its repetition has the new timestamp.
+      CompletableFuture<?> unused =
+          importReplacer
+              .replaceImports(refusal)
+              .whenComplete((result, failure) -> finishRequest(request, isResentWrite, reply));
     }
+  }
+
+  private void finishRequest(PendingRequest<?> request, boolean isResentWrite, Reply reply) {
     StandinException failure = reply.failure();
     if (failure != null && isResentWrite) {
       failResentWrite(request, failure);

@@ -18,6 +18,7 @@ final class SessionPool implements Closeable {
   private final Map<String, ServerSession> sessionsByStream = new ConcurrentHashMap<>();
   private final Map<InetSocketAddress, ServerSession> sessionsByAddress = new ConcurrentHashMap<>();
   private final Set<ServerSession> dedicatedSessions = ConcurrentHashMap.newKeySet();
+  private final ImportReplacer importReplacer;
   private final ProofRefresher refresher;
   private volatile boolean isClosed;
 
@@ -25,6 +26,7 @@ final class SessionPool implements Closeable {
     streams = new StreamTable(directory);
     this.context = context;
     this.outageTimeout = outageTimeout;
+    importReplacer = new ImportReplacer(directory, context, sessionsByAddress.values());
     updateDirectory(directory);
     refresher = new ProofRefresher(directory, context, sessionsByAddress.values());
   }
@@ -66,7 +68,7 @@ final class SessionPool implements Closeable {
   }
 
   private ServerSession createSession(InetSocketAddress address) {
-    return new ServerSession(streams, address, context, outageTimeout);
+    return new ServerSession(streams, address, context, importReplacer, outageTimeout);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.crosscut.standin;
 
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.PrivateFiles;
@@ -23,6 +24,7 @@ import io.crosscut.standin.service.QueueService;
 import io.crosscut.standin.service.Service;
 import io.crosscut.standin.store.BlobFiles;
 import io.crosscut.standin.store.StateStore;
+import io.crosscut.standin.store.StoredEpochKey;
 import io.crosscut.standin.store.TrimmableStore;
 import io.crosscut.standin.store.ValueFileCollector;
 import io.crosscut.standin.store.WritePacer;
@@ -42,6 +44,7 @@ public final class StandinServer implements Closeable {
   private static final int ACCEPT_BACKLOG = 1024;
   private static final long ADMISSION_INTERVAL_MS = 20;
   private static final long EVIDENCE_INTERVAL_MS = 100;
+  private static final long EPOCH_KEY_INTERVAL_MS = 100;
   private static final long PACER_INTERVAL_MS = 50;
   private static final long TRIM_INTERVAL_MS = 100;
   private static final long COLLECTOR_INTERVAL_MS = 1000;
@@ -78,6 +81,8 @@ public final class StandinServer implements Closeable {
     TimelineGuard.checkEmptyDirectory(config, standin, layout);
     RoutingGuard.updateRouting(disk, directory, layout.streams(), serviceDirectory);
     StateStore store = resources.add(layout.openStore(directory));
+    StoredEpochKey storedKey = new StoredEpochKey(store);
+    storedKey.findKey().ifPresent(key -> CommitLog.restoreEpochKey(disk, directory, key));
     WritePipeline pipeline =
         resources.add(
             new WritePipeline(
@@ -106,6 +111,10 @@ public final class StandinServer implements Closeable {
           timeline.pollConfirmation(log);
           streams.serveAdmittedStreams();
         });
+    // Added before the task, so that it runs after the task has stopped.
+    Closeable _ = resources.add(() -> storedKey.storeKey(log.findEpochKey()));
+    startTask(
+        "standin-epoch-key", EPOCH_KEY_INTERVAL_MS, () -> storedKey.storeKey(log.findEpochKey()));
     WritePacer pacer = resources.add(new WritePacer(store));
     startTask("standin-pacer", PACER_INTERVAL_MS, pacer::updateRate);
     startTask(
@@ -128,6 +137,7 @@ public final class StandinServer implements Closeable {
                 config.getTimeline(),
                 streams.streamIndexes,
                 streams.hashedCountsByStream,
+                () -> this.config.sources().stream().map(SourceConfig::name).toList(),
                 service,
                 loop,
                 commitThread,

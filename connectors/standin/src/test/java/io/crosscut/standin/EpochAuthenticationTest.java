@@ -10,6 +10,7 @@ import io.crosscut.client.CausalToken;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.SourceReplacedException;
+import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.StandinException.Code;
 import java.io.IOException;
@@ -37,7 +38,7 @@ final class EpochAuthenticationTest {
 
   @BeforeEach
   void installKeys() throws Exception {
-    cluster = new TestCluster(directory).startServers("db-0", "queue", "objects");
+    cluster = new TestCluster(directory).startServers();
     for (String name : List.of("db-0", "queue")) {
       StandinSource source = cluster.openSource(name);
       waitUntil(() -> source.installEpochKey(KEY));
@@ -58,9 +59,93 @@ final class EpochAuthenticationTest {
     importTimestamp(new HybridTimestamp(epoch, honest.physicalMicros(), honest.logicalCounter()));
 
     assertFailsWith(publishMessage(), Code.INVALID_REQUEST);
+    assertThat(getQueueEpoch()).isOne();
 
     publishMessage().join();
-    assertThat(getQueueEpoch()).isOne();
+    assertThat(getQueueEpoch()).as("follows all that the token hid").isEqualTo(DATABASE_EPOCH);
+  }
+
+  @Test
+  void forgedImportFailsEveryWriteOfItsScopeAndNoOther() {
+    StandinClient forger = client.createScope();
+    forger.getCausalContext().importOrdering(createForgedToken());
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      publishMessage(client.createScope()).join();
+      publishMessage().join();
+      assertFailsWith(publishMessage(forger), Code.INVALID_REQUEST);
+    }
+  }
+
+  @Test
+  void writeOfAScopeCarriesItsImport() throws IOException {
+    StandinClient scope = client.createScope();
+    scope
+        .getCausalContext()
+        .importOrdering(
+            new CausalToken(cluster.config.clusterId(), 1, readDatabaseClock()).encode());
+
+    publishMessage(scope).join();
+
+    assertThat(getQueueEpoch()).isEqualTo(DATABASE_EPOCH);
+  }
+
+  @Test
+  void processKeepsARefusedImportUntilEverySourceAnswers() throws Exception {
+    cluster.stopServer("db-0");
+    client.getCausalContext().importToken(createForgedToken());
+    assertFailsWith(publishMessage(), Code.INVALID_REQUEST);
+    assertFailsWith(publishMessage(), Code.INVALID_REQUEST);
+
+    cluster.startServers("db-0");
+    waitUntil(() -> publishMessage().handle((_, failure) -> failure == null).join());
+
+    assertThat(getQueueEpoch()).isEqualTo(DATABASE_EPOCH);
+  }
+
+  @Test
+  void processWhoseDirectoryLacksASourceKeepsARefusedImport() {
+    ClusterConfig queueOnly =
+        cluster.config.withSources(List.of(cluster.config.getSource("queue", StandinConfig.class)));
+    try (StandinClient partial = new StandinClient(ServiceDirectories.fromConfig(queueOnly))) {
+      partial.getCausalContext().importToken(createForgedToken());
+
+      assertFailsWith(publishMessage(partial), Code.INVALID_REQUEST);
+      assertFailsWith(publishMessage(partial), Code.INVALID_REQUEST);
+    }
+  }
+
+  @Test
+  void serviceThatLosesBothKeyFilesWithoutAnAgentKeepsItsKey() throws IOException {
+    cluster.stopServer("db-0");
+    Files.delete(cluster.getDirectory("db-0").resolve("epoch-key"));
+    Files.delete(cluster.getDirectory("db-0").resolve("epoch-key.copy"));
+    cluster.disk.deleteRecursively(cluster.config.getControlDirectory());
+    cluster.startServers("db-0");
+
+    assertThat(cluster.openSource("db-0").findEpochKey()).contains(KEY);
+    StandinClient forger = client.createScope();
+    forger.getCausalContext().importToken(createForgedToken());
+    assertFailsWith(forger.getDatabase().put(0, "key", new byte[1]), Code.INVALID_REQUEST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serviceWithoutTheKeyRepeatsTheMacAfterARestart(boolean replaysLog) throws IOException {
+    StandinClient writer = cluster.createClient();
+    writer.getDatabase().get(0, "key").join();
+    writer.getObjectStore().put("first", new byte[1]).join();
+    writer.getObjectStore().put("second", new byte[1]).join();
+    cluster.stopServer("objects");
+    if (replaysLog) {
+      cluster.disk.deleteRecursively(cluster.getDirectory("objects").resolve("state"));
+    }
+    cluster.startServers("objects");
+    client.getObjectStore().get("second").join();
+
+    publishMessage().join();
+
+    assertThat(getQueueEpoch()).isEqualTo(DATABASE_EPOCH);
   }
 
   @Test
@@ -198,7 +283,16 @@ final class EpochAuthenticationTest {
   }
 
   private CompletableFuture<?> publishMessage() {
-    return client.getQueue().publish(TOPIC, 0, "key", new byte[1]);
+    return publishMessage(client);
+  }
+
+  private static CompletableFuture<?> publishMessage(StandinClient publisher) {
+    return publisher.getQueue().publish(TOPIC, 0, "key", new byte[1]);
+  }
+
+  private String createForgedToken() {
+    return new CausalToken(cluster.config.clusterId(), 1, new HybridTimestamp(1_000_000_000, 0, 0))
+        .encode();
   }
 
   private long getQueueEpoch() throws IOException {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.standinclient.StandinException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record Reply(
     long sequence, HybridTimestamp clock, @Nullable StandinException failure, FrameReader fields) {
+  /**
+   * The refusal of a write whose {@code token} is forged.
+   *
+   * @param sources the names of all sources of the cluster; empty from a server that omits them
+   */
+  public record TokenRefusal(HybridTimestamp token, List<String> sources) {}
+
   /**
    * Starts the frame of a success. The caller adds the fields; {@link #finishFrame} completes it.
    */
@@ -30,21 +38,29 @@ public record Reply(
         .writeValue(String.valueOf(failure.getMessage()).getBytes(UTF_8));
   }
 
-  /** Starts a failure whose one field is the forged token. Version 1.0.0 ignores that field. */
-  public static FrameWriter startTokenRefusal(Request request) {
-    return startFailure(
+  /** Starts a failure with the fields of a {@link TokenRefusal}. Version 1.0.0 ignores them. */
+  public static FrameWriter startTokenRefusal(Request request, List<String> sources) {
+    FrameWriter writer =
+        startFailure(
             request.sequence(),
             new StandinException(
                 StandinException.Code.INVALID_REQUEST,
                 "the causal token is forged: no service has issued its epoch "
                     + request.token().epoch()
-                    + "; import only unchanged results of exportToken, and repeat the request"))
-        .writeTimestamp(request.token());
+                    + "; repeat the work in a new scope without that token. If the process's own"
+                    + " context has imported it, writes fail until the client has reached every"
+                    + " source"));
+    writer.writeTimestamp(request.token()).writeList(sources, writer::writeKey);
+    return writer;
   }
 
-  /** Returns the token of {@link #startTokenRefusal}, or null for any other reply. Call it once. */
-  public @Nullable HybridTimestamp readRefusedToken() {
-    return failure != null && fields.hasRemaining() ? fields.readTimestamp() : null;
+  /** Returns the fields of {@link #startTokenRefusal}, or null for another reply. Call it once. */
+  public @Nullable TokenRefusal readTokenRefusal() {
+    return failure != null && fields.hasRemaining()
+        ? new TokenRefusal(
+            fields.readTimestamp(),
+            fields.hasRemaining() ? fields.readList(fields::readKey) : List.of())
+        : null;
   }
 
   /** Sets the clock last, because it must be read after the data. */

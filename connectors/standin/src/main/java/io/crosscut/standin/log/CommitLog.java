@@ -1,7 +1,10 @@
 package io.crosscut.standin.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
+import io.crosscut.connector.source.EpochKey;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.ByteWriter;
@@ -27,7 +30,9 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,13 +97,19 @@ public final class CommitLog implements Closeable {
         Math.clamp(standin.getBacklogLimitBytes() / MIN_SEGMENTS_PER_BACKLOG, 1, MAX_SEGMENT_BYTES);
     admission = Admission.recover(disk, dataDirectory);
     lastTimestamp = checkpoint.timestamp();
+    AtomicReference<HybridTimestamp> firstOfLastEpoch = new AtomicReference<>(lastTimestamp);
     log =
         recoverLog(
             disk,
             dataDirectory,
             segmentBytes,
             checkpoint,
-            record -> lastTimestamp = record.timestamp());
+            record -> {
+              if (record.timestamp().epoch() != lastTimestamp.epoch()) {
+                firstOfLastEpoch.set(record.timestamp());
+              }
+              lastTimestamp = record.timestamp();
+            });
     try (LogReader reader = new LogReader(disk, getLogDirectory(dataDirectory))) {
       history = recoverHistory(checkpoint);
       archive = new FingerprintArchive(disk, dataDirectory, history.trimPosition());
@@ -110,6 +121,7 @@ public final class CommitLog implements Closeable {
       seal = new Seal(disk, dataDirectory, control);
       epochKeys = new EpochKeyStore(disk, dataDirectory, control);
       authenticator = new EpochAuthenticator(config.clusterId(), config.getTimeline(), epochKeys);
+      authenticator.copyMac(requireNonNull(firstOfLastEpoch.get()));
       published = startRun(config);
       publishedProof = createProof();
       reader.scanEntries(checkpoint.position(), entry -> visitBlock(entry, replayVisitor));
@@ -239,8 +251,12 @@ public final class CommitLog implements Closeable {
     if (timestamp.epoch() != lastTimestamp.epoch() || openBlock.getSize() >= TARGET_BLOCK_BYTES) {
       closeBlock();
     }
-    lastTimestamp = timestamp;
-    LogBlock.writeRecord(openBlock, streamIndex, timestamp, request, result, mutations);
+    // Without the key, only the epoch's first record can give a restart that epoch's MAC.
+    lastTimestamp =
+        timestamp.epoch() == lastTimestamp.epoch()
+            ? timestamp
+            : authenticator.attachCopiedMac(timestamp);
+    LogBlock.writeRecord(openBlock, streamIndex, lastTimestamp, request, result, mutations);
     return log.getEndPosition() + openBlock.getSize();
   }
 
@@ -273,6 +289,22 @@ public final class CommitLog implements Closeable {
   public HybridTimestamp readClock() {
     return authenticator.attachMac(
         published.timestamp().raiseToEpoch(control.load(Field.OPEN_EPOCH)));
+  }
+
+  /** Returns the key that the service uses, if it has one. */
+  public @Nullable EpochKey findEpochKey() {
+    return epochKeys.findKey();
+  }
+
+  /** Rebuilds the key files of a stopped service from {@code key}, if both are lost. */
+  public static void restoreEpochKey(Disk disk, Path dataDirectory, EpochKey key) {
+    EpochKeyStore.restoreFiles(disk, dataDirectory, key);
+  }
+
+  /** Returns {@link #getCheckpoint} with the MAC that a service without the key must keep. */
+  public Checkpoint createStoredCheckpoint() {
+    Checkpoint end = published;
+    return new Checkpoint(end.position(), authenticator.attachCopiedMac(end.timestamp()));
   }
 
   /** Returns false if the epoch of {@code token} is forged. No record may then be given it. */

@@ -47,14 +47,28 @@ final class EpochAuthenticator {
   /** Returns whether the service may adopt the epoch of {@code token}, which exceeds its own. */
   boolean verifyEpoch(HybridTimestamp token) {
     EpochKey key = keys.findKey();
-    long mac = (token.physicalMicros() & PHYSICAL_MASK) << LOGICAL_BITS | token.logicalCounter();
+    long mac = extractMac(token);
     if (key == null) {
-      // The replies repeat this MAC, because the other services may have the key.
-      macsByEpoch.set(getCacheIndex(token.epoch()), new CachedMac(null, token.epoch(), mac));
+      copyMac(token);
     } else if (token.epoch() >= key.firstEnforcedEpoch()) {
       return mac == getMac(key, token.epoch());
     }
     return token.epoch() <= MAX_UNVERIFIED_EPOCH;
+  }
+
+  /**
+   * Makes a service without the key repeat the MAC of {@code timestamp} in that epoch, because the
+   * other services may have the key.
+   */
+  void copyMac(HybridTimestamp timestamp) {
+    macsByEpoch.set(
+        getCacheIndex(timestamp.epoch()),
+        new CachedMac(null, timestamp.epoch(), extractMac(timestamp)));
+  }
+
+  private static long extractMac(HybridTimestamp timestamp) {
+    return (timestamp.physicalMicros() & PHYSICAL_MASK) << LOGICAL_BITS
+        | timestamp.logicalCounter();
   }
 
   /** Returns the least timestamp that is at least {@code clock} and has its epoch's MAC. */
@@ -63,6 +77,11 @@ final class EpochAuthenticator {
     if (key != null) {
       return roundUpToMac(clock, getMac(key, clock.epoch()));
     }
+    return attachCopiedMac(clock);
+  }
+
+  /** Acts like {@link #attachMac}, but only with a MAC from {@link #copyMac}. */
+  HybridTimestamp attachCopiedMac(HybridTimestamp clock) {
     CachedMac copied = findCachedMac(null, clock.epoch());
     return copied == null ? clock : roundUpToMac(clock, copied.mac());
   }

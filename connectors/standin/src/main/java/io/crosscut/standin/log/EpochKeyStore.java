@@ -31,9 +31,9 @@ final class EpochKeyStore {
 
   /** Fills a new block from the file. The service calls it before it sets {@code READY}. */
   EpochKeyStore(Disk disk, Path dataDirectory, ControlBlock control) {
-    file = new MirroredFile<>(disk, dataDirectory.resolve("epoch-key"), FORMAT, EpochKey.class);
+    file = getFile(disk, dataDirectory);
     this.control = control;
-    EpochKey stored = readFile();
+    EpochKey stored = readFile(file);
     durableKey = stored;
     if (stored != null && control.load(Field.READY) == 0) {
       storeFields(control, stored);
@@ -95,7 +95,23 @@ final class EpochKeyStore {
     }
   }
 
-  private @Nullable EpochKey readFile() {
+  /** Writes {@code key} unless a file has a key. A failure does not stop the service. */
+  static void restoreFiles(Disk disk, Path dataDirectory, EpochKey key) {
+    MirroredFile<EpochKey> file = getFile(disk, dataDirectory);
+    try {
+      if (readFile(file) == null) {
+        file.writeValue(key);
+      }
+    } catch (IOException e) {
+      LOGGER.warn("cannot rebuild {} before the agent runs: {}", file.path(), e.getMessage());
+    }
+  }
+
+  private static MirroredFile<EpochKey> getFile(Disk disk, Path dataDirectory) {
+    return new MirroredFile<>(disk, dataDirectory.resolve("epoch-key"), FORMAT, EpochKey.class);
+  }
+
+  private static @Nullable EpochKey readFile(MirroredFile<EpochKey> file) {
     try {
       return file.readValue().orElse(null);
     } catch (IOException e) {

@@ -164,7 +164,7 @@ final class ClientConnection {
       // Only a write adopts the epoch of its token.
       if (request.operation().getKind() == Operation.Kind.WRITE
           && !server.log().verifyToken(request.token())) {
-        sendReplies(List.of(Reply.startTokenRefusal(request)));
+        sendReplies(List.of(Reply.startTokenRefusal(request, server.sourceNames().get())));
         return;
       }
       switch (request.operation().getKind()) {

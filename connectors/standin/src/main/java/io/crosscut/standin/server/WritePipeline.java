@@ -135,7 +135,7 @@ public final class WritePipeline implements Closeable {
   private void storeCheckpoint() throws IOException {
     if (log.getCheckpoint().position() > checkpointPosition) {
       sessions.storeSessions(log.getCheckpoint().position());
-      stateWriter.putCheckpoint(log.getCheckpoint());
+      stateWriter.putCheckpoint(log.createStoredCheckpoint());
       stateWriter.writeBatch();
       checkpointPosition = log.getCheckpoint().position();
     }

@@ -27,6 +27,7 @@ final class StoreKeys {
   static final byte OBSOLETE_BLOB = 4;
   static final byte OBSOLETE_BYTES = 5;
   static final byte SESSION_GENERATION = 6;
+  static final byte EPOCH_KEY = 7;
 
   /** The progress of the restore that writes this store. */
   static final byte RESTORE_PROGRESS = 100;
