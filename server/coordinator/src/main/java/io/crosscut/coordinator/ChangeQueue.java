@@ -7,12 +7,14 @@ import io.crosscut.platform.Connection;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.message.TopologyProtocol.ChangeDeferred;
 import io.crosscut.protocol.message.TopologyProtocol.ChangeRefused;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
+import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,9 +52,7 @@ final class ChangeQueue {
   /** Empties the queue, and returns the topology of {@code epoch}. */
   Topology applyChanges(Topology previous, long epoch) {
     Topology topology =
-        previous.timeline() < config.getTimeline()
-            ? previous.applyChange(DefineSources.fromConfig(config), config.getTimeline(), epoch)
-            : previous;
+        previous.timeline() < config.getTimeline() ? startTimeline(previous, epoch) : previous;
     for (Request request : requests) {
       try {
         topology = applyRequest(topology, request, epoch);
@@ -62,6 +62,24 @@ final class ChangeQueue {
     }
     requests.clear();
     encodedSizes.clear();
+    return topology;
+  }
+
+  /** A continued backup knows the breaks of its promoted cut. A new one has only the file's. */
+  private Topology startTimeline(Topology previous, long epoch) {
+    int timeline = config.getTimeline();
+    Topology topology = previous.applyChange(DefineSources.fromConfig(config), timeline, epoch);
+    for (AgentConfig agent : config.agents()) {
+      String detail = agent.inheritedBreak();
+      if (detail != null && previous.sources().isEmpty()) {
+        long generation =
+            topology.findSource(timeline, agent.source()).orElseThrow().getFirstEpoch();
+        // This kind of break flags the cuts and ends no generation.
+        topology =
+            topology.applyChange(
+                new ReportCopy(agent.source(), generation, 0, detail, 0), timeline, epoch);
+      }
+    }
     return topology;
   }
 

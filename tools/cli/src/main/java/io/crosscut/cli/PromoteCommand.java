@@ -62,6 +62,12 @@ final class PromoteCommand extends ClusterCommand implements Callable<Integer> {
               + " is lost.")
   @Nullable Integer previousTimeline;
 
+  @Option(
+      names = "--accept-timeline-loss",
+      description =
+          "Ends a timeline of which these standbys have no cut, and so drops all its writes.")
+  boolean acceptsTimelineLoss;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     long startedAtNanos = System.nanoTime();
@@ -79,7 +85,7 @@ final class PromoteCommand extends ClusterCommand implements Callable<Integer> {
       throw new UsageException("--timeout is out of range; use at least 1s and less than 24h");
     }
     Result result =
-        new Promoter(config, outputDirectory, timeout, reportOption)
+        new Promoter(config, outputDirectory, timeout, acceptsTimelineLoss, reportOption)
             .promoteTimeline(timeline, planned, !noStart, startedAtNanos);
     reportOption.printReport(
         result,
@@ -94,7 +100,7 @@ final class PromoteCommand extends ClusterCommand implements Callable<Integer> {
       return String.format(
           Locale.ROOT,
           "Cut %d was promoted to timeline %d in %s, so nothing was started here.%nIf that"
-              + " directory is lost, add --from-timeline %d.",
+              + " directory was moved, move it back. If it is lost, add --from-timeline %d.",
           report.epoch(),
           report.timeline(),
           report.location(),

@@ -52,14 +52,26 @@ public interface NodeConfig {
    *
    * @param source the name of a source on the same host
    * @param group the replica group that is to save the source
+   * @param inheritedBreak describes a break that flagged the cut from which the source was promoted
    */
   record AgentConfig(
       String name,
       String source,
       Path dataDirectory,
       @Nullable Integer group,
-      @Nullable Address httpAddress)
+      @Nullable Address httpAddress,
+      @Nullable String inheritedBreak)
       implements NodeConfig {
+    /** Creates a table without {@code inherited_break}. */
+    public AgentConfig(
+        String name,
+        String source,
+        Path dataDirectory,
+        @Nullable Integer group,
+        @Nullable Address httpAddress) {
+      this(name, source, dataDirectory, group, httpAddress, null);
+    }
+
     /** Creates a table without the optional keys. */
     public AgentConfig(String name, String source, Path dataDirectory) {
       this(name, source, dataDirectory, null, null);

@@ -61,6 +61,11 @@ public final class DecisionClient implements Closeable {
         this, loop, callSession(decisions -> decisions.acquireLease(cutEpoch, purpose)));
   }
 
+  /** See {@link DecisionSession#awaitStoredCut}. */
+  public void awaitStoredCut(long epoch, Duration timeout) throws IOException {
+    callSession(decisions -> decisions.awaitStoredCut(epoch, timeout));
+  }
+
   /** See {@link DecisionSession#promoteTimeline}. */
   public Promotion promoteTimeline(PromotionRequest request) throws IOException {
     return callSession(decisions -> decisions.promoteTimeline(request));

@@ -108,6 +108,11 @@ public final class DecisionSession {
     return new SealRequester(platform, this, timeline);
   }
 
+  /** Completes when two nodes of every group store cut {@code epoch}, as a promotion requires. */
+  public CompletableFuture<Void> awaitStoredCut(long epoch, Duration timeout) {
+    return confirmInAllGroups(new CheckCut(epoch), timeout);
+  }
+
   /**
    * Performs rule 16, and returns the timeline's promotion, which is another owner's if that was
    * committed first. A repetition continues from any point of failure.
@@ -161,7 +166,7 @@ public final class DecisionSession {
             request.ownerId(),
             request.location(),
             request.seal() != null);
-    return confirmInAllGroups(new CheckCut(watermark.epoch()), request.timeout())
+    return awaitStoredCut(watermark.epoch(), request.timeout())
         .thenCompose(
             _ ->
                 commitOperation(

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * machine. Thread-safe.
  */
 public class NodeSupervisor {
-  private static final String LOG_DIRECTORY = "logs";
+  public static final String LOG_DIRECTORY = "logs";
   private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_ERROR_LINE_COUNT = 3;

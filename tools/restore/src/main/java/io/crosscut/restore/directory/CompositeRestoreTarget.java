@@ -20,9 +20,11 @@ import java.util.Map;
 /** Passes each source to the target of the connector that has its service. */
 final class CompositeRestoreTarget implements RestoreTarget {
   private final Map<Connector, RestoreTarget> targets = new LinkedHashMap<>();
+  private final OwnerFile ownerFile;
 
   /** Opens every installed connector's target, because any may have a source of an earlier cut. */
   CompositeRestoreTarget(Disk disk, Path directory, boolean isBulkLoad) throws IOException {
+    ownerFile = new OwnerFile(disk, directory);
     for (Connector connector : Connectors.listInstalled()) {
       targets.put(connector, connector.openRestoreTarget(disk, directory, isBulkLoad));
     }
@@ -39,6 +41,7 @@ final class CompositeRestoreTarget implements RestoreTarget {
 
   @Override
   public SourceWriter openSource(SourceTopology source) throws IOException {
+    ownerFile.releaseName(source.name());
     return requireNonNull(targets.get(Connectors.getBySource(source))).openSource(source);
   }
 

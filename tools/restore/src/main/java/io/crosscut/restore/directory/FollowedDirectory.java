@@ -12,7 +12,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -53,27 +52,60 @@ final class FollowedDirectory implements Closeable {
   }
 
   /**
-   * Applies the newest saved cut, and repeats that while it takes long. Only reading a cut proves
-   * that it restores, and a fence cannot be undone.
+   * Refuses a directory that was promoted, unless that was to {@code timeline} at {@code
+   * finalEpoch}, which is null before that promotion is committed.
    */
-  void applyNewestCut(CatalogClient catalog, DecisionClient decisions) throws IOException {
-    for (int count = 0;
-        count < MAX_CATCH_UP_COUNT && directory.readAppliedCut().isEmpty();
-        count++) {
-      Restorer opened = getRestorer(catalog);
+  void requireNoOtherPromotion(int timeline, @Nullable Long finalEpoch) throws IOException {
+    AppliedCut cut = directory.readAppliedCut().orElse(null);
+    if (cut != null
+        && (finalEpoch == null || cut.epoch() != finalEpoch || cut.timeline() != timeline)) {
+      throw directory.createRefusal(
+          "was promoted to timeline "
+              + cut.timeline()
+              + " at cut "
+              + cut.epoch()
+              + "; choose another directory");
+    }
+  }
+
+  boolean hasFinalCut() throws IOException {
+    return directory.readAppliedCut().isPresent();
+  }
+
+  /**
+   * Durably applies the newest saved cut, repeats that while it takes long, and returns the last
+   * plan. Only reading a cut proves that it restores, and a fence cannot be undone.
+   */
+  RestorePlan applyNewestCut(CatalogClient catalog, DecisionClient decisions) throws IOException {
+    Restorer opened = getRestorer(catalog);
+    for (int count = 1; ; count++) {
       long startNanos = System.nanoTime();
       long epoch = catalog.readWatermark().watermark().epoch();
+      RestorePlan plan;
       try (Lease _ = decisions.acquireLease(epoch, "promote")) {
-        opened.applyCut(catalog.planRestore(epoch));
+        plan = catalog.planRestore(epoch);
+        opened.applyCut(plan);
       } catch (DataUnavailableException e) {
         // The failed reads have made the standbys check the data, so they can name an intact cut.
         catalog.readRestorableCuts().requireRestorable(epoch);
         throw e;
       }
-      if (System.nanoTime() - startNanos < MAX_CATCH_UP_TIME.toNanos()) {
-        return;
+      opened.syncSources();
+      if (count == MAX_CATCH_UP_COUNT
+          || System.nanoTime() - startNanos < MAX_CATCH_UP_TIME.toNanos()) {
+        return plan;
       }
     }
+  }
+
+  /** See {@link RestoreDirectory#validateServices}. */
+  ClusterConfig validateServices(
+      RestorePlan plan, int timeline, UnaryOperator<ClusterConfig> configEditor)
+      throws IOException {
+    return directory.validateServices(
+        production,
+        AppliedCut.fromPlan(plan, null, 0, production.clusterId(), timeline),
+        configEditor);
   }
 
   /**
@@ -89,8 +121,7 @@ final class FollowedDirectory implements Closeable {
       int timeline,
       UnaryOperator<ClusterConfig> configEditor)
       throws IOException {
-    Optional<AppliedCut> cut = directory.readAppliedCut();
-    if (cut.isEmpty()) {
+    if (!hasFinalCut()) {
       RestorePlan plan = catalog.planRestore(finalEpoch);
       Restorer opened = getRestorer(catalog);
       opened.applyCut(plan);
@@ -98,13 +129,6 @@ final class FollowedDirectory implements Closeable {
       directory.writeAppliedCut(
           AppliedCut.fromPlan(
               plan, null, opened.getProgress().byteCount(), production.clusterId(), timeline));
-    } else if (cut.get().epoch() != finalEpoch || cut.get().timeline() != timeline) {
-      throw directory.createRefusal(
-          "was promoted to timeline "
-              + cut.get().timeline()
-              + " at cut "
-              + cut.get().epoch()
-              + "; choose another directory");
     }
     return directory.completeServices(production, configEditor);
   }
@@ -113,6 +137,7 @@ final class FollowedDirectory implements Closeable {
     if (restorer == null) {
       deltas = new DeltaClient(catalog);
       restorer = directory.createRestorer(catalog, deltas);
+      restorer.requestVerification();
     }
     return restorer;
   }

@@ -1,7 +1,7 @@
 package io.crosscut.restore.directory;
 
 import io.crosscut.admin.CatalogClient;
-import io.crosscut.admin.DataUnavailableException;
+import io.crosscut.admin.RestorePlan;
 import io.crosscut.admin.decision.DecisionClient;
 import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.Launcher;
@@ -9,35 +9,27 @@ import io.crosscut.admin.process.LocalNode;
 import io.crosscut.admin.process.NodeSupervisor;
 import io.crosscut.connector.Connectors;
 import io.crosscut.connector.config.SourceConfig;
-import io.crosscut.platform.Disk;
+import io.crosscut.platform.OutputPaths;
 import io.crosscut.platform.UsageException;
-import io.crosscut.platform.storage.AtomicFiles;
-import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
-import io.crosscut.protocol.config.NodeConfig.AgentConfig;
-import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
-import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.topology.HistoryBreak;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The output of {@code promote}, locked against followers and other promotions until it is closed.
  */
 final class PromotedDirectory implements Closeable {
-  private record PromotionOwner(UUID ownerId) {}
-
-  private static final FileFormat OWNER_FORMAT = new FileFormat("XPRO", 2, 1);
-  private static final String OWNER_FILE = "promotion";
   private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
 
   private final Path directory;
@@ -64,46 +56,81 @@ final class PromotedDirectory implements Closeable {
     copy = FollowedDirectory.takeOver(directory, production);
   }
 
+  /**
+   * Throws a {@link UsageException} if the directory has other services than those of {@code
+   * committed}, the promotion to {@code timeline} if there is one.
+   */
+  void requireNoOtherServices(int timeline, @Nullable Promotion committed) throws IOException {
+    copy.requireNoOtherPromotion(
+        timeline, committed == null ? null : committed.finalWatermark().epoch());
+    if (isFinished() && !copy.hasFinalCut()) {
+      throw new UsageException(
+          "--output %s has a %s that no promotion has written; move that file out of it"
+              .formatted(directory, ConfigFiles.FILE_NAME));
+    }
+  }
+
+  /** Throws a {@link UsageException} if {@link #startServices} could not create its directories. */
+  private void requireStartable(ClusterConfig services) {
+    for (Path path :
+        List.of(directory.resolve(NodeSupervisor.LOG_DIRECTORY), services.getControlDirectory())) {
+      Path existingPath = OutputPaths.findExistingPath(path);
+      if (!Files.isDirectory(existingPath) || !Files.isWritable(existingPath)) {
+        throw new UsageException(
+            "the promoted services could not start, because "
+                + existingPath
+                + " is not a writable directory; correct that, or add --no-start");
+      }
+    }
+  }
+
   /** Returns the durable id by which the catalog identifies this directory. */
   UUID getOrCreateOwnerId() throws IOException {
-    Disk disk = new SystemDisk();
-    Path file = directory.resolve(OWNER_FILE);
-    UUID ownerId =
-        AtomicFiles.readValue(disk, file, OWNER_FORMAT, PromotionOwner.class)
-            .map(PromotionOwner::ownerId)
-            .orElseGet(UUID::randomUUID);
-    // Written even if it exists: a killed process may have left the rename unsynced.
-    AtomicFiles.writeValue(disk, file, OWNER_FORMAT, new PromotionOwner(ownerId));
-    return ownerId;
+    return new OwnerFile(new SystemDisk(), directory).getOrCreateId();
+  }
+
+  /** Returns whether the services are startable. */
+  boolean isFinished() {
+    return Files.exists(directory.resolve(ConfigFiles.FILE_NAME));
   }
 
   String describeLocation() throws IOException {
     return Files.readAllLines(HOST_NAME_FILE).getFirst() + ":" + directory.toRealPath();
   }
 
-  /** See {@link FollowedDirectory#applyNewestCut}. */
-  void applyNewestCut(CatalogClient catalog, DecisionClient decisions) throws IOException {
-    try {
-      copy.applyNewestCut(catalog, decisions);
-    } catch (DataUnavailableException e) {
-      throw new IOException(e.getMessage() + ". This command has fenced nothing", e);
+  /**
+   * Does all of {@link #finishPromotion} that is reversible, for the newest saved cut, and returns
+   * that cut's epoch.
+   */
+  long preparePromotion(
+      CatalogClient catalog, DecisionClient decisions, int timeline, boolean startsServices)
+      throws IOException {
+    RestorePlan plan = copy.applyNewestCut(catalog, decisions);
+    ClusterConfig services =
+        copy.validateServices(plan, timeline, createConfigEditor(plan.breaks()));
+    if (startsServices) {
+      requireStartable(services);
     }
+    return plan.epoch();
   }
 
-  /** Applies the final cut, makes the services startable, and returns their configuration file. */
-  Path finishPromotion(CatalogClient catalog, Promotion promotion) throws IOException {
-    // The names stay, so that production's certificates and the standbys' configuration admit them.
-    List<CoordinatorConfig> coordinators = new ArrayList<>();
-    for (CoordinatorConfig coordinator : production.coordinators()) {
-      coordinators.add(
-          new CoordinatorConfig(
-              coordinator.name(), ports.allocateAddress(), Path.of(coordinator.name())));
-    }
+  /**
+   * Applies the final cut, which {@code breaks} flag, makes the services startable, and returns
+   * their configuration file.
+   */
+  Path finishPromotion(CatalogClient catalog, Promotion promotion, List<HistoryBreak> breaks)
+      throws IOException {
     return copy.finishPromotion(
         catalog,
         promotion.finalWatermark().epoch(),
         promotion.timeline(),
-        services -> addBackupNodes(services, coordinators));
+        createConfigEditor(breaks));
+  }
+
+  private UnaryOperator<ClusterConfig> createConfigEditor(List<HistoryBreak> breaks)
+      throws IOException {
+    PromotedConfig config = new PromotedConfig(production, ports);
+    return services -> config.addBackupNodes(services, breaks);
   }
 
   /** Starts the services that do not run, and waits until all accept requests. */
@@ -129,46 +156,6 @@ final class PromotedDirectory implements Closeable {
         }
       }
     }
-  }
-
-  private ClusterConfig addBackupNodes(
-      ClusterConfig services, List<CoordinatorConfig> coordinators) {
-    List<StandbyConfig> standbys =
-        production.standbys().stream()
-            .map(
-                standby ->
-                    new StandbyConfig(
-                        standby.name(),
-                        standby.address(),
-                        null,
-                        standby.dataDirectory(),
-                        standby.diskLimitBytes(),
-                        standby.group(),
-                        standby.httpAddress(),
-                        standby.waitAddress()))
-            .toList();
-    List<AgentConfig> agents =
-        services.sources().stream().map(source -> createAgent(source.name())).toList();
-    return new ClusterConfig(
-        services.clusterId(),
-        services.timeline(),
-        production.epochIntervalMs(),
-        production.maxClockErrorMs(),
-        production.retentionS(),
-        null,
-        coordinators,
-        standbys,
-        services.sources(),
-        agents,
-        null,
-        production.tls());
-  }
-
-  private AgentConfig createAgent(String source) {
-    Optional<AgentConfig> agent = production.findAgentOf(source);
-    String name = agent.map(AgentConfig::name).orElse("agent-" + source);
-    return new AgentConfig(
-        name, source, Path.of(name), agent.map(AgentConfig::group).orElse(null), null);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.crosscut.restore.directory;
 
 import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.DataUnavailableException;
 import io.crosscut.admin.decision.CatalogUnavailableException;
 import io.crosscut.admin.decision.DecisionClient;
 import io.crosscut.admin.decision.DecisionSession.PromotionRequest;
@@ -16,20 +17,28 @@ import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.DecisionProtocol.CatalogView;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.HistoryBreak;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fails over: fences the old timeline, and makes {@code outputDirectory} the services of the next.
  *
  * @param timeout limits each wait for the standbys, and the stop of writes before the fence
+ * @param acceptsTimelineLoss whether to end a timeline of which the standbys have no cut
  */
 public record Promoter(
-    ClusterConfig config, Path outputDirectory, Duration timeout, RecoveryListener listener) {
+    ClusterConfig config,
+    Path outputDirectory,
+    Duration timeout,
+    boolean acceptsTimelineLoss,
+    RecoveryListener listener) {
   /**
    * The result.
    *
@@ -62,20 +71,33 @@ public record Promoter(
     }
     try (CatalogClient catalog = new CatalogClient(config);
         DecisionClient decisions = new DecisionClient(config)) {
-      boolean committed = checkPreconditions(catalog, readCatalog(decisions), timeline);
+      checkPreconditions(catalog, readCatalog(decisions), timeline);
       try (PromotedDirectory directory = new PromotedDirectory(outputDirectory, config, timeline)) {
-        if (!committed) {
-          directory.applyNewestCut(catalog, decisions);
+        // Read with the directory's lock, which a concurrent promotion may have had.
+        Promotion committed = readCatalog(decisions).findPromotion(timeline).orElse(null);
+        directory.requireNoOtherServices(timeline, committed);
+        if (committed == null) {
+          prepareFence(catalog, decisions, directory, timeline, startsServices);
         }
+        PromotionRequest request =
+            new PromotionRequest(
+                timeline,
+                directory.getOrCreateOwnerId(),
+                directory.describeLocation(),
+                null,
+                timeout);
         Promotion promotion =
-            planned && !committed
-                ? promoteSealedSources(catalog, decisions, directory, timeline)
-                : commitPromotion(decisions, directory, timeline, null);
+            planned && committed == null
+                ? promoteSealedSources(catalog, decisions, directory, request)
+                : commitPromotion(decisions, request);
         List<HistoryBreak> breaks =
             catalog.readRestorableCuts().flags().listBreaks(promotion.finalWatermark().epoch());
-        boolean promoted = promotion.ownerId().equals(directory.getOrCreateOwnerId());
+        // A snapshot of the disk has the same id, so only a finished directory may have moved.
+        boolean promoted =
+            promotion.ownerId().equals(request.ownerId())
+                && (directory.isFinished() || promotion.location().equals(request.location()));
         String configFile =
-            promoted ? directory.finishPromotion(catalog, promotion).toString() : null;
+            promoted ? directory.finishPromotion(catalog, promotion, breaks).toString() : null;
         if (promoted && startsServices) {
           directory.startServices();
         }
@@ -125,8 +147,7 @@ public record Promoter(
     }
   }
 
-  /** Returns whether the promotion to {@code timeline} is already committed. */
-  private boolean checkPreconditions(CatalogClient catalog, CatalogView view, int timeline)
+  private void checkPreconditions(CatalogClient catalog, CatalogView view, int timeline)
       throws IOException {
     if (!view.promotions().isEmpty() && view.promotions().getLast().timeline() > timeline) {
       Promotion newest = view.promotions().getLast();
@@ -138,24 +159,79 @@ public record Promoter(
               + "; to replace it, use its configuration or --from-timeline "
               + newest.timeline());
     }
-    if (timeline - 1 != config.getTimeline() && view.findPromotion(timeline - 1).isEmpty()) {
+    Watermark watermark = catalog.readWatermark().watermark();
+    Optional<Promotion> previous = view.findPromotion(timeline - 1);
+    // The standbys of a separate backup have cuts of their first timeline, but not its promotion.
+    if (timeline - 1 != config.getTimeline()
+        && timeline - 1 != watermark.timeline()
+        && previous.isEmpty()) {
       throw new UsageException(
           "no promotion has started timeline "
               + (timeline - 1)
               + "; correct or omit --from-timeline");
     }
     catalog.requireAllGroups();
-    boolean committed = view.findPromotion(timeline).isPresent();
-    if (!committed && catalog.readWatermark().watermark().epoch() == 0) {
+    if (view.findPromotion(timeline).isPresent()) {
+      return;
+    }
+    if (watermark.epoch() == 0) {
       throw new UsageException(
           "no cut is saved yet, so there is nothing to promote; run 'crosscut status'");
     }
-    return committed;
+    if (!acceptsTimelineLoss
+        && previous.isPresent()
+        && watermark.epoch() <= previous.get().finalWatermark().epoch()) {
+      throw new UsageException(
+          ("these standbys have no cut of timeline %d, which was promoted in %s, so this promotion"
+                  + " would lose all its writes. If it was backed up to other standbys, name those"
+                  + " in the [[standby]] tables; otherwise add --accept-timeline-loss to return to"
+                  + " cut %d")
+              .formatted(timeline - 1, previous.get().location(), watermark.epoch()));
+    }
+  }
+
+  /** Fails unless the directory and two standbys of each group can finish with the newest cut. */
+  private void prepareFence(
+      CatalogClient catalog,
+      DecisionClient decisions,
+      PromotedDirectory directory,
+      int timeline,
+      boolean checksStart)
+      throws IOException {
+    try {
+      decisions.awaitStoredCut(
+          directory.preparePromotion(catalog, decisions, timeline, checksStart), timeout);
+    } catch (DataUnavailableException e) {
+      throw new IOException(e.getMessage() + ". This command has fenced nothing", e);
+    } catch (CatalogUnavailableException e) {
+      throw new IOException(
+          e.getMessage()
+              + ". This command has fenced nothing; "
+              + describeFullStandbys(catalog)
+              + "start any stopped standby, and repeat the command, or use 'crosscut restore'",
+          e);
+    }
+  }
+
+  private static String describeFullStandbys(CatalogClient catalog) {
+    try {
+      return catalog.getStatus().nodes().stream()
+          .filter(node -> node.state().equals("full"))
+          .map(node -> node.name() + " is full, so raise its disk_limit_bytes or free its disk; ")
+          .collect(Collectors.joining());
+    } catch (IOException _) {
+      // The caller's message names the standbys that do not answer.
+      return "";
+    }
   }
 
   private Promotion promoteSealedSources(
-      CatalogClient catalog, DecisionClient decisions, PromotedDirectory directory, int timeline)
+      CatalogClient catalog,
+      DecisionClient decisions,
+      PromotedDirectory directory,
+      PromotionRequest request)
       throws IOException, InterruptedException {
+    int timeline = request.timeline();
     listener.printProgress(
         "Stopping production's writes, and waiting until all of them are saved.");
     try (PlannedSwitchover switchover = new PlannedSwitchover(catalog, decisions, timeline - 1)) {
@@ -170,29 +246,25 @@ public record Promoter(
                               + " s, so the switchover is cancelled. Each source accepts writes"
                               + " again once its agent reaches two standbys: check 'crosscut"
                               + " status', and start 'crosscut follow' again"));
-      return commitPromotion(decisions, directory, timeline, seal);
+      // A verified seal is that of an earlier command, which has already fenced.
+      if (!seal.verified()) {
+        prepareFence(catalog, decisions, directory, timeline, /* checksStart= */ false);
+      }
+      return commitPromotion(
+          decisions,
+          new PromotionRequest(timeline, request.ownerId(), request.location(), seal, timeout));
     }
   }
 
-  private Promotion commitPromotion(
-      DecisionClient decisions,
-      PromotedDirectory directory,
-      int timeline,
-      @Nullable SealEvidence seal)
+  private static Promotion commitPromotion(DecisionClient decisions, PromotionRequest request)
       throws IOException {
     try {
-      return decisions.promoteTimeline(
-          new PromotionRequest(
-              timeline,
-              directory.getOrCreateOwnerId(),
-              directory.describeLocation(),
-              seal,
-              timeout));
+      return decisions.promoteTimeline(request);
     } catch (CatalogUnavailableException e) {
       throw new IOException(
           e.getMessage()
               + ". The standbys may already refuse the primary region"
-              + (seal == null ? "" : ", which then accepts no writes")
+              + (request.seal() == null ? "" : ", which then accepts no writes")
               + "; repeat this command to finish",
           e);
     }

@@ -9,6 +9,7 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.OutputPaths;
 import io.crosscut.platform.UsageException;
+import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -47,6 +48,7 @@ public final class RestoreDirectory implements Closeable {
   private final boolean isWarmCopy;
   private @Nullable Closeable lock;
   private @Nullable RestoreTarget target;
+  private boolean hasWrittenAppliedCut;
 
   /** Changes no file. Throws a {@link UsageException} unless {@code directory} can be used. */
   public RestoreDirectory(Path directory, UUID clusterId, boolean isWarmCopy) throws IOException {
@@ -141,6 +143,25 @@ public final class RestoreDirectory implements Closeable {
   /** Records that every source has durably applied {@code cut}. */
   void writeAppliedCut(AppliedCut cut) throws IOException {
     new RestoreState(clusterId, readState().orElseThrow().request(), cut).writeTo(disk, directory);
+    hasWrittenAppliedCut = true;
+  }
+
+  /**
+   * Returns the configuration that {@link #completeServices} would write for {@code cut}, or throws
+   * a {@link UsageException} if the services would refuse it.
+   */
+  ClusterConfig validateServices(
+      ClusterConfig production, AppliedCut cut, UnaryOperator<ClusterConfig> configEditor)
+      throws IOException {
+    try (PortReservation ports = new PortReservation()) {
+      ConfigFiles.write(
+          disk, getTemporaryFile(), configEditor.apply(createConfig(production, cut, ports)));
+    }
+    // An invalid file stays, because the error names one of its lines.
+    ClusterConfig config = ConfigFiles.read(getTemporaryFile());
+    Connectors.validateSources(config, List.of());
+    disk.delete(getTemporaryFile());
+    return config;
   }
 
   /**
@@ -155,12 +176,33 @@ public final class RestoreDirectory implements Closeable {
         ClusterConfig config =
             configEditor.apply(createConfig(production, readAppliedCut().orElseThrow(), ports));
         try (RestoreTarget completedTarget = openTarget()) {
+          if (!hasWrittenAppliedCut) {
+            verifyAppliedCut(completedTarget);
+          }
           completedTarget.completeRestore(config);
         }
         ConfigFiles.write(disk, configFile, config);
       }
     }
     return configFile;
+  }
+
+  /** No source can be restored again, because transactions may already be resolved in others. */
+  private void verifyAppliedCut(RestoreTarget openedTarget) throws IOException {
+    AppliedCut cut = readAppliedCut().orElseThrow();
+    try {
+      Restorer.verifySources(openedTarget, cut.sources(), cut.byteCount());
+    } catch (CorruptDataException e) {
+      throw new CorruptDataException(
+          "--output %s was damaged after an earlier run wrote it (%s); check the disk, and %s"
+              .formatted(
+                  directory,
+                  e.getMessage(),
+                  isWarmCopy
+                      ? "promote a new directory with --from-timeline " + cut.timeline()
+                      : "restore into a new directory"),
+          e);
+    }
   }
 
   /** Paths are relative, so that the directory can be moved. */
