@@ -9,10 +9,13 @@ import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.store.BlobFiles;
+import io.crosscut.standin.store.LinkedStore;
 import io.crosscut.standin.store.StateStore;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -40,12 +43,7 @@ public final class DataDump {
 
     try (ResourceStack locks = new ResourceStack()) {
       for (Path directory : layouts.keySet()) {
-        locks.add(
-            DataDirectory.tryLock(disk, directory)
-                .orElseThrow(
-                    () ->
-                        new UsageException(
-                            directory + " is in use; stop the process that uses it first")));
+        lockForReading(directory, locks);
         if (DataDirectory.readIdentity(disk, directory).isEmpty()) {
           throw new UsageException(
               directory
@@ -60,6 +58,19 @@ public final class DataDump {
       bufferedOutput.flush();
     }
     return !layouts.isEmpty();
+  }
+
+  private static void lockForReading(Path directory, ResourceStack locks) throws IOException {
+    Path file = DataDirectory.getLockFile(directory);
+    try {
+      if (!Files.exists(file)
+          || locks.add(FileChannel.open(file)).tryLock(0, Long.MAX_VALUE, true) != null) {
+        return;
+      }
+    } catch (OverlappingFileLockException lockedByThisProcess) {
+      // Reported like a lock of another process, below.
+    }
+    throw new UsageException(directory + " is in use; stop the process that uses it first");
   }
 
   private static void findDirectories(
@@ -79,14 +90,18 @@ public final class DataDump {
 
   private static void dumpDirectory(
       Disk disk, Path directory, DirectoryLayout layout, OutputStream output) throws IOException {
-    try (StateStore store = layout.openStore(directory)) {
-      CommitLog.replayLog(disk, directory, store.readCheckpoint(), layout.createApplier(store));
+    Path temporaryDirectory = Files.createTempDirectory("crosscut-dump-");
+    try (StateStore store =
+        LinkedStore.openCopy(directory, temporaryDirectory, !layout.isRestored())) {
+      CommitLog.scanLog(disk, directory, store.readCheckpoint(), layout.createApplier(store));
       BlobFiles blobs = new BlobFiles(disk, directory);
       for (int index = 0; index < layout.streams().size(); index++) {
         store.scanStream(
             index,
             new DumpLineWriter(layout.service(), layout.streams().get(index), blobs, output));
       }
+    } finally {
+      disk.deleteRecursively(temporaryDirectory);
     }
   }
 }

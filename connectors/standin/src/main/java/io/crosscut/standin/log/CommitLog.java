@@ -10,6 +10,7 @@ import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.codec.Hashes;
+import io.crosscut.platform.storage.ClosedLog;
 import io.crosscut.platform.storage.LogReader;
 import io.crosscut.platform.storage.MirroredFile;
 import io.crosscut.platform.storage.RecordLog;
@@ -45,6 +46,7 @@ public final class CommitLog implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitLog.class);
   private static final long MAX_SEGMENT_BYTES = 64 << 20;
   private static final int MIN_SEGMENTS_PER_BACKLOG = 8;
+  private static final int MIN_FREE_SEGMENTS = 3;
 
   /** A cursor reads whole blocks, so this bounds how far it exceeds its byte limit. */
   private static final int TARGET_BLOCK_BYTES = 128 << 10;
@@ -67,6 +69,7 @@ public final class CommitLog implements Closeable {
   private final List<LogReader.Entry> unpublishedBlocks = new ArrayList<>();
   private HybridTimestamp lastTimestamp;
   private boolean isWriting;
+  private boolean isTrimPositionImplicit;
   private long groupWallMicros;
   private volatile Checkpoint published;
   private volatile WriteProof publishedProof;
@@ -182,6 +185,29 @@ public final class CommitLog implements Closeable {
       Checkpoint checkpoint,
       LogRecord.Visitor visitor)
       throws IOException {
+    requireUntrimmed(disk, dataDirectory, checkpoint);
+    return new RecordLog(
+        disk,
+        getLogDirectory(dataDirectory),
+        segmentBytes,
+        checkpoint.position(),
+        entry -> visitBlock(entry, visitor));
+  }
+
+  /** Acts like {@link #replayLog}, and changes no file. */
+  public static void scanLog(
+      Disk disk, Path dataDirectory, Checkpoint checkpoint, LogRecord.Visitor visitor)
+      throws IOException {
+    requireUntrimmed(disk, dataDirectory, checkpoint);
+    ClosedLog.scanEntries(
+        disk,
+        getLogDirectory(dataDirectory),
+        checkpoint.position(),
+        block -> visitBlock(block, visitor));
+  }
+
+  private static void requireUntrimmed(Disk disk, Path dataDirectory, Checkpoint checkpoint)
+      throws IOException {
     long trimPosition =
         LogHistory.readIfIntact(disk, dataDirectory).orElse(LogHistory.EMPTY).trimPosition();
     if (checkpoint.position() < trimPosition) {
@@ -194,12 +220,6 @@ public final class CommitLog implements Closeable {
               + trimPosition
               + "; restore the directory from a backup");
     }
-    return new RecordLog(
-        disk,
-        getLogDirectory(dataDirectory),
-        segmentBytes,
-        checkpoint.position(),
-        entry -> visitBlock(entry, visitor));
   }
 
   private static void visitBlock(LogReader.Entry entry, LogRecord.Visitor visitor)
@@ -424,7 +444,7 @@ public final class CommitLog implements Closeable {
     if (position > history.trimPosition()) {
       LogHistory trimmed = new LogHistory(history.runs(), position);
       archive.storeFingerprints(trimmed, published.position());
-      LogHistory.getFile(disk, dataDirectory).writeOriginal(trimmed);
+      storeTrimPosition(trimmed);
       control.store(Field.TRIM_POSITION, position);
       history = trimmed;
     }
@@ -434,6 +454,29 @@ public final class CommitLog implements Closeable {
   public void deleteTrimmedSegments() throws IOException {
     archive.storeFingerprints(history, published.position());
     log.trimBefore(history.trimPosition() - 1);
+    if (isDiskNearlyFull()) {
+      log.deleteSpareSegments();
+    }
+    if (isTrimPositionImplicit) {
+      storeTrimPosition(history);
+    }
+  }
+
+  private void storeTrimPosition(LogHistory trimmed) throws IOException {
+    try {
+      LogHistory.getFile(disk, dataDirectory).writeOriginal(trimmed);
+      isTrimPositionImplicit = false;
+    } catch (IOException e) {
+      if (!isDiskNearlyFull()) {
+        throw e;
+      }
+      LogHistory.trimToLastFlush(disk, dataDirectory);
+      isTrimPositionImplicit = true;
+    }
+  }
+
+  private boolean isDiskNearlyFull() throws IOException {
+    return disk.getFreeBytes(dataDirectory) < MIN_FREE_SEGMENTS * segmentBytes;
   }
 
   /**
