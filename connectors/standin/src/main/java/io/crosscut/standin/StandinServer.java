@@ -8,6 +8,7 @@ import io.crosscut.platform.ResourceStack;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.standin.backlog.FullDiskRecovery;
 import io.crosscut.standin.backlog.Trimmer;
 import io.crosscut.standin.log.ClientEvidence;
 import io.crosscut.standin.log.CommitLog;
@@ -76,6 +77,8 @@ public final class StandinServer implements Closeable {
     ServerSocket serverSocket = resources.add(ServerSocketChannel.open().socket());
     bindSocket(serverSocket, standin);
     resources.add(lockControlBlock(disk));
+    FullDiskRecovery.freeSpace(
+        disk, directory, controlBlocks, ControlBlockDirectory.getBlockName(config, name, clock));
     DirectoryLayout layout =
         DirectoryLayout.recover(disk, standin, config.findAgentOf(name).isPresent());
     TimelineGuard.checkEmptyDirectory(config, standin, layout);

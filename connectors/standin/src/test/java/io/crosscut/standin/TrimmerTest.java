@@ -176,11 +176,34 @@ final class TrimmerTest {
     assertThat(standin.listStoredBlobIds()).doesNotContain(blobId);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void deletedBlobAboveTheLimitWaitsBrieflyToBeShipped(boolean exceedsFreeSpace)
-      throws IOException {
-    UUID blobId = writeLargeBlob(exceedsFreeSpace);
+  @Test
+  void deletedBlobAboveTheFreeSpaceIsDroppedAtOnce() throws IOException {
+    UUID blobId = writeLargeBlob(true);
+    standin.writeAndTrim(4);
+    assertThat(standin.listStoredBlobIds()).doesNotContain(blobId);
+    assertTrimmed(() -> standin.source.openCursor(standin.retainedMarker));
+  }
+
+  @Test
+  void backlogIsDroppedWithoutAnyFreeSpace() throws IOException {
+    standin.writeAndTrim(15);
+    standin.flushAndTrim(true);
+    SimulatedDisk disk = standin.host.getDisk();
+    // Another program takes whatever becomes free.
+    disk.setCapacityBytes(0);
+    standin.trimmer.trimBacklog(true, SimulatedStandin.BACKLOG_LIMIT_BYTES);
+    assertNothingRetained(standin);
+    assertThat(standin.listNames("log")).noneMatch(name -> name.endsWith(".spare"));
+
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    standin.rebootHost();
+    assertTrimmed(() -> standin.source.openCursor(standin.retainedMarker));
+    assertThat(standin.listLiveBlobIds()).contains(standin.acknowledgedBlobId);
+  }
+
+  @Test
+  void deletedBlobAboveTheLimitWaitsBrieflyToBeShipped() throws IOException {
+    UUID blobId = writeLargeBlob(false);
     standin.writeAndTrim(4);
     assertDeltaReadable(standin);
 

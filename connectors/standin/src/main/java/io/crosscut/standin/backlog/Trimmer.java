@@ -30,7 +30,10 @@ public final class Trimmer {
   private static final int MAX_UNFLUSHED_SEGMENTS = 2;
   private static final int MAX_DELETIONS_PER_SYNC = 1024;
 
-  /** How long one deleted blob may exceed the limit: a current backup needs it no longer. */
+  /**
+   * How long one deleted blob may exceed the limit, but not the free space: a current backup needs
+   * it no longer.
+   */
   private static final long LARGE_BLOB_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   /** The result of {@link #releaseShippedBlobs} at two positions. */
@@ -82,7 +85,15 @@ public final class Trimmer {
   public void trimBacklog(boolean hasAgent, long backlogLimitBytes) throws IOException {
     // The durable position is read before retain_from and the pins. A snapshot that this call does
     // not see is therefore at or after that position.
-    updateDurablePosition();
+    try {
+      updateDurablePosition();
+    } finally {
+      // A flush fails on a full disk, which only the trim can end.
+      trimToRetainedPosition(hasAgent, backlogLimitBytes);
+    }
+  }
+
+  private void trimToRetainedPosition(boolean hasAgent, long backlogLimitBytes) throws IOException {
     long position = hasAgent ? findRetainedPosition(backlogLimitBytes) : durablePosition;
     backlogBytes = hasAgent ? countBacklogBytes() : 0;
     long trimPosition = log.getTrimPosition();
@@ -106,13 +117,18 @@ public final class Trimmer {
     if (position != durablePosition || position == log.getCheckpoint().position()) {
       lastFlushNanos = nowNanos;
     }
+    durablePosition = position;
     if (nowNanos - lastFlushNanos >= FLUSH_INTERVAL_NANOS
-        || countBytesAfter(position) >= MAX_UNFLUSHED_SEGMENTS * log.getSegmentBytes()) {
+        || countBytesAfter(position) >= MAX_UNFLUSHED_SEGMENTS * log.getSegmentBytes()
+        || exceedsFreeSpace(state.readObsoleteBytes(position))) {
       state.flushState();
-      position = state.readDurablePosition();
+      durablePosition = state.readDurablePosition();
       lastFlushNanos = nowNanos;
     }
-    durablePosition = position;
+  }
+
+  private boolean exceedsFreeSpace(long byteCount) throws IOException {
+    return byteCount > 0 && byteCount > disk.getFreeBytes(dataDirectory);
   }
 
   /** Returns the position of the saved cut, or else of the backlog, if the limit allows either. */
@@ -147,8 +163,11 @@ public final class Trimmer {
   private boolean tryRetainFrom(long position, long backlogLimitBytes, String consequence)
       throws IOException {
     long listedBytes = countBytesAfter(position);
-    // Dropping less than a segment would cost a reseeding and free little space.
-    long limitBytes = log.getSegmentBytes();
+    // Dropping less than a segment would cost a reseeding and free only the blobs.
+    long limitBytes =
+        exceedsFreeSpace(state.readObsoleteBytes(position) - getReleasedBytes())
+            ? 0
+            : log.getSegmentBytes();
     if (listedBytes > limitBytes) {
       limitBytes =
           Math.max(limitBytes, Math.min(backlogLimitBytes, disk.getFreeBytes(dataDirectory)));
@@ -168,6 +187,7 @@ public final class Trimmer {
     long nowNanos = clock.getMonotonicNanos();
     overLimitSinceNanos = requireNonNullElse(overLimitSinceNanos, nowNanos);
     if (release.maxNeededBlobBytes > log.getSegmentBytes()
+        && !exceedsFreeSpace(neededBytes)
         && neededBytes - release.maxNeededBlobBytes <= limitBytes
         && nowNanos - overLimitSinceNanos < LARGE_BLOB_TIMEOUT_NANOS) {
       return true;

@@ -7,6 +7,7 @@ import io.crosscut.standin.log.Checkpoint;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -66,6 +67,10 @@ public final class StateStore implements Closeable {
   public static StateStore openReadOnly(Path dataDirectory) throws IOException {
     return CompletionMarker.requireMarker(
         dataDirectory, new StateStore(RocksDatabase.openReadOnly(dataDirectory)));
+  }
+
+  public static boolean hasStore(Path dataDirectory) {
+    return Files.exists(dataDirectory.resolve(RocksDatabase.DIRECTORY_NAME).resolve("CURRENT"));
   }
 
   public StateWriter getWriter() {
