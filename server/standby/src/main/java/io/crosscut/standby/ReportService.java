@@ -175,7 +175,7 @@ final class ReportService {
             topology.timeline(),
             topology.epoch(),
             durableState.getRetention(),
-            detailed ? durableState.getMissingCuts() : IntervalSet.EMPTY,
+            detailed ? writer.getMissingCuts() : IntervalSet.EMPTY,
             budget.getUsedBytes(),
             budget.getLimitBytes(),
             budget.isFull(),

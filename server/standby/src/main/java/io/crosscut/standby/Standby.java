@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.platform.Connection;
+import io.crosscut.platform.Disk;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Role;
@@ -48,9 +49,11 @@ import io.crosscut.standby.catalog.CatalogService;
 import io.crosscut.standby.compaction.Compactor;
 import io.crosscut.standby.compaction.DeferredDeletionDisk;
 import io.crosscut.standby.compaction.DiskBudget;
+import io.crosscut.standby.compaction.PeerBases;
 import io.crosscut.standby.replication.MoveLinks;
 import io.crosscut.standby.replication.Peer;
 import io.crosscut.standby.replication.Repairer;
+import io.crosscut.standby.store.ReserveDisk;
 import io.crosscut.standby.store.StoreLayout;
 import java.io.Closeable;
 import java.io.IOException;
@@ -91,7 +94,8 @@ public final class Standby {
   private Watermark sharedWatermark = Watermark.NONE;
   private List<StoredCutRange> sharedClaims = List.of();
 
-  private Standby(Platform platform, ClusterConfig config, StandbyConfig self) throws IOException {
+  private Standby(Platform platform, ReserveDisk reserve, ClusterConfig config, StandbyConfig self)
+      throws IOException {
     this.config = config;
 
     directoryLock =
@@ -101,17 +105,23 @@ public final class Standby {
     DeferredDeletionDisk disk = new DeferredDeletionDisk(platform.disk(), layout);
     writer =
         new StoreWriter(
-            new Platform(
-                platform.clock(), platform.loop(), platform.network(), disk, platform.random()),
+            replaceDisk(platform, disk),
             layout,
             self,
             config.getTimeline(),
             this::publishDurableState);
     budget = new DiskBudget(platform, self, config.getEpochInterval(), writer);
+    reserve.startRefills(platform.loop(), budget::getUsedBytes);
     scrubber = new Scrubber(platform, layout, writer);
     readService = new ReadService(platform, layout, writer, scrubber);
+    PeerBases peerBases =
+        new PeerBases(
+            platform.loop(),
+            writer,
+            budget,
+            (query, callback) -> peers.values().forEach(peer -> peer.readStart(query, callback)));
     Compactor compactor =
-        new Compactor(platform, disk, layout, writer, readService, scrubber, budget);
+        new Compactor(platform, disk, layout, writer, readService, scrubber, budget, peerBases);
     repairer = new Repairer(platform, writer, budget);
     gate = new RecoveryGate(platform.loop(), writer, config.listPeers(self).size());
     losses =
@@ -175,9 +185,18 @@ public final class Standby {
   }
 
   /** Recovers the node's store and starts serving. Call it on the event loop. */
-  public static Standby start(Platform platform, ClusterConfig config, String name)
+  public static Standby start(
+      Platform platform, ClusterConfig config, String name, ReserveDisk.Options reserveOptions)
       throws IOException {
-    return new Standby(platform, config, config.getStandby(name));
+    StandbyConfig self = config.getStandby(name);
+    ReserveDisk reserve =
+        new ReserveDisk(platform.disk(), new StoreLayout(self.dataDirectory()), reserveOptions);
+    return new Standby(replaceDisk(platform, reserve), reserve, config, self);
+  }
+
+  private static Platform replaceDisk(Platform platform, Disk disk) {
+    return new Platform(
+        platform.clock(), platform.loop(), platform.network(), disk, platform.random());
   }
 
   /**

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +59,8 @@ public final class StoreWriter {
   private final Clock clock;
   private final FrameStore deltaStore;
   private final BaseStores baseStores;
+  private final FreeSpaceFilter deltaFilter;
+  private final FreeSpaceFilter baseFilter;
   private final CutConfirmer confirmer;
   private final CutCombiner combiner = new CutCombiner();
   private final BatchQueue<BatchResult> deltaQueue;
@@ -95,6 +98,10 @@ public final class StoreWriter {
       throws IOException {
     this.durableStateListener = durableStateListener;
     clock = platform.clock();
+    // First, because the recovery of the stores may need this space.
+    platform.disk().deleteRecursively(layout.getScratchDirectory());
+    deltaFilter = new FreeSpaceFilter(platform.disk(), layout.dataDirectory());
+    baseFilter = new FreeSpaceFilter(platform.disk(), layout.dataDirectory());
     deltaStore =
         new FrameStore(platform.disk(), layout.getDeltaDirectory(), DiskBudget.MAX_SEGMENT_BYTES);
     // A whole batch in one write, so that the device's latency does not limit the rate.
@@ -176,6 +183,31 @@ public final class StoreWriter {
     return reportedEpoch;
   }
 
+  /**
+   * Returns the durable state's missing cuts, and the saved cuts whose watermark is not durable.
+   */
+  IntervalSet getMissingCuts() {
+    Watermark durable = durableState.getWatermark();
+    return durableState
+        .getMissingCuts()
+        .unite(
+            durable
+                .getMaximum(knownWatermark)
+                .savedEpochs()
+                .subtract(IntervalSet.ofRange(0, durable.epoch())));
+  }
+
+  /**
+   * Returns whether moving the floor to {@code floorEpoch} passes a hold, or causes a provisional
+   * one.
+   */
+  public boolean wouldPassHold(long floorEpoch) {
+    return Stream.concat(
+            retention.heldEpochs().stream(),
+            Stream.of(ClosedCutTracker.findClosedEpoch(durableState)))
+        .anyMatch(epoch -> retention.floorEpoch() <= epoch && epoch < floorEpoch);
+  }
+
   boolean isCongested(SequenceId sequence) {
     return getQueue(sequence).isCongested();
   }
@@ -200,7 +232,18 @@ public final class StoreWriter {
     }
   }
 
-  /** Stores frames of {@code sequence}, and runs {@code callback} when they are durable. */
+  /**
+   * Lets the next {@code byteCount} bytes of frames like those of {@code sequence} use the reserve
+   * file.
+   */
+  public void exemptFromSpaceCheck(SequenceId sequence, long byteCount) {
+    (sequence.isBase() ? baseFilter : deltaFilter).exemptBytes(byteCount);
+  }
+
+  /**
+   * Stores frames of {@code sequence} unless the file system lacks space for them, and then runs
+   * {@code callback}.
+   */
   public void storeFrames(SequenceId sequence, List<Frame> frames, Runnable callback) {
     getQueue(sequence).storeFrames(frames, callback);
   }
@@ -364,6 +407,24 @@ public final class StoreWriter {
                         _ -> callback.run())));
   }
 
+  /**
+   * Deletes those of {@code bases} that are still incomplete. Unlike {@link #deleteData}, it writes
+   * no file.
+   */
+  public void deleteIncompleteBases(List<SequenceId> bases, Runnable callback) {
+    checkpointMutex.submitTask(
+        baseQueue::modifyStore,
+        () -> {
+          for (SequenceId base : bases) {
+            if (!baseStores.isComplete(base)) {
+              baseStores.deleteBase(base);
+            }
+          }
+          return true;
+        },
+        _ -> callback.run());
+  }
+
   private BatchQueue<?> getQueue(SequenceId sequence) {
     return sequence.isBase() ? baseQueue : deltaQueue;
   }
@@ -408,7 +469,7 @@ public final class StoreWriter {
           previous, known.timeline(), saved, known.topology(), known.retention());
       deltaStore.appendMetadata(
           known.createNodeState(previous.getState(), saved), known.topology(), known.retention());
-      for (Frame frame : frames) {
+      for (Frame frame : deltaFilter.filterFrames(frames)) {
         deltaStore.appendFrame(frame);
       }
       confirmer.addDeltas(deltaStore.commit());
@@ -450,7 +511,7 @@ public final class StoreWriter {
 
   private Worker.Task<Map<SequenceId, StoreSnapshot>> createBaseTask(List<Frame> frames) {
     return () -> {
-      baseStores.writeFrames(frames);
+      baseStores.writeFrames(baseFilter.filterFrames(frames));
       return baseStores.createSnapshots();
     };
   }

@@ -3,11 +3,14 @@ package io.crosscut.cli;
 import io.crosscut.monitor.NodeMonitor;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.Futures;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigWatcher;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.standby.Standby;
+import io.crosscut.standby.store.ReserveDisk;
 import io.crosscut.standby.wait.WaitServer;
+import java.time.Duration;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 
@@ -17,6 +20,10 @@ import picocli.CommandLine.Command;
     description = "Runs a standby node, which stores the backup and saves cuts.")
 final class StandbyCommand extends NodeCommand {
   private static final int MAX_IO_THREAD_COUNT = 4;
+
+  /** A node whose writes wait for space still serves its stored cuts. */
+  private static final ReserveDisk.Options RESERVE_OPTIONS =
+      new ReserveDisk.Options(4 << 20, _ -> Futures.sleepFor(Duration.ofMillis(100)));
 
   /** Leaves one core each to the event loop and the store's writer. */
   @Override
@@ -32,7 +39,7 @@ final class StandbyCommand extends NodeCommand {
         disk,
         monitor,
         platform -> {
-          Standby standby = Standby.start(platform, config, name);
+          Standby standby = Standby.start(platform, config, name, RESERVE_OPTIONS);
           Consumer<ClusterConfig> waitServer = WaitServer.startIfConfigured(config, name);
           monitor.observeStandby(platform.loop(), standby::createReport);
           new ConfigWatcher(

@@ -65,10 +65,11 @@ final class SystemFile implements DiskFile {
   @Override
   public void sync() throws IOException {
     checkNoSyncFailure();
+    if (appender != null) {
+      // The bytes stay in the buffer if this fails, so a later sync writes them.
+      appender.flushBuffer();
+    }
     try {
-      if (appender != null) {
-        appender.flushBuffer();
-      }
       channel.force(false);
     } catch (IOException e) {
       syncFailure = e;

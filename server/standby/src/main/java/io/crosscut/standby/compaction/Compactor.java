@@ -11,15 +11,15 @@ import io.crosscut.standby.ReadService;
 import io.crosscut.standby.Scrubber;
 import io.crosscut.standby.StoreWriter;
 import io.crosscut.standby.store.DurableState;
+import io.crosscut.standby.store.ReserveDisk;
 import io.crosscut.standby.store.StoreLayout;
 import io.crosscut.standby.store.StoreReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Builds the bases that the floor and the holds need, and deletes what they replace. It keeps no
- * state on disk: after a crash, the same base is built again, and its stored parts are skipped.
+ * state on disk: after a crash, the same base is built again, and its stored parts are skipped
+ * unless space is short.
  */
 public final class Compactor {
   private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
@@ -39,9 +40,6 @@ public final class Compactor {
 
   /** Each job needs space for its sorted runs and its new base. */
   private static final int MAX_JOBS_WHEN_SHORT_OF_SPACE = 2;
-
-  /** A node can be full from three quarters of its limit on. */
-  private static final double MAX_PACED_DISK_FRACTION = 2.0 / 3;
 
   /** A job with more deltas takes seconds at the pacer's minimum rate, even if they are empty. */
   private static final long MIN_BACKLOG_DELTA_COUNT = 4096;
@@ -56,7 +54,8 @@ public final class Compactor {
   private final DiskBudget budget;
   private final CompactionPacer pacer;
   private final Deque<Worker> idleThreads = new ArrayDeque<>();
-  private final Set<SequenceId> busyGenerations = new HashSet<>();
+  private final CompactionPlanner planner;
+  private final PeerBases peerBases;
   private boolean deleting;
 
   public Compactor(
@@ -66,7 +65,8 @@ public final class Compactor {
       StoreWriter writer,
       ReadService readService,
       Scrubber scrubber,
-      DiskBudget budget) {
+      DiskBudget budget,
+      PeerBases peerBases) {
     this.platform = platform;
     this.disk = disk;
     this.layout = layout;
@@ -74,6 +74,8 @@ public final class Compactor {
     this.readService = readService;
     this.scrubber = scrubber;
     this.budget = budget;
+    this.peerBases = peerBases;
+    planner = new CompactionPlanner(platform.clock(), writer, budget);
     IntStream.range(0, THREAD_COUNT)
         .forEach(index -> idleThreads.add(platform.loop().createWorker("compaction-" + index)));
     pacer = new CompactionPacer(platform.clock(), writer.getDurableState().deltas().byteCount());
@@ -104,7 +106,7 @@ public final class Compactor {
   }
 
   private boolean isChangingStores() {
-    return deleting || !busyGenerations.isEmpty();
+    return deleting || planner.hasRunningJobs();
   }
 
   /**
@@ -122,6 +124,10 @@ public final class Compactor {
       return budget.wouldExpireHalfOfCuts(floorEpoch);
     }
     ExpiryRules rules = new ExpiryRules(writer.getDurableState());
+    if (rules.listBuildableBases().stream().anyMatch(planner::isBlocked)) {
+      // The base at a later floor may be smaller, and other nodes may have space for it.
+      return budget.wouldExpireHalfOfCuts(floorEpoch);
+    }
     return !isChangingStores()
         && rules.listBuildableBases().isEmpty()
         && rules.listExpiredDeltas().isEmpty()
@@ -134,50 +140,61 @@ public final class Compactor {
       reclaimer.reclaimSpace();
     }
     budget.setCompacting(isCompacting());
-    if (deleting || writer.hasPendingTopology()) {
+    if (deleting || writer.hasPendingTopology() || !budget.hasPolled()) {
       return;
     }
     DurableState durableState = writer.getDurableState();
-    ExpiryRules rules = new ExpiryRules(durableState);
+    ExpiryRules rules = new ExpiryRules(durableState, peerBases.getEpochsByGeneration());
+    List<SequenceId> abandonedBases = listAbandonedBases(rules);
+    if (!abandonedBases.isEmpty()) {
+      deleting = true;
+      writer.deleteIncompleteBases(abandonedBases, this::finishDeletion);
+      return;
+    }
     List<SequenceId> obsoleteBases = rules.listObsoleteBases();
     Map<SequenceId, Long> expiredDeltas = rules.listExpiredDeltas();
     if ((!obsoleteBases.isEmpty() || !expiredDeltas.isEmpty() || rules.hasUnusedLog())
         && !readService.isReadingExpiredData()) {
       deleting = true;
-      writer.deleteData(
-          obsoleteBases,
-          expiredDeltas,
-          () -> {
-            readService.releaseFiles();
-            deleting = false;
-            startWork();
-          });
+      writer.deleteData(obsoleteBases, expiredDeltas, this::finishDeletion);
       return;
     }
-    List<SequenceId> buildableBases = rules.listBuildableBases();
-    if (buildableBases.isEmpty() && expiredDeltas.isEmpty()) {
+    if (rules.listBuildableBases().isEmpty() && expiredDeltas.isEmpty()) {
       budget.clearBaseInputs();
     }
-    for (SequenceId base : buildableBases) {
-      budget.recordBaseInput(base, rules.getInputBytes(base));
-      if (busyGenerations.size() < (isShortOfSpace() ? MAX_JOBS_WHEN_SHORT_OF_SPACE : THREAD_COUNT)
-          && !budget.isExhausted()
-          && busyGenerations.add(base.getDeltas())) {
-        new Job(base, durableState, idleThreads.removeFirst()).runStep();
-      }
+    for (CompactionPlanner.Plan plan :
+        planner.planJobs(rules, isShortOfSpace() ? MAX_JOBS_WHEN_SHORT_OF_SPACE : THREAD_COUNT)) {
+      budget.recordBaseInput(plan.base(), durableState.getBaseBytes(plan.input()));
+      new Job(plan, durableState, idleThreads.removeFirst()).runStep();
     }
+  }
+
+  /** Returns the output of ended jobs whose space the next job may need for another base. */
+  private List<SequenceId> listAbandonedBases(ExpiryRules rules) {
+    return rules.listUnfinishedBases().stream()
+        .filter(base -> !planner.hasRunningJob(base.getDeltas()))
+        .filter(base -> isShortOfSpace() || planner.hasFailed(base.getDeltas()))
+        .toList();
+  }
+
+  private void finishDeletion() {
+    readService.releaseFiles();
+    deleting = false;
+    startWork();
   }
 
   /** Builds one base in steps, each of which waits until the previous one's frames are durable. */
   private final class Job {
     private record StepResult(List<Frame> frames, @Nullable IOException failure) {}
 
+    private final CompactionPlanner.Plan plan;
     private final SequenceId base;
     private final Worker thread;
     private final BaseBuilder builder;
 
-    Job(SequenceId base, DurableState durableState, Worker thread) {
-      this.base = base;
+    Job(CompactionPlanner.Plan plan, DurableState durableState, Worker thread) {
+      this.plan = plan;
+      base = plan.base();
       this.thread = thread;
       builder =
           new BaseBuilder(
@@ -196,38 +213,52 @@ public final class Compactor {
       thread.submit(
           this::buildFrames,
           result -> {
-            if (result.failure() instanceof UnreadableDeltaException unreadable) {
-              scrubber.prioritizeCheck(unreadable.getSequence(), unreadable.getEpoch());
-              endJob(RETRY_DELAY_NANOS);
-            } else if (result.failure() != null || budget.isExhausted()) {
-              LOGGER.error(
-                  "cannot compact source {} up to epoch {}: {}",
-                  base.source(),
-                  base.baseEpoch(),
-                  result.failure() == null
-                      ? "the disk limit is reached"
-                      : result.failure().toString());
-              endJob(RETRY_DELAY_NANOS);
+            IOException failure = result.failure();
+            if (failure != null && !ReserveDisk.isOutOfSpace(failure)) {
+              handleFailure(failure);
+            } else if (failure != null
+                || result.frames().stream().mapToLong(frame -> frame.payload().length).sum()
+                    >= budget.getAvailableBytes()) {
+              endJob(0, /* outOfSpace= */ true);
             } else if (result.frames().isEmpty() && !builder.isFinished()) {
               scheduleStep(startedAtNanos);
             } else {
               writer.storeFrames(
                   base,
                   result.frames(),
-                  builder.isFinished() ? () -> endJob(0) : () -> scheduleStep(startedAtNanos));
+                  builder.isFinished() ? this::finishBase : () -> scheduleStep(startedAtNanos));
             }
           });
     }
 
-    /**
-     * Schedules the next step without pacing once the needed bytes exceed {@link
-     * #MAX_PACED_DISK_FRACTION} of the limit.
-     */
+    private void handleFailure(IOException failure) {
+      if (failure instanceof UnreadableDeltaException unreadable) {
+        scrubber.prioritizeCheck(unreadable.getSequence(), unreadable.getEpoch());
+      }
+      // A base from a peer can have replaced the input.
+      if (writer
+          .getDurableState()
+          .findStartEpoch(base.getDeltas(), base.baseEpoch())
+          .equals(Optional.of(plan.input().baseEpoch()))) {
+        LOGGER.error(
+            "cannot compact source {} up to epoch {}: {}",
+            base.source(),
+            base.baseEpoch(),
+            failure.toString());
+      }
+      endJob(RETRY_DELAY_NANOS, /* outOfSpace= */ false);
+    }
+
+    /** The writer drops frames for which the file system has no space. */
+    private void finishBase() {
+      endJob(0, !writer.getDurableState().getSequence(base).isCompleteBase());
+    }
+
     private void scheduleStep(long previousStartNanos) {
       platform
           .loop()
           .schedule(
-              budget.estimateNeededBytes() > budget.getLimitBytes() * MAX_PACED_DISK_FRACTION
+              budget.isAlmostFull()
                   ? 0
                   : pacer.reserveDelayNanos(
                       builder.getStepBytes(),
@@ -247,7 +278,7 @@ public final class Compactor {
       }
     }
 
-    private void endJob(long delayNanos) {
+    private void endJob(long delayNanos, boolean outOfSpace) {
       thread.submit(
           () -> {
             builder.close();
@@ -259,7 +290,7 @@ public final class Compactor {
                   .schedule(
                       delayNanos,
                       () -> {
-                        busyGenerations.remove(base.getDeltas());
+                        planner.finishJob(plan, outOfSpace);
                         idleThreads.add(thread);
                         startWork();
                       }));

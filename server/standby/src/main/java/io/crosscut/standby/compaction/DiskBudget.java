@@ -13,7 +13,9 @@ import io.crosscut.standby.StoreWriter;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -27,6 +29,9 @@ public final class DiskBudget {
   public static final long MAX_SEGMENT_BYTES = 512 << 20;
   private static final long SEGMENTS_PER_LIMIT = 64;
 
+  /** A store that uses less has the segment size of this many bytes, if the limit allows. */
+  private static final long MIN_SEGMENTED_BYTES = 1L << 30;
+
   /** Compaction starts when expiry would free this much, unless the bases are larger. */
   private static final long MAX_BATCH_BYTES = 1L << 30;
 
@@ -36,10 +41,19 @@ public final class DiskBudget {
   /** Small frames take several times their payload in the log. */
   private static final long WINDOWS_PER_FREE_SPACE = 4;
 
+  /** The frames in flight when a node becomes full take at most the limit divided by this. */
+  private static final long MIN_WINDOWS_PER_LIMIT = 128;
+
   /** Reseeding has to free at least the limit divided by this. */
   private static final long MIN_UNSAVED_DIVISOR = 8;
 
   private static final int BLOCKED_POLLS_BEFORE_RESEED = 4;
+
+  /** The reserve includes the limit divided by this, for the deltas of one compaction step. */
+  private static final long STEP_RESERVE_DIVISOR = 32;
+
+  /** Compaction is not paced within the limit divided by this from a full disk. */
+  private static final long UNPACED_DIVISOR = 12;
 
   private final StoreWriter writer;
 
@@ -48,7 +62,9 @@ public final class DiskBudget {
   private final long epochIntervalNanos;
   private long configuredLimitBytes;
   private long limitBytes;
+  private long reservedBytes;
   private boolean polling;
+  private boolean hasPolled;
   private boolean wasFull;
   private boolean compacting;
   private long blockedPollCount;
@@ -95,17 +111,71 @@ public final class DiskBudget {
     return limitBytes;
   }
 
-  /** Returns whether only compaction may write. It needs space for sorted runs and a new base. */
+  /** Returns whether the limit reflects the file system. */
+  boolean hasPolled() {
+    return hasPolled;
+  }
+
+  /** Returns the bytes below the limit, the reserve for compaction included. */
+  public long getAvailableBytes() {
+    return Math.max(0, limitBytes - getUsedBytes());
+  }
+
+  /** Returns whether only compaction and the repair of saved cuts may write. */
   public boolean isFull() {
+    return isExhausted() || computeAdmissibleBytes(1) == 0;
+  }
+
+  /** Returns the new data that fits beside the reserve for compaction, up to {@code maxBytes}. */
+  private long computeAdmissibleBytes(long maxBytes) {
+    long byteCount = limitBytes - reservedBytes - (getUsedBytes() - scratchBytes.get());
+    if (byteCount < maxBytes) {
+      DurableState durableState = writer.getDurableState();
+      byteCount += computeGrowthBytes(durableState);
+      for (SequenceId base : new ExpiryRules(durableState).listTransientBases()) {
+        byteCount += durableState.getBaseBytes(base);
+      }
+    }
+    return Math.clamp(byteCount, 0, maxBytes);
+  }
+
+  /** Returns whether compaction must run at full speed. */
+  boolean isAlmostFull() {
+    return estimateNeededBytes() > limitBytes - reservedBytes - limitBytes / UNPACED_DIVISOR;
+  }
+
+  /**
+   * Returns the space that the next base of any one source can need. Its size is unknown until it
+   * is built, so this assumes the most that fits twice into three quarters of the limit, beside the
+   * held cuts, less the other sources' bases.
+   */
+  private long computeReservedBytes() {
     DurableState durableState = writer.getDurableState();
-    long reservedBytes =
-        Math.min(2 * (getBatchBytes() + durableState.getBaseBytes()), limitBytes / 4);
-    long excessBytes = getUsedBytes() - scratchBytes.get() - (limitBytes - reservedBytes);
-    return isExhausted()
-        || (excessBytes >= 0
-            && excessBytes
-                >= new ExpiryRules(durableState).computeTransientBytes()
-                    + computeGrowthBytes(durableState));
+    long minBytes = limitBytes / 4;
+    if (durableState.getWatermark().finalBelowEpoch() > durableState.getWatermark().epoch()) {
+      // New snapshots replace the stored generations, which therefore need no compaction.
+      return minBytes;
+    }
+    List<SequenceId> transientBases = new ExpiryRules(durableState).listTransientBases();
+    Map<SequenceId, Long> newestBytesByGeneration = new HashMap<>();
+    long totalBytes = 0;
+    for (SequenceId base :
+        durableState.bases().keySet().stream()
+            .filter(stored -> !transientBases.contains(stored))
+            .sorted(Comparator.comparingLong(SequenceId::baseEpoch))
+            .toList()) {
+      newestBytesByGeneration.put(base.getDeltas(), durableState.getBaseBytes(base));
+      totalBytes += durableState.getBaseBytes(base);
+    }
+    long liveBytes = newestBytesByGeneration.values().stream().reduce(0L, Long::sum);
+    long largestBytes = newestBytesByGeneration.values().stream().reduce(0L, Math::max);
+    long stepBytes = limitBytes / STEP_RESERVE_DIVISOR;
+    long nextBaseBytes =
+        (limitBytes - minBytes - (totalBytes - liveBytes)) / 2 - (liveBytes - largestBytes);
+    if (totalBytes + largestBytes + 2 * stepBytes < limitBytes) {
+      nextBaseBytes = Math.max(nextBaseBytes, largestBytes + stepBytes);
+    }
+    return Math.max(minBytes, nextBaseBytes);
   }
 
   /** Notes that compaction builds {@code base} from deltas and a base of {@code inputBytes}. */
@@ -161,13 +231,15 @@ public final class DiskBudget {
   }
 
   /**
-   * Returns the bytes that each agent may have in flight. They must fit into the free space,
-   * because they still arrive after this node has asked the agent to pause.
+   * Returns the bytes that each agent may have in flight. They must fit beside the reserve, because
+   * they still arrive after this node has asked the agent to pause.
    */
   public long getWindowBytes() {
     int sourceCount = Math.max(1, writer.getDurableState().view().listSources().size());
-    return Math.clamp(
-        (limitBytes - getUsedBytes()) / WINDOWS_PER_FREE_SPACE / sourceCount, 1, MAX_WINDOW_BYTES);
+    long maxBytes = getAvailableBytes() / WINDOWS_PER_FREE_SPACE;
+    long byteCount =
+        Math.clamp(limitBytes / MIN_WINDOWS_PER_LIMIT, computeAdmissibleBytes(maxBytes), maxBytes);
+    return Math.clamp(byteCount / sourceCount, 1, MAX_WINDOW_BYTES);
   }
 
   /**
@@ -247,6 +319,13 @@ public final class DiskBudget {
     DurableState durableState = writer.getDurableState();
     ExpiryEstimate estimate = ExpiryEstimate.estimateFloor(writer, floorEpoch);
     long expiredBytes = estimate.expiredBytes();
+    if (estimate.getGainBytes() < 0
+        && getUsedBytes() - estimate.getGainBytes() > limitBytes - reservedBytes
+        && floorEpoch < durableState.getWatermark().epoch()
+        && writer.wouldPassHold(floorEpoch)) {
+      // The held cut's bases would take more than this floor frees, and a later floor frees more.
+      return false;
+    }
     if (estimate.getGainBytes() >= 0
         && (wouldExpireHalfOfCuts(floorEpoch) || expiredBytes >= getBatchBytes())) {
       return true;
@@ -279,6 +358,7 @@ public final class DiskBudget {
 
   private void updateLimit(GroupView view, long usedBytes, long freeBytes) {
     polling = false;
+    hasPolled = true;
     polledView = view;
     setLimitBytes(usedBytes + Math.min(freeBytes, configuredLimitBytes - usedBytes));
     if (isFull() && !wasFull) {
@@ -293,11 +373,19 @@ public final class DiskBudget {
     blockedPollCount = isBlockedByUnsavedData() ? blockedPollCount + 1 : 0;
   }
 
-  /** Segments are freed only as a whole, so their size follows the limit. */
+  /**
+   * Segments are freed only as a whole, so their size follows the limit, and the used bytes, to
+   * which another program can reduce the limit.
+   */
   private void setLimitBytes(long byteCount) {
     limitBytes = byteCount;
+    reservedBytes = computeReservedBytes();
     writer.setSegmentBytes(
-        Math.clamp(limitBytes / SEGMENTS_PER_LIMIT, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));
+        Math.clamp(
+            Math.min(limitBytes, Math.max(getUsedBytes(), MIN_SEGMENTED_BYTES))
+                / SEGMENTS_PER_LIMIT,
+            MIN_SEGMENT_BYTES,
+            MAX_SEGMENT_BYTES));
   }
 
   private static long getConfiguredLimitBytes(StandbyConfig self) {

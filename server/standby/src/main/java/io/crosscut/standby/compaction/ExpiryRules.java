@@ -24,8 +24,15 @@ public final class ExpiryRules {
   private final DurableState durableState;
   private final long floorEpoch;
   private final NavigableSet<Long> baseEpochs;
+  private final Map<SequenceId, Long> peerBaseEpochs;
 
   public ExpiryRules(DurableState durableState) {
+    this(durableState, Map.of());
+  }
+
+  /** See {@link PeerBases} for {@code peerBaseEpochs}. */
+  ExpiryRules(DurableState durableState, Map<SequenceId, Long> peerBaseEpochs) {
+    this.peerBaseEpochs = peerBaseEpochs;
     this.durableState = durableState;
     floorEpoch = durableState.getRetention().floorEpoch();
     baseEpochs = durableState.getRetention().listBaseEpochs();
@@ -68,7 +75,16 @@ public final class ExpiryRules {
         .toList();
   }
 
-  private SequenceId findInputBase(SequenceId base) {
+  /** Returns the incomplete bases whose input is still stored. */
+  List<SequenceId> listUnfinishedBases() {
+    return durableState.bases().keySet().stream()
+        .filter(base -> !durableState.getSequence(base).isCompleteBase())
+        .filter(base -> durableState.findStartEpoch(base.getDeltas(), base.baseEpoch()).isPresent())
+        .toList();
+  }
+
+  /** Returns the base, possibly the empty state, from which the buildable {@code base} starts. */
+  SequenceId findInputBase(SequenceId base) {
     return base.getBaseAt(
         durableState.findStartEpoch(base.getDeltas(), base.baseEpoch()).orElseThrow());
   }
@@ -78,11 +94,11 @@ public final class ExpiryRules {
     return durableState.getBaseBytes(findInputBase(base));
   }
 
-  /** Returns the size of the bases that compaction is building or has replaced. */
-  long computeTransientBytes() {
-    return Stream.concat(listBuildableBases().stream(), listObsoleteBases().stream())
-        .mapToLong(durableState::getBaseBytes)
-        .sum();
+  /** Returns the bases that compaction is building or has replaced. */
+  List<SequenceId> listTransientBases() {
+    return Stream.concat(listUnfinishedBases().stream(), listObsoleteBases().stream())
+        .distinct()
+        .toList();
   }
 
   List<SequenceId> listObsoleteBases() {
@@ -118,10 +134,30 @@ public final class ExpiryRules {
 
   private boolean isObsolete(SequenceId base) {
     SequenceId generation = base.getDeltas();
+    if (isSupersededFetch(base)) {
+      return true;
+    }
     boolean abandonedSeed =
         isSupersededUnsaved(generation) && !durableState.getSequence(base).isCompleteBase();
     boolean needed = needsBase(generation, base.baseEpoch());
     return abandonedSeed || (!needed && base.baseEpoch() < findExpiredEpoch(generation));
+  }
+
+  /**
+   * Returns whether {@code base} is incomplete and leads to no restorable cut that a later base
+   * would not: the deltas after it have expired, or a peer has a base between it and the next.
+   */
+  private boolean isSupersededFetch(SequenceId base) {
+    SequenceId generation = base.getDeltas();
+    long epoch = base.baseEpoch();
+    long peerBaseEpoch = peerBaseEpochs.getOrDefault(generation, 0L);
+    return epoch < floorEpoch
+        && !needsBase(generation, epoch)
+        && !durableState.getSequence(base).isCompleteBase()
+        && (epoch < durableState.getSequence(generation).expiredThrough()
+            || (epoch < peerBaseEpoch
+                && listMissingBaseEpochs(generation).stream()
+                    .noneMatch(missing -> epoch < missing && missing < peerBaseEpoch)));
   }
 
   /**
@@ -156,7 +192,12 @@ public final class ExpiryRules {
     long expiredThrough = durableState.getSequence(generation).expiredThrough();
     long limit =
         missing.stream().filter(epoch -> epoch > expiredThrough).findFirst().orElse(floorEpoch);
-    return requireNonNullElse(durableState.listBaseEpochs(generation).floor(limit), 0L);
+    long peerBaseEpoch = peerBaseEpochs.getOrDefault(generation, 0L);
+    return Math.max(
+        requireNonNullElse(durableState.listBaseEpochs(generation).floor(limit), 0L),
+        peerBaseEpoch <= limit && durableState.findStartEpoch(generation, peerBaseEpoch).isEmpty()
+            ? peerBaseEpoch
+            : 0);
   }
 
   private List<Long> listMissingBaseEpochs(SequenceId generation) {

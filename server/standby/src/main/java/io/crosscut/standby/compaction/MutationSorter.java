@@ -4,6 +4,7 @@ import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.storage.LogReader;
 import io.crosscut.platform.storage.RecordLog;
+import io.crosscut.standby.store.ReserveDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -203,8 +204,15 @@ final class MutationSorter implements Closeable {
   @Override
   public void close() throws IOException {
     closeRuns();
-    if (log != null) {
-      log.close();
+    try {
+      if (log != null) {
+        log.close();
+      }
+    } catch (IOException failure) {
+      // Closing writes buffered entries, which nothing needs.
+      if (!ReserveDisk.isOutOfSpace(failure)) {
+        throw failure;
+      }
     }
     disk.deleteRecursively(directory);
     sizeListener.accept(-logBytes);

@@ -7,6 +7,10 @@ import io.crosscut.platform.Clock;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.message.CatalogProtocol.ReadStart;
+import io.crosscut.protocol.message.CatalogProtocol.Reply;
+import io.crosscut.protocol.message.CatalogProtocol.Request;
+import io.crosscut.protocol.message.CatalogProtocol.StoredStart;
 import io.crosscut.protocol.message.ReplicationProtocol.FloorProposal;
 import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
@@ -20,7 +24,10 @@ import io.crosscut.protocol.session.Endpoint;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.NodeState;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -30,6 +37,7 @@ import java.util.stream.Stream;
  */
 public final class Peer implements RepairSource {
   private static final long MAX_QUEUED_STATE_BYTES = 64 << 10;
+  private static final int MAX_PENDING_REQUEST_COUNT = 4096;
   private static final int REPAIR_CONNECTION_COUNT = 3;
   private static final long SATURATION_NANOS = MILLISECONDS.toNanos(100);
 
@@ -41,6 +49,8 @@ public final class Peer implements RepairSource {
   private final Dialer stateDialer;
   private final FrameForwarder forwarder;
   private final List<RepairConnection> repairConnections;
+  private final Map<Long, Consumer<StoredStart>> startCallbacks = new HashMap<>();
+  private long lastRequestId;
   private int repairRotation;
   private final TopologySender topologySender = new TopologySender();
   private boolean catchingUp;
@@ -115,6 +125,15 @@ public final class Peer implements RepairSource {
                   .reduce(0, Math::max),
               selfCatchingUp,
               floor));
+    }
+  }
+
+  /** Passes the answer to {@code callback}, unless the connection is congested or lost. */
+  public void readStart(ReadStart query, Consumer<StoredStart> callback) {
+    if (stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES) {
+      startCallbacks.put(++lastRequestId, callback);
+      startCallbacks.remove(lastRequestId - MAX_PENDING_REQUEST_COUNT);
+      stateDialer.send(new Request(lastRequestId, query));
     }
   }
 
@@ -201,6 +220,11 @@ public final class Peer implements RepairSource {
     }
 
     @Override
-    public void onMessage(Message message) {}
+    public void onMessage(Message message) {
+      if (message instanceof Reply(long id, StoredStart start)) {
+        Optional.ofNullable(startCallbacks.remove(id))
+            .ifPresent(callback -> callback.accept(start));
+      }
+    }
   }
 }

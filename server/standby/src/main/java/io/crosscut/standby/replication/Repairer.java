@@ -17,6 +17,7 @@ import io.crosscut.standby.StoreWriter;
 import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.compaction.ExpiryRules;
 import io.crosscut.standby.store.DurableState;
+import io.crosscut.standby.store.SequenceSnapshot;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +50,16 @@ public final class Repairer {
 
   /** Bounds the replies that wait for the disk, whatever the number of sources. */
   private static final long MAX_STORING_BYTES = 52 << 20;
+
+  /** If no cut was saved for this long, a full node's missing cuts no longer grow. */
+  private static final long STOPPED_SAVING_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * Repair may exceed the disk limit by the limit divided by this, which the reserve file holds.
+   */
+  private static final long EXCESS_DIVISOR = 128;
+
+  private static final long MIN_EXCESS_BYTES = 1 << 20;
 
   private record PeerProgress(
       RepairSource peer,
@@ -98,6 +109,7 @@ public final class Repairer {
   private final Map<SequenceId, SequenceRepair> repairs = new LinkedHashMap<>();
   private long repairedBytes;
   private long storingBytes;
+  private long bytesSinceFull;
 
   /** The forwarding delay between the two peers, which save the cuts while this node is behind. */
   private long peerPairDelayNanos;
@@ -166,6 +178,12 @@ public final class Repairer {
       long byteCount = frames.stream().mapToLong(frame -> frame.payload().length).sum();
       stripe.storing = true;
       storingBytes += byteCount;
+      if (budget.isFull()) {
+        if (mayExceedLimit()) {
+          writer.exemptFromSpaceCheck(reply.sequence(), byteCount);
+        }
+        bytesSinceFull += byteCount;
+      }
       if (frames.getFirst().set().getEpoch()
           <= writer.getDurableState().getCompleteThrough(reply.sequence()) + 1) {
         repairedBytes += byteCount;
@@ -200,6 +218,7 @@ public final class Repairer {
     peers.values().removeIf(peer -> nowNanos - peer.receivedAtNanos() >= PEER_TIMEOUT_NANOS);
 
     DurableState durableState = writer.getDurableState();
+    bytesSinceFull = budget.isFull() ? bytesSinceFull : 0;
 
     Map<SequenceId, Long> newestEpochs = new LinkedHashMap<>();
     Stream.concat(
@@ -254,16 +273,46 @@ public final class Repairer {
   private void requestFrames(
       SequenceId sequence, SequenceRepair repair, Stripe stripe, RepairSource peer) {
     Inventory inventory = writer.getDurableState().getSequence(sequence).inventory();
-    // A node that is full and behind the floor can free space only after it has a newer base.
-    boolean hasSpace = sequence.isBase() ? !budget.isExhausted() : !budget.isFull();
-    RepairRequest request =
-        new RepairRequest(sequence, inventory, repair.overdueThroughEpoch, stripe.index);
-    if (hasSpace
-        && hasRequestCapacity(repair)
-        && inventory.getCompleteThrough() < repair.overdueThroughEpoch
+    long throughEpoch = Math.min(repair.overdueThroughEpoch, findLastFittingEpoch(sequence));
+    RepairRequest request = new RepairRequest(sequence, inventory, throughEpoch, stripe.index);
+    if (hasRequestCapacity(repair)
+        && inventory.getCompleteThrough() < throughEpoch
         && peer.tryRequestRepair(request)) {
       stripe.sentRequest = new SentRequest(peer, request, clock.getMonotonicNanos());
     }
+  }
+
+  /**
+   * Returns the last delta or part of {@code sequence} for which there is space. A full node still
+   * repairs the saved cuts that it has begun to store. It fetches later saved cuts only while no
+   * more are saved, because they would otherwise take its reserve for compaction.
+   */
+  private long findLastFittingEpoch(SequenceId sequence) {
+    if (!budget.isFull()) {
+      return Long.MAX_VALUE;
+    }
+    DurableState durableState = writer.getDurableState();
+    SequenceSnapshot content = durableState.getSequence(sequence);
+    long savedEpoch = durableState.getWatermark().epoch();
+    long begunEpoch =
+        sequence.isBase()
+            ? content.partCount()
+            : Math.min(savedEpoch, content.newestMarker().epoch());
+    if (budget.isExhausted()) {
+      return mayExceedLimit() ? begunEpoch : 0;
+    }
+    if (sequence.isBase()) {
+      // A node that is behind the floor stores no cut until it has a newer base.
+      return Long.MAX_VALUE;
+    }
+    return writer.getNanosSinceSavedCut() >= STOPPED_SAVING_NANOS ? savedEpoch : begunEpoch;
+  }
+
+  /** A node that repair itself has filled up to its limit has used this allowance. */
+  private boolean mayExceedLimit() {
+    long limitBytes = budget.getLimitBytes();
+    return bytesSinceFull
+        < Math.clamp(MIN_EXCESS_BYTES, limitBytes / EXCESS_DIVISOR, limitBytes / 8);
   }
 
   /** A sequence without a request always gets one, so that none waits for the others to finish. */

@@ -24,11 +24,10 @@ public final class BaseStores {
   private final Map<SequenceId, FrameStore> stores = new LinkedHashMap<>();
   private final Map<SequenceId, StoreSnapshot> snapshots = new LinkedHashMap<>();
 
-  /** Opens the bases in a locked data directory, and empties its scratch directory. */
+  /** Opens the bases in a locked data directory. */
   public BaseStores(Disk disk, StoreLayout layout) throws IOException {
     this.disk = disk;
     this.layout = layout;
-    disk.deleteRecursively(layout.getScratchDirectory());
     for (String name : disk.listNames(layout.getBasesDirectory())) {
       SequenceId base = SequenceId.parse(name);
       snapshots.put(base, openStore(base).createSnapshot());

@@ -54,6 +54,9 @@ public final class FrameStore implements Closeable {
   private static final long CHECKPOINT_INTERVAL_ENTRIES = 50_000;
   private static final long POSITION_SYNC_INTERVAL_COMMITS = 128;
 
+  /** With less, a start writes no checkpoint, and the next start replays the same entries. */
+  private static final long MIN_FREE_BYTES_FOR_FIRST_CHECKPOINT = 1 << 20;
+
   private final Disk disk;
   private final Path directory;
   private final Map<SequenceId, DeltaAssembler> assemblers = new LinkedHashMap<>();
@@ -93,7 +96,10 @@ public final class FrameStore implements Closeable {
     log = recoverLog(segmentBytes, checkpoint.logPosition(), stored.isEmpty());
     log.disablePositionSync();
     commit();
-    writeCheckpoint();
+    checkpointPosition = checkpoint.logPosition();
+    if (disk.getFreeBytes(directory) >= MIN_FREE_BYTES_FOR_FIRST_CHECKPOINT) {
+      writeCheckpoint();
+    }
   }
 
   /** Appends {@code frame} unless it is a duplicate. It counts after {@link #commit}. */

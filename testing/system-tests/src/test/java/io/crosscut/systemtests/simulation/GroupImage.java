@@ -142,8 +142,8 @@ final class GroupImage {
   }
 
   /**
-   * Returns whether two disks are three quarters full, although only their newest cut has not
-   * expired.
+   * Returns whether two disks have at most the reserve for compaction left, 3/8 of their size,
+   * although only their newest cut has not expired.
    */
   boolean isFullAfterExpiry() throws IOException {
     int fullCount = 0;
@@ -154,7 +154,7 @@ final class GroupImage {
             Math.min(
                 getDisk(replica).openDirectly().getFreeBytes(replica.config.dataDirectory()),
                 requireNonNullElse(replica.config.diskLimitBytes(), Long.MAX_VALUE) - usedBytes);
-        fullCount += freeBytes <= usedBytes / 3 ? 1 : 0;
+        fullCount += freeBytes <= usedBytes * 3 / 5 ? 1 : 0;
       }
     }
     return fullCount >= QUORUM;

@@ -7,6 +7,7 @@ import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.simulation.Simulation;
 import io.crosscut.standby.Standby;
+import io.crosscut.standby.store.ReserveDisk;
 import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,6 +31,14 @@ final class SimulatedSystem {
   static final boolean VERBOSE = Boolean.getBoolean("simulation.verbose");
 
   private static final Duration TIME_WITHOUT_BACKUP = Duration.ofSeconds(2);
+
+  /** A simulated thread cannot block, so a standby exits once its reserve file is empty. */
+  private static final ReserveDisk.Options RESERVE_OPTIONS =
+      new ReserveDisk.Options(
+          128 << 10,
+          failure -> {
+            throw failure;
+          });
 
   static {
     if (!VERBOSE) {
@@ -281,7 +290,7 @@ final class SimulatedSystem {
             name,
             simulation.getHost(name),
             platform -> {
-              Standby standby = Standby.start(platform, standbyConfig, name);
+              Standby standby = Standby.start(platform, standbyConfig, name, RESERVE_OPTIONS);
               runningStandbys.put(name, standby);
               distribution.addReader(
                   platform,
