@@ -87,7 +87,9 @@ final class ServedStreams {
     StandinConfig standin = table.standin();
     int prefixLength =
         table.hasAgent()
-            ? table.prefixHashes().lastIndexOf(log.getCommittedStreamsHash()) + 1
+            ? Math.min(
+                table.prefixHashes().lastIndexOf(log.getCommittedStreamsHash()) + 1,
+                log.getAdmittedStreamCount())
             : standin.streams().size();
     if (prefixLength > storedPrefixLength) {
       DirectoryLayout extended = layout.addStreams(standin.streams().subList(0, prefixLength));

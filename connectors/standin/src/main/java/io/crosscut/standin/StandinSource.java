@@ -224,7 +224,9 @@ public final class StandinSource
   public List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
       throws IOException {
     requireUnmovedDirectory();
-    return getLog().placeMarkers(firstEpoch, lastEpoch, previous);
+    return getLog().placeMarkers(firstEpoch, lastEpoch, previous).stream()
+        .map(requireNonNull(topologyCheck)::addCommittedStreams)
+        .toList();
   }
 
   /** Acts like {@link #placeMarkers} for one epoch. */

@@ -3,6 +3,8 @@ package io.crosscut.standin;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.source.CommittedSource;
+import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.platform.Disk;
 import io.crosscut.standin.log.ControlBlock;
@@ -37,6 +39,14 @@ final class TopologyCheck {
     this.disk = disk;
     this.directory = directory;
     this.control = control;
+  }
+
+  /** Returns {@code marker} with a position for each committed stream. */
+  Marker addCommittedStreams(Marker marker) {
+    return source == null || marker.positions().size() >= source.streamFirstEpochs().size()
+        ? marker
+        : LogPosition.fromMarker(marker)
+            .toMarker(marker.epoch(), source.streamFirstEpochs().size());
   }
 
   /** Returns the mapping of the last comparison. */

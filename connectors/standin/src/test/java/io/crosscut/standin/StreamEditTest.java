@@ -68,6 +68,19 @@ final class StreamEditTest {
   }
 
   @Test
+  void committedStreamHasMarkersButNoIndexBeforeItsAdmission() throws Exception {
+    cluster.updateConfig(addStreams(REFUNDS));
+    StandinSource source = cluster.openSource(NAME);
+    source.followTopology(createCommittedSource(cluster.config));
+    cluster.restartServer(NAME);
+
+    assertThat(source.placeMarker(10, null).positions()).hasSize(3);
+    assertThat(
+            DirectoryLayout.read(cluster.disk, cluster.getDirectory(NAME)).orElseThrow().streams())
+        .doesNotContain(REFUNDS);
+  }
+
+  @Test
   void storedStreamThatWasNeverServedIsDiscarded() throws Exception {
     cluster.stopServer(NAME);
     ClusterConfig edited = addStreams(REFUNDS);

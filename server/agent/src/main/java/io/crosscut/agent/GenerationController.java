@@ -68,7 +68,7 @@ final class GenerationController {
   void followSource(@Nullable SourceHistory source) {
     history = source;
     if (source != null) {
-      admission.followSource(source);
+      admission.admitStreams(source, groups.getCurrentGroup());
     }
     advanceState();
   }
@@ -116,8 +116,9 @@ final class GenerationController {
     } else {
       election.listChanges().forEach(changeSender);
       if (election.isElected()) {
-        admission.pollSealState(source);
+        admission.pollSealState();
       }
+      admission.admitStreams(source, groups.getCurrentGroup());
       if (!admission.isAwaitingSealState()) {
         followHistory(source);
         groups.closeUnusedGroups();

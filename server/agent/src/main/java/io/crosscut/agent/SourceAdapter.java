@@ -84,6 +84,7 @@ final class SourceAdapter {
 
   List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
       throws IOException {
+    followTopology();
     return callSource(
         "place markers",
         () -> {
@@ -144,6 +145,10 @@ final class SourceAdapter {
               + committedCount
               + "; list them all in the configuration, and run 'crosscut topology apply'");
     }
+  }
+
+  boolean hasTopologyBinding() {
+    return source instanceof TopologyBinding;
   }
 
   void followTopology() throws IOException {

@@ -7,11 +7,16 @@ import java.util.List;
  * Lets the service accept writes on the streams that the topology lists (rule 1). A source with an
  * empty marker journal is new or has lost its disk, and with it any seal. Its streams are therefore
  * admitted only when the standbys have shown whether a switchover requests the seal (rule 16).
+ *
+ * <p>An added stream also waits until two standbys store a topology with it. Otherwise the loss of
+ * the coordinators' and the agent's directories would leave records in a stream that no topology
+ * has.
  */
 final class StreamAdmission {
   private final SourceContext context;
   private final SealController seal;
   private boolean awaitingSealState;
+  private int admittedCount;
 
   /** The source thread must not use the journal yet. */
   StreamAdmission(SourceContext context, SealController seal) {
@@ -24,15 +29,30 @@ final class StreamAdmission {
     return awaitingSealState;
   }
 
-  /** Admits the streams of {@code source}, unless {@link #isAwaitingSealState}. */
-  void followSource(SourceHistory source) {
-    if (!awaitingSealState) {
-      List<Long> firstEpochs = source.streamFirstEpochs();
+  /** Admits the streams of {@code source} that are due, unless {@link #isAwaitingSealState}. */
+  void admitStreams(SourceHistory source, ReplicaGroup group) {
+    List<Long> firstEpochs = source.streamFirstEpochs();
+    if (awaitingSealState || admittedCount == firstEpochs.size()) {
+      return;
+    }
+    // A standby of protocol version 3 shows its topology only through the saved cuts.
+    long storedEpoch =
+        group.findQuorumValue(ack -> Math.max(ack.topologyEpoch(), ack.savedEpoch())).orElse(0);
+    // Without a binding, only the admission tells the source which streams its markers need.
+    int streamCount =
+        !context.source().hasTopologyBinding()
+            ? firstEpochs.size()
+            : source
+                .getDefinitionAt(Math.max(source.getFirstEpoch(), storedEpoch))
+                .streams()
+                .size();
+    if (streamCount > admittedCount) {
+      admittedCount = streamCount;
       context
           .access()
           .submitDespiteDivergence(
               () -> {
-                context.source().admitStreams(firstEpochs.size(), firstEpochs.getLast());
+                context.source().admitStreams(streamCount, firstEpochs.get(streamCount - 1));
                 return true;
               },
               _ -> {},
@@ -41,10 +61,9 @@ final class StreamAdmission {
   }
 
   /** Ends {@link #isAwaitingSealState} if the standbys have shown it. Only the writer calls it. */
-  void pollSealState(SourceHistory source) {
+  void pollSealState() {
     if (awaitingSealState && (seal.sealIfRequested() || seal.isKnownUnrequested())) {
       awaitingSealState = false;
-      followSource(source);
     }
   }
 }

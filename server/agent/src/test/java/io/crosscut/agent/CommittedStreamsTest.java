@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.connector.source.TopologyBinding;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The topology alone decides which streams an agent backs up in each epoch. */
@@ -30,6 +34,35 @@ class CommittedStreamsTest {
         .endsWith(
             LogPosition.START.toMarker(changeEpoch - 1, 1),
             LogPosition.START.toMarker(changeEpoch, 2));
+  }
+
+  @Test
+  void admitsAnAddedStreamOnlyOnceTwoStandbysStoreItsTopology() {
+    Class<?>[] interfaces =
+        Stream.concat(Stream.of(FakeSource.class.getInterfaces()), Stream.of(TopologyBinding.class))
+            .toArray(Class<?>[]::new);
+    cluster.decoratedSource =
+        (Source)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                interfaces,
+                (_, method, arguments) ->
+                    method.getDeclaringClass() == TopologyBinding.class
+                        ? null
+                        : method.invoke(source, arguments));
+    source.streamCount = 2;
+    cluster.startAgent();
+    cluster.openEpochs(4);
+    cluster.maxStandbyTopologyEpoch = cluster.getOpenEpoch();
+    appendStream("db/added/2");
+    cluster.openEpochs(10);
+    assertThat(source.admittedCount).isEqualTo(1);
+    assertThat(cluster.getReport().markerEpoch()).isEqualTo(cluster.getOpenEpoch() - 1);
+
+    cluster.maxStandbyTopologyEpoch = Long.MAX_VALUE;
+    cluster.openEpochs(4);
+
+    assertThat(source.admittedCount).isEqualTo(2);
   }
 
   /** An agent with a new directory can receive an older topology than its predecessor admitted. */

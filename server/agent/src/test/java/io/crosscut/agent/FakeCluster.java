@@ -1,7 +1,9 @@
 package io.crosscut.agent;
 
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
+import static java.util.Objects.requireNonNullElse;
 
+import io.crosscut.connector.source.Source;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Disk;
@@ -41,6 +43,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one real agent against a scripted coordinator and three scripted standbys. They store no
@@ -73,6 +76,12 @@ final class FakeCluster {
   BaseState baseState = BaseState.USABLE;
   long sealRequestId;
 
+  /** The standbys have not received the topologies after this epoch. */
+  long maxStandbyTopologyEpoch = Long.MAX_VALUE;
+
+  /** What the agent gets instead of {@link #source}, if it is set. */
+  @Nullable Source decoratedSource;
+
   private final Simulation simulation = new Simulation(1);
   private final List<EpochRecord> records = new ArrayList<>();
   private final List<Connection> subscriptions = new ArrayList<>();
@@ -103,7 +112,14 @@ final class FakeCluster {
             .getHost(AGENT.source())
             .startProcess(
                 AGENT.name(),
-                platform -> agent = Agent.start(platform, CONFIG, AGENT.name(), "host", source));
+                platform ->
+                    agent =
+                        Agent.start(
+                            platform,
+                            CONFIG,
+                            AGENT.name(),
+                            "host",
+                            requireNonNullElse(decoratedSource, source)));
     runFor(Duration.ofSeconds(1));
   }
 
@@ -202,7 +218,8 @@ final class FakeCluster {
               requestsReseed,
               baseState,
               sealRequestId,
-              recovering));
+              recovering,
+              Math.min(topology.epoch(), maxStandbyTopologyEpoch)));
     }
   }
 }

@@ -34,6 +34,7 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
   final Queue<byte[]> unreadRecords = new ArrayDeque<>();
 
   long highestEpoch;
+  int admittedCount;
   boolean needsSnapshot;
   int openSnapshotCount;
   MarkerProgress markerProgress = MarkerProgress.NONE;
@@ -123,6 +124,7 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
   @Override
   public void admitStreams(int streamCount, long firstEpoch) {
     calls.add("admitStreams");
+    admittedCount = streamCount;
   }
 
   @Override

@@ -241,7 +241,8 @@ final class AgentService {
               stored && budget.needsReseed(source),
               losses.getBaseState(sequence),
               sealRequestId,
-              !gate.isOpen()));
+              !gate.isOpen(),
+              durableState.getTopology().epoch()));
     }
 
     @Override

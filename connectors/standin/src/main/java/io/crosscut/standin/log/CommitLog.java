@@ -382,6 +382,10 @@ public final class CommitLog implements Closeable {
         && HistoryConfirmation.isConfirmed(control);
   }
 
+  public int getAdmittedStreamCount() {
+    return (int) control.load(Field.ADMITTED_STREAM_COUNT);
+  }
+
   /** See {@link Field#COMMITTED_STREAMS_HASH}. */
   public long getCommittedStreamsHash() {
     return control.load(Field.COMMITTED_STREAMS_HASH);

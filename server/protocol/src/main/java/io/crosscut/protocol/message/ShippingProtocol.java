@@ -106,6 +106,7 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
    * @param sealRequestId identifies the node's request to seal the source; 0 if there is none
    * @param recovering the node has not caught up with its peers, so it may lack a watermark or a
    *     fence
+   * @param topologyEpoch the epoch of the node's durable topology; 0 in protocol version 3
    */
   record Acknowledgement(
       SequenceId sequence,
@@ -121,7 +122,8 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
       boolean requestsReseed,
       BaseState baseState,
       long sealRequestId,
-      boolean recovering)
+      boolean recovering,
+      long topologyEpoch)
       implements ShippingProtocol {}
 
   /** A frame that the agent sends to every working node, so that none forwards it. */
