@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.MutationWriter;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
@@ -64,6 +65,24 @@ class ScrubberTest {
     Verification result = scrubber.verifyStore(query, 0);
     assertThat(result.finished()).isTrue();
     assertThat(result.checkedBytes()).isEqualTo(expectedBytes);
+  }
+
+  /** {@code verify} reports a missing cut only after its verification has stayed finished. */
+  @Test
+  @KnownBug(ids = "KB173", failure = "the first verification is still finished")
+  void finishedVerificationStaysFinishedAfterAnother() {
+    var _ = storeDeltas("first");
+    simulation.runFor(Duration.ofSeconds(5));
+    for (Verify query : List.of(new Verify(1), new Verify(2))) {
+      simulation.runUntil(
+          query + " has ended",
+          () -> scrubber.verifyStore(query, 0).finished(),
+          Duration.ofMinutes(1));
+    }
+
+    assertThat(scrubber.verifyStore(new Verify(1), 0).finished())
+        .as("the first verification is still finished")
+        .isTrue();
   }
 
   @Test

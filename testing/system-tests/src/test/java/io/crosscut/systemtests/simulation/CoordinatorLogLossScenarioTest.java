@@ -1,8 +1,9 @@
 package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
@@ -111,9 +112,12 @@ final class CoordinatorLogLossScenarioTest extends Scenario {
     awaitFreshCut();
   }
 
-  /** The new incarnation waits for only two standbys; see journal/open-work.md. */
+  /** {@link EpochRecordChecker} compares the records on all standbys. */
   @Test
-  void checkerRejectsASecondRecordWhileAnUnreachableStandbyHasTheFirst() {
+  @KnownBug(
+      ids = {"KB19", "KB66"},
+      failure = "rule 1: epoch \\d+ has the records")
+  void epochGetsNoSecondRecordWhileAnUnreachableStandbyHasTheFirst() {
     DiskLossFaults diskLosses = new DiskLossFaults(system);
     SimulatedHost standby = storeRecordsOnOneStandby();
 
@@ -122,7 +126,7 @@ final class CoordinatorLogLossScenarioTest extends Scenario {
     disconnectHosts(List.of(standby.getName()), system.listHosts());
     system.listNodes().forEach(SimulatedNode::startIfStopped);
 
-    assertThatThrownBy(() -> simulation.runFor(TIMEOUT)).hasMessageContaining("rule 1: epoch");
+    assertThatNoException().isThrownBy(() -> simulation.runFor(TIMEOUT));
   }
 
   /** Returns the only standby with the records that only the agent of {@link #source} accepts. */

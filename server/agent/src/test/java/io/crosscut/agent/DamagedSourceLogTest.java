@@ -1,0 +1,32 @@
+package io.crosscut.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.connector.source.SourceDamagedException;
+import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import io.crosscut.protocol.topology.Generation;
+import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
+import org.junit.jupiter.api.Test;
+
+class DamagedSourceLogTest {
+  private final FakeCluster cluster = new FakeCluster();
+
+  @Test
+  @KnownBug(ids = "KB181", failure = "causes of the requested generations")
+  void damageOutsideASnapshotIsNotReportedAsADroppedBacklog() {
+    cluster.openEpochs(3);
+    cluster.startAgent();
+    assertThat(cluster.getReport().state()).as("initial state").isEqualTo(AgentState.SHIPPING);
+
+    cluster.source.placementFailure = new SourceDamagedException("a record fails its checksum");
+    cluster.openEpochs(30);
+
+    assertThat(cluster.source.placementFailure).as("pending failure").isNull();
+    assertThat(cluster.changes)
+        .filteredOn(StartGeneration.class::isInstance)
+        .map(change -> ((StartGeneration) change).cause())
+        .as("causes of the requested generations")
+        .doesNotContain(Generation.Cause.BACKLOG_DROPPED);
+  }
+}

@@ -1,0 +1,115 @@
+package io.crosscut.systemtests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.simulation.SimulatedClusters;
+import io.crosscut.simulation.SimulatedDisk;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A copy of the database host runs while it or the original reaches only some backup nodes. */
+final class CloneIsolationScenarioTest extends PaymentScenario {
+  @BeforeEach
+  void startSystem() {
+    startWithoutClients();
+    database.allowBreakReport();
+  }
+
+  @Test
+  void agentOfACloneFlagsTheCutsThatDependOnIt() {
+    writePaymentToClone().startAgent(CLONE);
+
+    assertCutsAreClosedOrFlagged();
+  }
+
+  @Test
+  @KnownBug(ids = "KB12", failure = UNCLOSED_CUTS)
+  void cutsThatDependOnACloneWithoutAnAgentAreFlagged() {
+    writePaymentToClone();
+
+    assertCutsAreClosedOrFlagged();
+  }
+
+  @Test
+  @KnownBug(ids = "KB13", failure = UNCLOSED_CUTS)
+  void agentOfACloneFlagsTheCutsAfterAPromotion() {
+    SourceCopy clone = writePaymentToClone();
+    operator.promoteTimeline();
+    awaitPromotion();
+    clone.startAgent(CLONE);
+
+    assertCutsAreClosedOrFlagged();
+  }
+
+  @Test
+  @KnownBug(ids = "KB17", failure = "saved cuts that only the clone has shipped")
+  void idleCloneDoesNotReplaceAServingSourceWhoseAgentIsDown() throws IOException {
+    startCloneWhileTheAgentIsDown();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(system.checker.getSavedEpoch() - region.readLastMarkerEpoch(database))
+        .as("saved cuts that only the clone has shipped")
+        .isNotPositive();
+  }
+
+  /** {@link PromiseChecker} compares each reading's proven age with the age of the row. */
+  @Test
+  @KnownBug(ids = "KB21", failure = "P4: the proven age of cut")
+  void ageCoversAWriteThatAnIdleCloneLacks() {
+    startCloneWhileTheAgentIsDown();
+    writeRow();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(getLossWindow()).isGreaterThanOrEqualTo(TIMEOUT);
+  }
+
+  /** {@link GenerationVerifier} compares all copies of a delta. */
+  @Test
+  @KnownBug(ids = "KB18", failure = "P3: delta \\d+ of .* changed from")
+  void twoCopiesDoNotShipDifferentDeltasForOneEpoch() {
+    List<String> isolatedStandby = SimulatedClusters.STANDBYS.subList(0, 1);
+    List<String> peers = SimulatedClusters.STANDBYS.subList(1, 3);
+    List<String> original = List.of(databaseHost.getName());
+    SimulatedDisk.Snapshot disk = copyDisk(database);
+    disconnectHosts(peers, isolatedStandby);
+    // The original keeps the peers' votes, because it still receives their messages.
+    simulation.getNetwork().partitionOneWay(original, peers);
+    simulation.runFor(SECOND);
+    databaseHost.losePower();
+    disconnectHosts(original, system.listHosts());
+    disconnectHosts(List.of(CLONE), isolatedStandby);
+
+    bootClone(disk).startAgent(databaseHost.getName());
+
+    assertThatNoException().isThrownBy(() -> simulation.runFor(TIMEOUT));
+  }
+
+  @Test
+  @KnownBug(ids = "KB22", failure = "breaks of a source that has lost nothing")
+  void idleOlderImageReportsNoBreakWhileTheSourceIsDown() {
+    SourceCopy image = bootClone(copyDisk(database));
+    databaseHost.losePower();
+    image.startAgent(CLONE);
+    simulation.runFor(TIMEOUT);
+
+    assertThat(getHistory(database).breaks())
+        .as("breaks of a source that has lost nothing")
+        .isEmpty();
+  }
+
+  private SourceCopy writePaymentToClone() {
+    SourceCopy clone = bootClone(copyDisk(database));
+    writePayment(clone.getService());
+    simulation.runFor(SECOND);
+    return clone;
+  }
+
+  private void startCloneWhileTheAgentIsDown() {
+    databaseAgent.getProcess().kill();
+    bootClone(copyDisk(database)).startAgent(CLONE);
+  }
+}

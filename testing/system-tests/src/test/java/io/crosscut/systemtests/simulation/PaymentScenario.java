@@ -1,0 +1,161 @@
+package io.crosscut.systemtests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.client.HybridTimestamp;
+import io.crosscut.connector.source.MutationWriter;
+import io.crosscut.platform.codec.ByteWriter;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.CutFlags;
+import io.crosscut.simulation.SimulatedDisk;
+import io.crosscut.simulation.SimulatedHost;
+import io.crosscut.standin.StandinConfig;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Schedules without model clients, in which the test sends every write and presents every proof. A
+ * payment is a row in {@link #database}, and a message in {@link #queue} that depends on it.
+ */
+abstract class PaymentScenario extends Scenario {
+  /** The description of the deciding assertion in {@link #assertCutsAreClosedOrFlagged}. */
+  static final String UNCLOSED_CUTS = "unflagged cuts that have the message without its row";
+
+  static final String CLONE = "clone";
+  static final Duration SECOND = Duration.ofSeconds(1);
+
+  PrimaryRegion region;
+  ExpectedSource database;
+  ExpectedSource queue;
+  SimulatedHost databaseHost;
+  SimulatedNode databaseAgent;
+  Write row;
+  Write message;
+
+  void startWithoutClients() {
+    startWithoutClients(SystemParameters.createBuilder());
+  }
+
+  void startWithoutClients(SystemParameters.Builder parameters) {
+    startSystem(parameters.withClientCount(0).build(), ClusterLayout.ONE_GROUP, 5);
+    region = system.getPrimary();
+    database = getSource(0);
+    queue = getSource(1);
+    databaseHost = region.getHost(database);
+    databaseAgent = system.getNode(region.config.findAgentOf(database.name).orElseThrow().name());
+    database.receivesEvidence = true;
+    writeRow();
+    simulation.runFor(FAULT_DURATION);
+  }
+
+  Write writeRow() {
+    return writeRecord(database, region.getService(database.name), HybridTimestamp.ZERO, 1);
+  }
+
+  /**
+   * Writes {@link #row} to {@code rowService}, and then {@link #message}. The checker is not told
+   * of the dependency, because it would also reject a cut that is flagged later.
+   */
+  void writePayment(ModelService rowService) {
+    row = writeRecord(database, rowService, HybridTimestamp.ZERO, 1);
+    message = writeRecord(queue, region.getService(queue.name), row.replyClock, 1);
+  }
+
+  /** Reboots the database with a disk from before {@link #row}. */
+  void writePaymentAndLoseRow() {
+    SimulatedDisk.Snapshot oldDisk = copyDisk(database);
+    writePayment(region.getService(database.name));
+    simulation.runFor(FAULT_DURATION);
+    // The checker has no model of an undetected rollback, so it must treat the row as torn.
+    row.revealed = false;
+    database.allowBreakReport();
+    databaseHost.rollBackDisk(oldDisk);
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+    simulation.runFor(FAULT_DURATION);
+  }
+
+  Write writeRecord(
+      ExpectedSource source, ModelService service, HybridTimestamp token, int valueBytes) {
+    Write write = submitRecord(source, service, token, valueBytes);
+    system.runUntil("the write is acknowledged", () -> write.replyProof != null, TIMEOUT);
+    return write;
+  }
+
+  /** Returns whether the database acknowledges a new client's write within a second. */
+  boolean tryWriteRow() {
+    Write write = submitRecord(database, region.getService(database.name), HybridTimestamp.ZERO, 1);
+    return simulation.tryRunUntil(() -> write.replyProof != null, SECOND);
+  }
+
+  private Write submitRecord(
+      ExpectedSource source, ModelService service, HybridTimestamp token, int valueBytes) {
+    ByteWriter record = new ByteWriter();
+    new MutationWriter(record).put(createRandomBytes(Long.BYTES), createRandomBytes(valueBytes));
+    Write write =
+        new Write(source.name, 0, Arrays.copyOf(record.getArray(), record.getSize()), List.of());
+    service.submitWrite(write, token, _ -> {});
+    return write;
+  }
+
+  private ByteBuffer createRandomBytes(int length) {
+    byte[] bytes = new byte[length];
+    simulation.getRandom().nextBytes(bytes);
+    return ByteBuffer.wrap(bytes);
+  }
+
+  /** Boots a clone of the database from {@code disk}, and starts only its service. */
+  SourceCopy bootClone(SimulatedDisk.Snapshot disk) {
+    SourceCopy clone = SourceCopy.bootClone(system, database, disk, CLONE);
+    simulation.runFor(SECOND);
+    return clone;
+  }
+
+  Path getDatabaseDirectory() {
+    return region.config.getSource(database.name, StandinConfig.class).dataDirectory();
+  }
+
+  void disconnectHosts(List<String> hosts, List<String> otherHosts) {
+    simulation.getNetwork().partition(hosts, otherHosts);
+    simulation.getNetwork().resetConnections(hosts, otherHosts);
+  }
+
+  /** Restarts the processes of the nodes {@code names} one at a time, on intact disks. */
+  void restartInTurn(List<String> names) {
+    for (String name : names) {
+      system.getNode(name).getProcess().kill();
+      system.getNode(name).startIfStopped();
+      simulation.runFor(FAULT_DURATION);
+    }
+  }
+
+  /** Returns whether a cut above the open epoch is announced within {@link #TIMEOUT}. */
+  boolean tryAwaitNewCut() {
+    long openEpoch = region.findOpenEpoch();
+    return simulation.tryRunUntil(() -> system.checker.getAnnouncedEpoch() > openEpoch, TIMEOUT);
+  }
+
+  /** Allows {@link #TIMEOUT} for the evidence to arrive, and checks every restorable cut. */
+  void assertCutsAreClosedOrFlagged() {
+    simulation.runFor(TIMEOUT);
+    CutFlags flags = system.getLatestReading().createFlags(system.checker.expected.getTopology());
+    IntervalSet unclosedEpochs = IntervalSet.EMPTY;
+    for (IntervalSet.Range range : system.checker.getRestorableCuts().listRanges()) {
+      for (long epoch = range.first(); epoch <= range.last(); epoch++) {
+        if (isInCut(epoch, queue, message)
+            && !isInCut(epoch, database, row)
+            && flags.listBreaks(epoch).isEmpty()) {
+          unclosedEpochs = unclosedEpochs.add(epoch);
+        }
+      }
+    }
+    assertThat(unclosedEpochs.listRanges()).as(UNCLOSED_CUTS).isEmpty();
+  }
+
+  private boolean isInCut(long epoch, ExpectedSource source, Write write) {
+    Lineage.Prefix content = system.checker.savedCuts.getContent(epoch).get(source);
+    return content != null && content.contains(write);
+  }
+}
