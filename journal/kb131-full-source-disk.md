@@ -1,0 +1,24 @@
+# KB131. A full source disk kept production down
+
+**Found by** independent tests of the agents and of the stand-ins.
+
+**How it showed.** After another program filled the disk, the backlog stayed and the server could not restart. An abandoned upload did the
+same. An obsolete blob that exceeded the free space was kept for 5 s, which failed the next upload.
+
+**Cause.** Raising the trim position replaced `history`, and a start wrote several files before it deleted any. A failed flush also ended
+the trim, and spare segments were never freed.
+
+**Fix.** A reserve file was rejected: another program, or the blocks that ext4 reserves for root, can take what it frees. Instead, nothing
+is written before space is free. Recovery already takes an absent `history` beside its copy to mean "trimmed up to the last flush", so
+deleting that file is a durable trim that needs no block. The running trimmer uses this when its write fails on a full disk.
+`FullDiskRecovery` opens the state read-only before a start, and deletes spares, dead snapshots, uncommitted uploads and then the backlog.
+It reads the unflushed log, so that it keeps an upload which only the log commits, and frees a blob which only the log replaces. The 5 s
+allowance now applies to the limit alone.
+
+**Tests.** `FullDiskTest` (4 cases) and `TrimmerTest.backlogIsDroppedWithoutAnyFreeSpace` failed with "No space left on device".
+`TrimmerTest.deletedBlobAboveTheLimitWaitsBrieflyToBeShipped` asserted the allowance for the free space too, which was the bug; that half
+became `deletedBlobAboveTheFreeSpaceIsDroppedAtOnce`, and failed without the fix. The three cases on real file systems and their controls
+pass.
+
+**Cost.** More reseeds on nearly full disks. A restart on one drops the backlog even if it is under a segment, and loses the fingerprints
+that were not archived yet. Copy-on-write file systems, where a deletion or an overwrite needs space, were not tested.

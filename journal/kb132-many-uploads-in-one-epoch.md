@@ -1,0 +1,19 @@
+# KB132. Many uploads in one epoch stopped all cuts
+
+**Found by** an independent reading of the code.
+
+**How it showed.** 50,000 uploads during an outage of the agent were unsaved 90 s after its return. By reading, about 700,000 gave a
+manifest that no standby accepts.
+
+**Cause.** `ShippingSession` passed over all sent blobs for each further one. An epoch lasts as long as the outage, and its manifest lists
+every blob in one frame of at most 16 MiB.
+
+**Fix.** Each poll checks at most 1,024 sent blobs, in rotation. An epoch with over 300,000 uploads is not shipped as a delta: the source is
+reseeded, and a base has parts of bounded size. A larger frame would only move the limit, because a standby also keeps each blob of an
+incomplete delta in memory. An earlier marker would leave the cut unclosed.
+
+**Tests.** `ManyUploadsTest` hit its timeout of 3 minutes without the first change, and requested no reseed without the second. The case
+saved its 50,000 uploads after 18 s, at a load average of about 80.
+
+**Cost.** Beyond 300,000 uploads in one epoch, an outage costs a reseed with a listed gap. A chunk that a standby discarded is noticed after
+up to 6 s in the largest delta, so the resend of the whole delta after 3 s can come first.
