@@ -17,9 +17,13 @@ public final class CausalContext {
   /** Keeps the token of a process, which can name many connections, within an 8 KiB header. */
   private static final int MAX_PROCESS_PROOF_COUNT = 128;
 
+  /** The greatest size of {@link #listScopeImports}. */
+  public static final int MAX_SCOPE_IMPORT_COUNT = 1024;
+
   private final UUID clusterId;
   private final int timeline;
   private final GreatestTimestamp greatest;
+  private final ScopeImports scopeImports;
   private final @Nullable CausalContext parent;
 
   /** Guarded by itself. */
@@ -36,6 +40,7 @@ public final class CausalContext {
     this.clusterId = clusterId;
     this.timeline = timeline;
     greatest = new GreatestTimestamp(null);
+    scopeImports = new ScopeImports(greatest);
     parent = null;
   }
 
@@ -43,6 +48,7 @@ public final class CausalContext {
     clusterId = parent.clusterId;
     timeline = parent.timeline;
     greatest = new GreatestTimestamp(parent.greatest);
+    scopeImports = parent.scopeImports;
     this.parent = parent;
   }
 
@@ -52,8 +58,9 @@ public final class CausalContext {
    * through it. So they are short, and a write that other work has lost does not keep them from
    * being confirmed. This context's tokens also name those writes.
    *
-   * <p>A token that the scope imports orders only the scope's writes, until a service has accepted
-   * one of them. If a service refuses it as forged, it refuses each later write of the scope too.
+   * <p>An authentic token that the scope imports orders all later writes of the process. A forged
+   * one fails every later write of the scope, and no other. Tokens of other contexts have its
+   * timestamp only once a service has verified it.
    */
   public CausalContext createScope() {
     return new CausalContext(this);
@@ -148,7 +155,7 @@ public final class CausalContext {
     if (token.timeline() < timeline) {
       throw new EndedTimelineException(token.timeline(), timeline);
     }
-    greatest.addImport(token.timestamp());
+    addImport(token.timestamp());
     addProofs(token.proofs(), token.isComplete());
   }
 
@@ -161,7 +168,7 @@ public final class CausalContext {
   public void importOrdering(String encodedToken) {
     CausalToken token = parseToken(encodedToken);
     if (token.timeline() == timeline) {
-      greatest.addImport(token.timestamp());
+      addImport(token.timestamp());
     }
   }
 
@@ -177,6 +184,32 @@ public final class CausalContext {
   public CompletableFuture<?> replaceImports(
       HybridTimestamp refused, Supplier<CompletableFuture<HybridTimestamp>> clockReader) {
     return greatest.replaceImports(refused, clockReader);
+  }
+
+  /**
+   * Returns the timestamps that a service client must present before its next request, so that the
+   * authentic imports of any scope order every write. The instance changes with its content.
+   */
+  public List<HybridTimestamp> listScopeImports() {
+    return scopeImports.listImports();
+  }
+
+  /**
+   * Merges a service's verdict on a result of {@link #listScopeImports}.
+   *
+   * @param checked that result
+   * @param verified an authentic timestamp with at least the epoch of each authentic import
+   */
+  public void resolveScopeImports(List<HybridTimestamp> checked, HybridTimestamp verified) {
+    greatest.addReply(verified);
+    scopeImports.removeImports(checked);
+  }
+
+  private void addImport(HybridTimestamp timestamp) {
+    greatest.addImport(timestamp);
+    if (parent != null) {
+      scopeImports.addImport(timestamp);
+    }
   }
 
   private CausalToken parseToken(String encodedToken) {

@@ -91,7 +91,7 @@ final class GreatestTimestamp {
     replacement = null;
   }
 
-  private HybridTimestamp getGreatestReply() {
+  HybridTimestamp getGreatestReply() {
     return requireNonNull(greatestReply.get());
   }
 }

@@ -14,6 +14,7 @@ import io.crosscut.standinclient.wire.FrameReader;
 import io.crosscut.standinclient.wire.FrameSocket;
 import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Handshake;
+import io.crosscut.standinclient.wire.ImportCheck;
 import io.crosscut.standinclient.wire.Limits;
 import io.crosscut.standinclient.wire.Operation;
 import io.crosscut.standinclient.wire.ProofFrame;
@@ -76,6 +77,10 @@ final class ServerSession implements Closeable {
   private long deferredBytes;
 
   private @Nullable FrameChannel connection;
+
+  /** The content of the last {@link ImportCheck} on {@link #connection}. */
+  private List<HybridTimestamp> sentImports = List.of();
+
   private boolean isThreadRunning;
   private boolean isClosed;
 
@@ -254,6 +259,7 @@ final class ServerSession implements Closeable {
     }
     sentRequests.add(request);
     if (connection != null) {
+      sendChangedImports(connection);
       connection.sendFrame(request.frame());
     } else if (!isThreadRunning) {
       isThreadRunning = true;
@@ -261,6 +267,14 @@ final class ServerSession implements Closeable {
       thread.setDaemon(true);
       thread.start();
     }
+  }
+
+  private void sendChangedImports(FrameChannel channel) {
+    List<HybridTimestamp> imports = context.listScopeImports();
+    if (!imports.equals(sentImports)) {
+      channel.sendFrame(ImportCheck.encodeRequest(imports));
+    }
+    sentImports = imports;
   }
 
   private void runConnections() {
@@ -288,6 +302,8 @@ final class ServerSession implements Closeable {
       }
       connection = channel;
       lastResentSequence = lastSentSequence;
+      sentImports = List.of();
+      sendChangedImports(channel);
       sentRequests.listRequests().forEach(sent -> channel.sendFrame(sent.request().frame()));
     }
     ReplyObserver observer = new ReplyObserver();
@@ -298,6 +314,13 @@ final class ServerSession implements Closeable {
                 Reply reply = observer.decodeFrame(frame);
                 if (reply.sequence() == ProofFrame.SEQUENCE) {
                   source = observer.observeProof(reply);
+                  return true;
+                }
+                if (reply.sequence() == ImportCheck.SEQUENCE) {
+                  if (reply.failure() == null) {
+                    context.resolveScopeImports(
+                        ImportCheck.readImports(reply.fields()), reply.fields().readTimestamp());
+                  }
                   return true;
                 }
                 SentRequest sent = removeRequest(channel, reply.sequence());

@@ -16,6 +16,7 @@ import io.crosscut.standinclient.StandinException.Code;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -88,6 +89,34 @@ final class EpochAuthenticationTest {
     publishMessage(scope).join();
 
     assertThat(getQueueEpoch()).isEqualTo(DATABASE_EPOCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void authenticImportOfAScopeOrdersOtherScopesDespiteForgedImports(boolean isConnected)
+      throws IOException {
+    if (isConnected) {
+      publishMessage().join();
+    }
+    importIntoNewScope(readDatabaseClock());
+    importIntoNewScope(new HybridTimestamp(DATABASE_EPOCH, Long.MAX_VALUE, 0));
+    for (int index = 0; index < 2_000; index++) {
+      importIntoNewScope(new HybridTimestamp(1_000 + index, 0, 0));
+    }
+    StandinClient publisher = client.createScope();
+
+    publishMessage(publisher).join();
+
+    assertThat(getQueueEpoch()).isEqualTo(DATABASE_EPOCH);
+    assertThat(publisher.getCausalContext().getTimestamp().epoch()).isEqualTo(DATABASE_EPOCH);
+  }
+
+  @Test
+  void forgedMacOfAnOpenedEpochDoesNotLeaveItsScope() {
+    importIntoNewScope(new HybridTimestamp(DATABASE_EPOCH, Long.MAX_VALUE, 0));
+    client.getDatabase().put(0, "key", new byte[1]).join();
+
+    assertThat(publishMessage()).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Test
@@ -274,6 +303,13 @@ final class EpochAuthenticationTest {
     StandinClient reader = cluster.createClient();
     reader.getDatabase().get(0, "key").join();
     return reader.getCausalContext().getTimestamp();
+  }
+
+  private void importIntoNewScope(HybridTimestamp timestamp) {
+    client
+        .createScope()
+        .getCausalContext()
+        .importOrdering(new CausalToken(cluster.config.clusterId(), 1, timestamp).encode());
   }
 
   private void importTimestamp(HybridTimestamp timestamp) {

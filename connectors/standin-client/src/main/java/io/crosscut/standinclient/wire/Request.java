@@ -37,6 +37,13 @@ public record Request(
         .putLong(Integer.BYTES + Long.BYTES, firstPendingSequence);
   }
 
+  /** Returns this request with a token of at least {@code minToken}. */
+  public Request raiseToken(HybridTimestamp minToken) {
+    return token.compareTo(minToken) >= 0
+        ? this
+        : new Request(sequence, firstPendingSequence, operation, minToken, stream, arguments);
+  }
+
   public static Request decode(FrameReader frame) {
     return new Request(
         frame.readLong(),

@@ -13,6 +13,7 @@ import io.crosscut.standinclient.wire.FrameLoop;
 import io.crosscut.standinclient.wire.FrameReader;
 import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Handshake;
+import io.crosscut.standinclient.wire.ImportCheck;
 import io.crosscut.standinclient.wire.Operation;
 import io.crosscut.standinclient.wire.ProofFrame;
 import io.crosscut.standinclient.wire.Reply;
@@ -63,6 +64,9 @@ final class ClientConnection {
   private final Set<String> closedStreams = new HashSet<>();
 
   private @Nullable Request pendingUpload;
+
+  /** Covers the authentic timestamps of each {@link ImportCheck}, and precedes later writes. */
+  private HybridTimestamp verifiedImport = HybridTimestamp.ZERO;
 
   /** The position of the last {@link ProofFrame}; -1 before the first. Guarded by this. */
   private long provenPosition = -1;
@@ -132,6 +136,11 @@ final class ClientConnection {
         startRead(request, readThreads, () -> reply -> checkProofs(request.arguments(), reply));
         return;
       }
+      if (request.operation() == Operation.OPEN_STREAM
+          && request.stream().equals(ImportCheck.STREAM)) {
+        checkImports(ImportCheck.readImports(request.arguments()));
+        return;
+      }
       Integer streamIndex = server.streamIndexes().get(request.stream());
       if (streamIndex == null && !server.hashedCountsByStream().containsKey(request.stream())) {
         throw new IllegalArgumentException(
@@ -169,7 +178,10 @@ final class ClientConnection {
       }
       switch (request.operation().getKind()) {
         case CONTROL -> openStream(request);
-        case WRITE -> server.commitThread().submitWrite(this, streamIndex, request);
+        case WRITE ->
+            server
+                .commitThread()
+                .submitWrite(this, streamIndex, request.raiseToken(verifiedImport));
         case READ ->
             startRead(request, readThreads, () -> server.service().awaitRead(streamIndex, request));
         case UPLOAD -> {
@@ -200,6 +212,17 @@ final class ClientConnection {
               + "; give both the same configuration");
     }
     sendReplies(List.of(Reply.startSuccess(request.sequence())));
+  }
+
+  private void checkImports(List<HybridTimestamp> imports) {
+    HybridTimestamp accepted =
+        imports.stream()
+            .filter(server.log()::verifyToken)
+            .reduce(verifiedImport, HybridTimestamp::max);
+    // The MAC of an epoch that the service has reached was not verified, so the clock replaces it.
+    HybridTimestamp clock = server.log().readClock();
+    verifiedImport = accepted.epoch() > clock.epoch() ? accepted : clock;
+    sendReplies(List.of(ImportCheck.startReply(imports, verifiedImport)));
   }
 
   private void checkProofs(FrameReader arguments, FrameWriter reply) throws IOException {
