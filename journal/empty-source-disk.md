@@ -23,7 +23,7 @@ the new generation's session confirms the empty state. A directory that has serv
 The cost is that a new source's first write also waits for its agent's first session. That also weakened the simulation: its "old" disks were now often copied before the
 first admission, and so acted like empty ones. The copy now waits until every source serves.
 
-A promoted service that loses its disk before its first marker reaches a standby is still taken for a new one, and a stand-in without an `[[agent]]` has nobody to ask.
+A promoted service has [a check of its own](kb25-empty-promoted-directory.md).
 
 ## Deleting a large object
 
