@@ -1,6 +1,7 @@
 package io.crosscut.consensus;
 
 import io.crosscut.platform.Address;
+import io.crosscut.platform.storage.ContinuityRecord;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -16,9 +17,16 @@ import java.util.TreeMap;
  * @param snapshotInterval the number of log entries between snapshots, which bounds the log
  * @param timerScale multiplies the heartbeat interval and all timeouts: less idle traffic, slower
  *     elections
+ * @param requiresContinuity whether a disk counts as old unless a {@link ContinuityRecord} proves
+ *     it current. Otherwise the application must handle {@link MemberStatus#electedAfterRestart}
  */
 public record GroupConfig(
-    Hello self, Map<String, Address> peers, Path directory, int snapshotInterval, int timerScale) {
+    Hello self,
+    Map<String, Address> peers,
+    Path directory,
+    int snapshotInterval,
+    int timerScale,
+    boolean requiresContinuity) {
   public GroupConfig {
     if (peers.size() != 2 || peers.containsKey(self.name())) {
       throw new IllegalArgumentException(
@@ -29,7 +37,7 @@ public record GroupConfig(
 
   /** Creates the configuration with the fastest elections. */
   public GroupConfig(Hello self, Map<String, Address> peers, Path directory, int snapshotInterval) {
-    this(self, peers, directory, snapshotInterval, 1);
+    this(self, peers, directory, snapshotInterval, 1, false);
   }
 
   /** Returns this member's index in the name order of the group. */

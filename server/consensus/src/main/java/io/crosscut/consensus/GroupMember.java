@@ -11,6 +11,7 @@ import io.crosscut.consensus.MemberStatus.State;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Platform;
+import io.crosscut.platform.storage.ContinuityRecord;
 import io.crosscut.protocol.session.Acceptor;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,8 +19,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,12 @@ public final class GroupMember<S> implements Closeable {
   private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long HIGH_WATER_MARK_FLUSH_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  /**
+   * Exceeds the elections that an old disk can have forgotten, so that an absent member's log
+   * cannot replace what the others commit after {@link #acceptAbsence}.
+   */
+  private static final int ABSENCE_TERM_MARGIN = 1 << 16;
+
   /** The latest report of a peer. */
   private record Peer(long incarnation, long latencyNanos, long receivedAtNanos) {}
 
@@ -67,6 +76,12 @@ public final class GroupMember<S> implements Closeable {
   private final PeerTransport transport;
   private final Map<String, Peer> peers = new TreeMap<>();
   private final List<Outgoing> outbox = new ArrayList<>();
+  private final @Nullable ContinuityRecord continuity;
+
+  /** The peers with which a stale disk must catch up. */
+  private final Set<String> requiredPeers;
+
+  private int termMargin;
   private long incarnation;
   private RestartGate gate;
   private StateMachineAdapter<S> stateMachineAdapter;
@@ -85,6 +100,15 @@ public final class GroupMember<S> implements Closeable {
     this.stateMachine = stateMachine;
     random = new SplittableRandom(platform.random().nextLong());
     storage = new RaftStorage(platform.disk(), config.directory());
+    continuity =
+        config.requiresContinuity()
+            ? new ContinuityRecord(
+                platform, config.self().name(), config.directory(), storage.getWriteCount())
+            : null;
+    if (continuity != null && !continuity.isDiskCurrent()) {
+      storage.markStale();
+    }
+    requiredPeers = new TreeSet<>(config.peers().keySet());
     groupSelector = new GroupSelector(config, clock, random);
     timing =
         new RaftTiming(
@@ -129,15 +153,40 @@ public final class GroupMember<S> implements Closeable {
         });
   }
 
+  /**
+   * Lets a stale member catch up without {@code peer}. If its disk is in fact old or empty, the
+   * group loses the commands that only {@code peer} still has.
+   */
+  public void acceptAbsence(String peer) {
+    thread.trySubmit(
+        () -> {
+          Set<String> otherPeers = new TreeSet<>(config.peers().keySet());
+          if (otherPeers.remove(peer) && storage.isStale() && !otherPeers.equals(requiredPeers)) {
+            requiredPeers.clear();
+            requiredPeers.addAll(otherPeers);
+            termMargin = ABSENCE_TERM_MARGIN;
+            storage.flush();
+            restartMember();
+          }
+        });
+  }
+
+  /** Returns the id that the group's first three disks chose, or 0 if this member has none yet. */
+  public long getGroupId() {
+    return storage.getGroupId();
+  }
+
   /** Closes the log. The platform's event loop must have stopped. */
   @Override
   public void close() throws IOException {
-    storage.close();
+    try (continuity) {
+      storage.close();
+    }
   }
 
   private void startIncarnation() {
     incarnation = random.nextLong(1, Long.MAX_VALUE);
-    gate = new RestartGate(storage, clock, config);
+    gate = new RestartGate(storage, clock, config, requiredPeers);
     stateMachineAdapter =
         new StateMachineAdapter<>(
             stateMachine, index -> gate.recordCommand(storage.getPosition(index)));
@@ -202,7 +251,8 @@ public final class GroupMember<S> implements Closeable {
       if (isOwnGroup(envelope)) {
         compareHistories(peer, envelope.senderIncarnation(), report);
       }
-      joinGroup(groupSelector.selectGroup(storage.getGroupId(), peer, envelope.groupId()));
+      joinGroup(
+          groupSelector.selectGroup(storage.getGroupId(), peer, envelope.groupId(), requiredPeers));
     }
     if (restarted || !current) {
       sendReport(peer);
@@ -226,6 +276,10 @@ public final class GroupMember<S> implements Closeable {
         && stateMachineAdapter.contradicts(report.checksum())) {
       // After a rollback, different entries can have the same term and index.
       discardContradictedLog(peer);
+    } else if (raft != null && report.term() - storage.getTerm() > ABSENCE_TERM_MARGIN / 2) {
+      // The peer rejects this member's pre-votes, and a rejected pre-vote raises no term.
+      storage.flush();
+      restartMember();
     } else {
       gate.recordReport(peer, peerIncarnation, report);
     }
@@ -289,7 +343,8 @@ public final class GroupMember<S> implements Closeable {
 
   private void finishBatch() throws IOException {
     if (raft == null && gate.canJoin()) {
-      gate.fenceTerm();
+      gate.fenceTerm(termMargin);
+      termMargin = 0;
       raft =
           new RaftDriver(
               config, storage, stateMachineAdapter, timing, thread, this::sendRaftMessage);
@@ -300,6 +355,13 @@ public final class GroupMember<S> implements Closeable {
       publishChange(computeStatus(raft));
     }
     releaseOutbox();
+    if (!storage.isStale()) {
+      requiredPeers.addAll(config.peers().keySet());
+    }
+    // A member that has joined has a current disk, or has stored that it is stale.
+    if (continuity != null && raft != null) {
+      continuity.recordCounter(storage.getWriteCount());
+    }
   }
 
   private void releaseOutbox() throws IOException {

@@ -3,6 +3,7 @@ package io.crosscut.consensus;
 import io.crosscut.platform.Clock;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -24,20 +25,25 @@ final class GroupSelector {
     this.random = random;
   }
 
-  /** Records the id that {@code peer} reports, and returns this member's. An empty disk has 0. */
-  long selectGroup(long ownGroupId, String peer, long peerGroupId) {
+  /**
+   * Records the id that {@code peer} reports, and returns this member's, which changes only once
+   * all {@code requiredPeers} have reported. An empty disk has 0.
+   */
+  long selectGroup(long ownGroupId, String peer, long peerGroupId, Set<String> requiredPeers) {
     peerGroupIds.put(peer, peerGroupId);
-    if (peerGroupIds.size() < config.peers().size()) {
+    if (!peerGroupIds.keySet().containsAll(requiredPeers)) {
       return ownGroupId;
     }
     long highestGroupId = Collections.max(peerGroupIds.values());
     if (highestGroupId == 0) {
-      return ownGroupId == 0 && config.getMemberIndex() == 0 ? createGroupId() : ownGroupId;
+      boolean isFirstMember = config.self().name().compareTo(Collections.min(requiredPeers)) < 0;
+      return ownGroupId == 0 && isFirstMember ? createGroupId() : ownGroupId;
     }
     if (ownGroupId != 0 && peerGroupIds.containsValue(ownGroupId)) {
       return ownGroupId;
     }
-    boolean peersAgree = Collections.min(peerGroupIds.values()) == highestGroupId;
+    boolean peersAgree =
+        Collections.frequency(peerGroupIds.values(), highestGroupId) == config.peers().size();
     return peersAgree ? highestGroupId : Math.max(ownGroupId, highestGroupId);
   }
 

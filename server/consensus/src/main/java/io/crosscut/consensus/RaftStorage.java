@@ -38,7 +38,7 @@ final class RaftStorage implements RaftStore, Closeable {
    *
    * @param groupId see {@link GroupSelector}; 0 on an empty disk
    * @param writeCount the high-water mark: it grows with each flush of a term, vote or entry
-   * @param stale whether the disk is known to be empty or old, and has not yet caught up
+   * @param stale whether the disk is empty, old or not proven current, and has not yet caught up
    * @param peerWriteCounts the greatest high-water mark that each peer has shown
    */
   record Header(
@@ -71,7 +71,7 @@ final class RaftStorage implements RaftStore, Closeable {
   private final List<Entry> unflushedEntries = new ArrayList<>();
   private final Map<String, Long> peerWriteCounts = new TreeMap<>();
   private Entry snapshot = NO_SNAPSHOT;
-  private long groupId;
+  private volatile long groupId;
   private int term;
   private @Nullable String votedFor;
   private long writeCount;
@@ -168,6 +168,11 @@ final class RaftStorage implements RaftStore, Closeable {
 
   boolean isStale() {
     return stale;
+  }
+
+  /** Sets the stale flag without a write. The next update stores it. */
+  void markStale() {
+    stale = true;
   }
 
   /** Durably sets the stale flag, and raises the high-water mark above {@code minWriteCount}. */

@@ -6,6 +6,7 @@ import io.crosscut.consensus.Envelope.Report;
 import io.crosscut.platform.Clock;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * <p>Every vote that the member gave is bounded by a peer's term, and every entry that it helped to
  * commit is in a peer's log. So it joins only above the terms that its peers report, and supports
  * no candidate, itself included, whose log is behind theirs. That is safe with reports from both
- * peers. One report suffices only if no peer's high-water mark shows the disk to be old or empty.
- * See journal/restart-gate.md.
+ * peers. One report suffices only if the disk is not stale, or if an operator has accepted the
+ * other peer's absence. See journal/restart-gate.md.
  */
 final class RestartGate {
   /** A peer that has sent no report for this long counts as unreachable. */
@@ -41,6 +42,7 @@ final class RestartGate {
   private final RaftStorage storage;
   private final Clock clock;
   private final GroupConfig config;
+  private final Set<String> requiredPeers;
   private final long startedAtNanos;
   private final long initialWriteCount;
   private final LogPosition initialPosition;
@@ -48,7 +50,8 @@ final class RestartGate {
   private long reportedWriteCount;
   private boolean verified;
 
-  RestartGate(RaftStorage storage, Clock clock, GroupConfig config) {
+  RestartGate(RaftStorage storage, Clock clock, GroupConfig config, Set<String> requiredPeers) {
+    this.requiredPeers = Set.copyOf(requiredPeers);
     this.storage = storage;
     this.clock = clock;
     this.config = config;
@@ -92,7 +95,7 @@ final class RestartGate {
 
   /** Returns whether the member may start to exchange Raft messages. */
   boolean canJoin() {
-    return hasAllReports()
+    return hasRequiredReports()
         || (!storage.isStale()
             && !witnesses.isEmpty()
             && clock.getMonotonicNanos() - startedAtNanos > PEER_TIMEOUT_NANOS);
@@ -101,14 +104,21 @@ final class RestartGate {
   /**
    * Adopts the peers' highest term with its vote already used, in case an earlier run used it. With
    * a report missing, it takes the next term, so that any leader is elected after this restart.
+   *
+   * @param termMargin if positive, the member goes this far above all known terms
    */
-  void fenceTerm() throws IOException {
+  void fenceTerm(int termMargin) throws IOException {
     int term =
         witnesses.values().stream().mapToInt(witness -> witness.term).max().orElseThrow()
-            + (hasAllReports() ? 0 : 1);
+            + (witnesses.size() == config.peers().size() ? 0 : 1);
+    if (termMargin > 0) {
+      term = Math.max(term, storage.getTerm()) + termMargin;
+    }
     if (term > storage.getTerm() || (term == storage.getTerm() && storage.getVotedFor() == null)) {
       storage.setTerm(term, config.self().name());
       storage.flush();
+    } else if (storage.isStale() && config.requiresContinuity()) {
+      storage.writeStale(true, reportedWriteCount);
     }
   }
 
@@ -127,7 +137,7 @@ final class RestartGate {
         witness.reached = true;
       }
     }
-    if (storage.isStale() && hasAllReports() && isCaughtUp()) {
+    if (storage.isStale() && hasRequiredReports() && isCaughtUp()) {
       storage.writeStale(false, reportedWriteCount);
     }
   }
@@ -150,8 +160,8 @@ final class RestartGate {
     return verified;
   }
 
-  private boolean hasAllReports() {
-    return witnesses.size() == config.peers().size();
+  private boolean hasRequiredReports() {
+    return witnesses.keySet().containsAll(requiredPeers);
   }
 
   /** A disk that is not known to be stale does not wait for a peer that has become unreachable. */

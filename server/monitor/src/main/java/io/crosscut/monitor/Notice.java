@@ -35,6 +35,7 @@ record Notice(Severity severity, String label, String text) {
 
   private static final int MAX_BLOCKING_REASONS = 3;
   private static final int MAX_COPIES = 3;
+  private static final int MAX_OBSTACLES = 3;
 
   /** Returns a bounded number of notices, the most urgent first. */
   static List<Notice> listNotices(ClusterStatus status) {
@@ -61,6 +62,11 @@ record Notice(Severity severity, String label, String text) {
                   + " keeps all later history. If no new cuts are saved, run 'crosscut reseed' for"
                   + " the source"));
     }
+    status.nodes().stream()
+        .filter(node -> node.obstacle() != null)
+        .limit(MAX_OBSTACLES)
+        .map(node -> new Notice(Severity.CRITICAL, "Recovery", node.name() + " " + node.obstacle()))
+        .forEach(notices::add);
     if (!status.state().isFresh()) {
       notices.addAll(listBlockingNotices(status));
     }

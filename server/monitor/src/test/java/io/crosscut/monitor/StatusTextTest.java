@@ -46,7 +46,8 @@ class StatusTextTest {
               null,
               null,
               null,
-              index == 5 ? null : version));
+              index == 5 ? null : version,
+              null));
     }
 
     assertThat(StatusText.formatStatus(SampleStatus.createReading(Map.of("nodes", nodes)), true))

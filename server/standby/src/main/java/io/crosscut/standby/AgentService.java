@@ -209,7 +209,7 @@ final class AgentService {
     }
 
     boolean isFenced() {
-      return agent.timeline() < writer.getTimeline();
+      return agent.timeline() != writer.getTimeline();
     }
 
     void sendAcknowledgement(SourceHistory source, LinkScheduler.Schedule schedule) {

@@ -38,6 +38,7 @@ final class CatalogLinks {
   private static final long MAX_QUEUED_BYTES = 64 << 10;
 
   private final StoreWriter writer;
+  private final BackupIdFile backupIdFile;
   private final LinkScheduler scheduler;
   private final Compactor compactor;
   private final Map<String, Dialer> dialers = new LinkedHashMap<>();
@@ -52,9 +53,11 @@ final class CatalogLinks {
       ClusterConfig config,
       Hello hello,
       StoreWriter writer,
+      BackupIdFile backupIdFile,
       LinkScheduler scheduler,
       Compactor compactor) {
     this.writer = writer;
+    this.backupIdFile = backupIdFile;
     this.scheduler = scheduler;
     this.compactor = compactor;
     updates = new RecentReports<>(platform.clock());
@@ -147,6 +150,7 @@ final class CatalogLinks {
         && update.topologyVersion().isNewerThan(known.getVersion())) {
       sendProgress(List.of(requireNonNull(dialers.get(node))), true);
     } else if (message instanceof CatalogUpdate update) {
+      backupIdFile.bindDirectory(update.backupId());
       updates.addReport(node, update);
       sealedTimelines.addAll(update.sealedTimelines());
       writer.adoptState(update.timeline(), update.watermark(), update.retention());

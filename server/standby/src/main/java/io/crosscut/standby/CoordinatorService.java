@@ -93,7 +93,7 @@ final class CoordinatorService {
     }
 
     boolean isFenced() {
-      return coordinator.timeline() < writer.getTimeline();
+      return coordinator.timeline() != writer.getTimeline();
     }
 
     @Override

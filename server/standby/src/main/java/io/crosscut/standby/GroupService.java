@@ -35,6 +35,7 @@ final class GroupService {
   private static final long MAX_QUEUED_BYTES = 64 << 10;
 
   private final StoreWriter writer;
+  private final BackupIdFile backupIdFile;
   private final LinkScheduler scheduler;
   private final Supplier<List<Integer>> sealedTimelines;
   private final LongPredicate needsFloor;
@@ -52,12 +53,14 @@ final class GroupService {
   GroupService(
       Platform platform,
       StoreWriter writer,
+      BackupIdFile backupIdFile,
       LinkScheduler scheduler,
       Supplier<List<Integer>> sealedTimelines,
       LongPredicate needsFloor) {
     this.needsFloor = needsFloor;
     this.sealedTimelines = sealedTimelines;
     this.writer = writer;
+    this.backupIdFile = backupIdFile;
     this.scheduler = scheduler;
     reports = new RecentReports<>(platform.clock());
     peerStates = new RecentReports<>(platform.clock());
@@ -197,7 +200,8 @@ final class GroupService {
                     durableState.getRetention(),
                     floorCandidate,
                     findForeignBacklogEpoch(group),
-                    sealed));
+                    sealed,
+                    backupIdFile.getBackupId()));
           }
         });
   }

@@ -3,20 +3,22 @@ package io.crosscut.standby;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.platform.EventLoop;
+import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a restarted node from answering readers until it has persisted what its peers know.
  *
- * <p>An announced watermark is on two nodes. If this node's disk is empty or old, either peer may
- * be the only other one that has it, so the node needs both. Otherwise one peer suffices, and the
- * comparison serves to detect an old disk.
+ * <p>An announced watermark is on two nodes. Unless this node's disk is proven current, either peer
+ * may be the only one that still has it, so the node needs both, or an operator who accepts that
+ * risk. Otherwise one peer suffices.
  */
 final class RecoveryGate {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryGate.class);
@@ -26,23 +28,33 @@ final class RecoveryGate {
 
   private final EventLoop loop;
   private final StoreWriter writer;
-  private final int peerCount;
+  private final PeerAdmission admission;
+  private final List<String> peerNames;
   private final long recoveredWatermark;
-  private final Set<String> comparedPeers = new HashSet<>();
-  private boolean needsBothPeers;
+
+  /** The {@code timeline} in the configuration of each peer that has sent its state. */
+  private final Map<String, Integer> comparedPeers = new TreeMap<>();
+
+  private boolean opening;
   private boolean open;
   private final List<Runnable> waitingTasks = new ArrayList<>();
 
-  RecoveryGate(EventLoop loop, StoreWriter writer, int peerCount) {
+  RecoveryGate(
+      EventLoop loop, StoreWriter writer, PeerAdmission admission, List<String> peerNames) {
     this.loop = loop;
     this.writer = writer;
-    this.peerCount = peerCount;
+    this.admission = admission;
+    this.peerNames = peerNames;
     recoveredWatermark = writer.getDurableState().getState().watermark().epoch();
-    needsBothPeers = writer.getDurableState().getState().needsBothPeers();
   }
 
   boolean isOpen() {
-    return open;
+    return open && admission.findExclusion().isEmpty();
+  }
+
+  /** Returns whether a peer has shown that this directory belongs to the running backup. */
+  boolean hasPeerState() {
+    return !comparedPeers.isEmpty();
   }
 
   void runWhenOpen(Runnable task) {
@@ -54,33 +66,91 @@ final class RecoveryGate {
   }
 
   /** Compares with {@code peer} and passes its state on to the writer. */
-  void acceptPeerState(String name, PeerState peer) {
-    boolean firstContact = comparedPeers.add(name);
-    if (firstContact
-        && comparedPeers.size() == 1
-        && peer.recipientWatermark() > recoveredWatermark) {
+  void acceptPeerState(String name, int configuredTimeline, PeerState peer) {
+    boolean firstContact = comparedPeers.isEmpty();
+    comparedPeers.put(name, configuredTimeline);
+    if (firstContact && peer.recipientWatermark() > recoveredWatermark) {
       LOGGER.warn(
           "this disk is old: it has watermark {}, but {} saw {} from it; waiting for both peers",
           recoveredWatermark,
           name,
           peer.recipientWatermark());
-      needsBothPeers = true;
-    }
-    boolean hasAllPeerStates = comparedPeers.size() == peerCount;
-    if (firstContact) {
-      writer.setNeedsBothPeers(needsBothPeers);
+      writer.setDiskCurrent(false);
     }
     writer.updatePeer(name, peer);
-    if (firstContact && hasAllPeerStates) {
-      // The batch that clears needsBothPeers also persists the watermarks that were adopted above.
-      writer.setNeedsBothPeers(false);
-      openWhenDurable();
-    } else if (firstContact && !needsBothPeers) {
-      loop.schedule(SECOND_PEER_TIMEOUT_NANOS, this::openWhenDurable);
+    if (!opening && comparedPeers.size() == peerNames.size()) {
+      if (!writer.hasTimeline() && canStartBackup()) {
+        writer.fenceTimeline(writer.getTimeline());
+      }
+      finishRecovery();
+    } else if (firstContact && writer.isDiskCurrent()) {
+      loop.schedule(SECOND_PEER_TIMEOUT_NANOS, this::finishRecovery);
     }
   }
 
-  private void openWhenDurable() {
+  /**
+   * Recovers without the peer {@code absentName}. Returns false without a change if the other peer
+   * has not reported, or if both disks are empty.
+   */
+  boolean tryAcceptAbsence(String absentName) {
+    if (!peerNames.contains(absentName)
+        || !List.of(absentName).containsAll(listAwaitedPeers())
+        || !writer.hasTimeline()) {
+      return false;
+    }
+    if (!writer.isDiskCurrent()) {
+      LOGGER.warn(
+          "an operator has accepted that {} may have newer cuts; recovering without it",
+          absentName);
+    }
+    finishRecovery();
+    return true;
+  }
+
+  /** Returns what keeps this node or its catalog log from recovering, and the remedy. */
+  Optional<String> describeObstacle(boolean isCatalogRecovering) {
+    Optional<String> exclusion = admission.findExclusion();
+    if (exclusion.isPresent() || (open && !isCatalogRecovering)) {
+      return exclusion;
+    }
+    List<String> absentPeers =
+        peerNames.stream().filter(name -> !writer.getPeerStates().containsKey(name)).toList();
+    if (absentPeers.isEmpty()) {
+      return writer.hasTimeline() || !isCatalogNode()
+          ? Optional.empty()
+          : Optional.of(
+              "is configured with timeline %d, and its peers with %s; restart all three with the same value"
+                  .formatted(writer.getTimeline(), comparedPeers));
+    }
+    if (absentPeers.size() > 1 || !writer.hasTimeline()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "must compare its disk with %1$s, which may have newer cuts; start %1$s or, to continue without those, run 'crosscut recover --without %1$s'"
+            .formatted(absentPeers.getFirst()));
+  }
+
+  private List<String> listAwaitedPeers() {
+    return peerNames.stream().filter(name -> !comparedPeers.containsKey(name)).toList();
+  }
+
+  /** Only three empty catalog nodes whose files agree take their timeline from those files. */
+  private boolean canStartBackup() {
+    return isCatalogNode()
+        && comparedPeers.values().stream().allMatch(timeline -> timeline == writer.getTimeline());
+  }
+
+  private boolean isCatalogNode() {
+    return writer.getView().getGroup() == ClusterConfig.CATALOG_GROUP;
+  }
+
+  private void finishRecovery() {
+    if (opening || (isCatalogNode() && !writer.hasTimeline())) {
+      return;
+    }
+    opening = true;
+    // The batch that marks the disk as current also persists the watermarks that were adopted.
+    writer.setDiskCurrent(true);
     writer.runWhenDurable(
         () -> {
           open = true;

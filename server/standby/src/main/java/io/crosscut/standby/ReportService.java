@@ -102,7 +102,10 @@ final class ReportService {
   }
 
   void answerQuery(ReadReport query, Consumer<Answer> callback) {
-    writer.adoptWatermark(query.knownWatermark());
+    // Only a peer can show that a watermark is of this backup, and drops no announced cut.
+    if (gate.isOpen() && query.knownWatermark().timeline() <= writer.getTimeline()) {
+      writer.adoptWatermark(query.knownWatermark());
+    }
     Waiter waiter = new Waiter(nextWaiterId++, query, callback);
     waiters.put(waiter.id(), waiter);
     if (isSatisfied(waiter) || query.maxWaitMs() <= 0) {
@@ -195,7 +198,8 @@ final class ReportService {
         detailed ? catalog.findLatestPromotion().orElse(null) : null,
         ages.getHistory(nowNanos, historySeconds),
         detailed ? listVersions() : Map.of(),
-        getPeerConnectionAgesNanos());
+        getPeerConnectionAgesNanos(),
+        gate.describeObstacle(catalog.isRecovering()).orElse(null));
   }
 
   private Map<String, Long> getPeerConnectionAgesNanos() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.EventLoop;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Role;
@@ -13,6 +14,7 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.CatalogProtocol.AcceptAbsence;
 import io.crosscut.protocol.message.CatalogProtocol.Answer;
 import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
@@ -71,6 +73,7 @@ public final class Standby {
   private static final long PEER_STATE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   private final ClusterConfig config;
+  private final EventLoop loop;
 
   /** Referenced, because collecting the lock would release it. */
   @SuppressWarnings("unused")
@@ -81,6 +84,8 @@ public final class Standby {
   private final Scrubber scrubber;
   private final ReadService readService;
   private final Repairer repairer;
+  private final BackupIdFile backupIdFile;
+  private final PeerAdmission admission;
   private final RecoveryGate gate;
   private final LossDetector losses;
   private final AgentService agents;
@@ -94,9 +99,15 @@ public final class Standby {
   private Watermark sharedWatermark = Watermark.NONE;
   private List<StoredCutRange> sharedClaims = List.of();
 
-  private Standby(Platform platform, ReserveDisk reserve, ClusterConfig config, StandbyConfig self)
+  private Standby(
+      Platform platform,
+      Disk plainDisk,
+      ReserveDisk reserve,
+      ClusterConfig config,
+      StandbyConfig self)
       throws IOException {
     this.config = config;
+    loop = platform.loop();
 
     directoryLock =
         DataDirectory.lock(platform.disk(), self.dataDirectory(), config.getIdentity(self));
@@ -123,7 +134,17 @@ public final class Standby {
     Compactor compactor =
         new Compactor(platform, disk, layout, writer, readService, scrubber, budget, peerBases);
     repairer = new Repairer(platform, writer, budget);
-    gate = new RecoveryGate(platform.loop(), writer, config.listPeers(self).size());
+    List<String> peerNames = config.listPeers(self).stream().map(StandbyConfig::name).toList();
+    backupIdFile = new BackupIdFile(plainDisk, self.dataDirectory());
+    admission = new PeerAdmission(writer, backupIdFile, peerNames);
+    Platform peerPlatform =
+        new Platform(
+            platform.clock(),
+            platform.loop(),
+            new HistoryAnnouncingNetwork(platform.network(), admission),
+            platform.disk(),
+            platform.random());
+    gate = new RecoveryGate(platform.loop(), writer, admission, peerNames);
     losses =
         new LossDetector(
             platform, self.name(), writer, gate, this::pollClaimedBreaks, this::sendMissingCuts);
@@ -132,6 +153,7 @@ public final class Standby {
         new GroupService(
             platform,
             writer,
+            backupIdFile,
             scheduler,
             this::listSealedTimelines,
             floorEpoch -> budget.isFull() && compactor.isCompactionCostEffective(floorEpoch));
@@ -150,11 +172,12 @@ public final class Standby {
     Hello hello = Hello.create(config, Role.STANDBY, self.name());
     catalog =
         new CatalogService(
-            platform,
+            peerPlatform,
             config,
             self,
             hello,
             new StandbyCatalogHost(writer, gate, compactor, agents, groups, losses));
+    backupIdFile.bindDirectory(catalog.getLogGroupId());
     reportService =
         new ReportService(
             platform,
@@ -174,12 +197,14 @@ public final class Standby {
         .forEach(
             standby ->
                 peers.put(
-                    standby.name(), new Peer(platform, standby, hello, repairer::acceptReply)));
-    moveLinks = new MoveLinks(platform, config, hello, writer, repairer);
+                    standby.name(), new Peer(peerPlatform, standby, hello, repairer::acceptReply)));
+    moveLinks = new MoveLinks(peerPlatform, config, hello, writer, repairer);
     catalogLinks =
         self.getGroup() == ClusterConfig.CATALOG_GROUP
             ? Optional.empty()
-            : Optional.of(new CatalogLinks(platform, config, hello, writer, scheduler, compactor));
+            : Optional.of(
+                new CatalogLinks(
+                    peerPlatform, config, hello, writer, backupIdFile, scheduler, compactor));
     Acceptor.listen(platform, self.address(), hello, this::openSession);
     platform.loop().scheduleRepeatedly(PEER_STATE_INTERVAL_NANOS, this::shareState);
   }
@@ -191,7 +216,7 @@ public final class Standby {
     StandbyConfig self = config.getStandby(name);
     ReserveDisk reserve =
         new ReserveDisk(platform.disk(), new StoreLayout(self.dataDirectory()), reserveOptions);
-    return new Standby(replaceDisk(platform, reserve), reserve, config, self);
+    return new Standby(replaceDisk(platform, reserve), platform.disk(), reserve, config, self);
   }
 
   private static Platform replaceDisk(Platform platform, Disk disk) {
@@ -229,6 +254,7 @@ public final class Standby {
   }
 
   private void shareState() {
+    backupIdFile.bindDirectory(catalog.getLogGroupId());
     sharedWatermark = writer.getDurableState().getWatermark();
     sharedClaims = writer.getClaims();
     long closedEpoch = ClosedCutTracker.findClosedEpoch(writer.getDurableState());
@@ -271,11 +297,17 @@ public final class Standby {
     }
     if (remote.role() == Role.AGENT || remote.role() == Role.COORDINATOR) {
       Acceptor.requireTimeline(remote, writer.getTimeline());
+      if (!gate.hasPeerState() && writer.hasTimeline()) {
+        // The markers in a directory of another backup would show a break.
+        return Optional.of(new DeferredSession(loop, connection, gate::hasPeerState));
+      }
       reportService.recordVersion(remote);
+    } else if (remote.role() == Role.STANDBY) {
+      admission.admitStandby(remote);
     }
     return switch (remote.role()) {
       case AGENT -> Optional.of(agents.openSession(remote, connection));
-      case STANDBY -> Optional.of(new StandbySession(remote.name(), connection));
+      case STANDBY -> Optional.of(new StandbySession(remote, connection));
       case COORDINATOR ->
           config.coordinators().stream()
               .filter(coordinator -> coordinator.name().equals(remote.name()))
@@ -291,6 +323,12 @@ public final class Standby {
     switch (request.query()) {
       case ReadReport query -> reportService.answerQuery(query, reply);
       case ReadLocalReport _ -> reply.accept(reportService.createLocalReport());
+      case AcceptAbsence(String peer) -> {
+        if (gate.tryAcceptAbsence(peer)) {
+          catalog.acceptAbsence(peer);
+        }
+        reply.accept(reportService.createLocalReport());
+      }
       case ReadTopology _ ->
           reply.accept(new StoredTopology(writer.getDurableState().getTopology()));
       case CheckProofs query -> readService.checkProofs(query, reply);
@@ -371,18 +409,28 @@ public final class Standby {
 
   /** A connection from a standby of any group. */
   private final class StandbySession implements Acceptor.Session {
+    private Hello remote;
     private final String name;
     private final Connection connection;
     private boolean carriesState;
     private Optional<Acceptor.Session> catalogSession = Optional.empty();
 
-    StandbySession(String name, Connection connection) {
-      this.name = name;
+    StandbySession(Hello remote, Connection connection) {
+      this.remote = remote;
+      name = remote.name();
       this.connection = connection;
     }
 
     @Override
     public void onMessage(Message message) {
+      if (message instanceof Hello repeated && repeated.history() != null) {
+        repeatAdmission(remote.addHistory(repeated.history()));
+        return;
+      }
+      if (!(message instanceof Request) && !admission.isAdmitted(remote)) {
+        connection.close();
+        return;
+      }
       switch (message) {
         case Frame frame -> acceptFrame(frame);
         case TopologyUpdate(Topology topology) -> writer.adoptTopology(topology);
@@ -394,22 +442,35 @@ public final class Standby {
             acceptState(requireNonNull(peers.get(name)), state);
         case RepairRequest request -> readService.scheduleRepairRead(connection, request);
         case MissingCuts report -> losses.acceptReport(name, report);
-        case GroupProgress progress when catalogLinks.isEmpty() ->
+        case GroupProgress progress when catalogLinks.isEmpty() -> {
+          if (gate.hasPeerState()) {
             groups.acceptProgress(name, connection, progress);
+          }
+        }
         case ListSequences(List<String> sources) ->
             connection.send(
                 new SequenceList(
                     writer.getDurableState().listSequenceEnds().stream()
                         .filter(end -> sources.contains(end.sequence().source()))
                         .toList()));
-        case Request request -> answerRequest(request, connection);
+        case Request request when !(request.query() instanceof AcceptAbsence) ->
+            answerRequest(request, connection);
         default -> connection.close();
+      }
+    }
+
+    private void repeatAdmission(Hello updated) {
+      remote = updated;
+      try {
+        admission.admitStandby(remote);
+      } catch (RefusalException _) {
+        connection.close();
       }
     }
 
     private void acceptState(Peer peer, PeerState state) {
       carriesState = true;
-      gate.acceptPeerState(name, state);
+      gate.acceptPeerState(name, remote.timeline(), state);
       repairer.updateSource(
           peer, state.sequences(), state.forwardingDelayNanos(), state.otherForwardingDelayNanos());
       peer.acceptState(state);

@@ -3,6 +3,7 @@ package io.crosscut.standby;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Worker;
+import io.crosscut.platform.storage.ContinuityRecord;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.IntervalSet;
@@ -28,6 +29,7 @@ import io.crosscut.standby.store.StoreLayout;
 import io.crosscut.standby.store.StoreReader;
 import io.crosscut.standby.store.StoreSnapshot;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -72,10 +74,19 @@ public final class StoreWriter {
   private final Runnable durableStateListener;
   private final Map<String, PeerState> peers = new TreeMap<>();
   private final Map<String, GroupProgress> otherGroups = new TreeMap<>();
+  private final ContinuityRecord continuity;
+  private final int configuredTimeline;
+
+  /** 0 until an empty disk has learned the backup's timeline. */
   private int timeline;
+
   private long reportedEpoch;
   private Watermark knownWatermark = Watermark.NONE;
   private boolean needsBothPeers;
+
+  /** Until this is true, the node may have forgotten a fence, and so confirms no cut. */
+  private boolean diskCurrent;
+
   private boolean confirmingPaused;
   private GroupView view;
   private Topology refusedTopology = Topology.NONE;
@@ -87,13 +98,13 @@ public final class StoreWriter {
   /**
    * Recovers the stores, and calls {@code durableStateListener} on the event loop after each batch.
    *
-   * @param initialTimeline the timeline of an empty disk
+   * @param configuredTimeline whose nodes may connect until an empty disk has a timeline
    */
   StoreWriter(
       Platform platform,
       StoreLayout layout,
       StandbyConfig self,
-      int initialTimeline,
+      int configuredTimeline,
       Runnable durableStateListener)
       throws IOException {
     this.durableStateListener = durableStateListener;
@@ -114,11 +125,13 @@ public final class StoreWriter {
     lastBatch =
         new BatchResult(
             durableState, IntervalSet.EMPTY, List.of(), Confirmation.NONE, Optional.empty());
-    timeline =
-        durableState.getState().timeline() == 0
-            ? initialTimeline
-            : durableState.getState().timeline();
+    this.configuredTimeline = configuredTimeline;
+    timeline = durableState.getState().timeline();
     needsBothPeers = durableState.getState().needsBothPeers();
+    continuity =
+        new ContinuityRecord(
+            platform, self.name(), layout.getDeltaDirectory(), deltaStore.getEndPosition());
+    diskCurrent = continuity.isDiskCurrent() && !needsBothPeers;
     view = durableState.view();
     retention = durableState.getRetention();
     savedAtNanos = clock.getMonotonicNanos();
@@ -155,12 +168,25 @@ public final class StoreWriter {
 
   /** Returns the stored cuts that are not known to be saved. */
   List<StoredCutRange> getClaims() {
-    return lastBatch.claims();
+    return diskCurrent ? lastBatch.claims() : List.of();
   }
 
   /** Returns the timeline from which the node accepts data, which may not be durable yet. */
   int getTimeline() {
-    return timeline;
+    return hasTimeline() ? timeline : configuredTimeline;
+  }
+
+  boolean hasTimeline() {
+    return timeline != 0;
+  }
+
+  boolean isDiskCurrent() {
+    return diskCurrent;
+  }
+
+  /** Returns the latest state of each connected peer. */
+  Map<String, PeerState> getPeerStates() {
+    return Collections.unmodifiableMap(peers);
   }
 
   /** Returns the newest known topology, which may not be durable yet. */
@@ -257,6 +283,7 @@ public final class StoreWriter {
   void fenceTimeline(int newTimeline) {
     if (newTimeline > timeline) {
       timeline = newTimeline;
+      needsBothPeers |= !diskCurrent;
       deltaQueue.requestBatch();
     }
   }
@@ -350,9 +377,10 @@ public final class StoreWriter {
     peers.remove(name);
   }
 
-  /** Sets the flag for the next batch. */
-  void setNeedsBothPeers(boolean value) {
-    needsBothPeers = value;
+  /** Records with the next batch that the disk has caught up, or that it is known to be old. */
+  void setDiskCurrent(boolean current) {
+    diskCurrent = current;
+    needsBothPeers = !current;
   }
 
   void planRepair(RepairRequest request, Consumer<RepairPlan> callback) {
@@ -446,8 +474,9 @@ public final class StoreWriter {
             new TreeMap<>(peers),
             List.copyOf(otherGroups.values()));
     DurableState previous = durableState;
+    boolean isCurrent = diskCurrent;
     IntervalSet openEpochs =
-        timeline == previous.getState().timeline()
+        isCurrent && timeline == previous.getState().timeline()
             ? CutConfirmer.findOpenEpochs(previous)
             : IntervalSet.EMPTY;
     IntervalSet candidates =
@@ -473,6 +502,9 @@ public final class StoreWriter {
         deltaStore.appendFrame(frame);
       }
       confirmer.addDeltas(deltaStore.commit());
+      if (isCurrent) {
+        continuity.recordCounter(deltaStore.getEndPosition());
+      }
       DurableState updated = previous.updateDeltas(deltaStore.createSnapshot());
       IntervalSet newCandidates =
           CutConfirmer.findOpenEpochs(updated).intersect(updated.getStoredCuts());
@@ -488,6 +520,7 @@ public final class StoreWriter {
   private void finishDeltaBatch(BatchResult result) {
     boolean hasNewCandidates = !result.candidates().equals(lastBatch.candidates());
     lastBatch = result;
+    logDroppedCuts(durableState.getWatermark(), result.durableState().getWatermark());
     if (result.durableState().getWatermark().epoch() != durableState.getWatermark().epoch()) {
       savedAtNanos = clock.getMonotonicNanos();
     }
@@ -507,6 +540,16 @@ public final class StoreWriter {
       deltaQueue.requestBatch();
     }
     durableStateListener.run();
+  }
+
+  private static void logDroppedCuts(Watermark previous, Watermark next) {
+    IntervalSet droppedCuts = previous.savedEpochs().subtract(next.savedEpochs());
+    if (!droppedCuts.isEmpty()) {
+      LOGGER.warn(
+          "the promotion to timeline {} has dropped cuts {}, which this node had saved",
+          next.timeline(),
+          droppedCuts);
+    }
   }
 
   private Worker.Task<Map<SequenceId, StoreSnapshot>> createBaseTask(List<Frame> frames) {

@@ -1,5 +1,6 @@
 package io.crosscut.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
@@ -203,6 +204,7 @@ public record ClusterStatus(
    * three values of its disk.
    *
    * @param version null while the node does not report
+   * @param obstacle what keeps a standby from recovering, and the remedy
    */
   public record NodeStatus(
       String name,
@@ -212,7 +214,8 @@ public record ClusterStatus(
       @Nullable Long diskBytes,
       @Nullable Long diskLimitBytes,
       @Nullable Boolean compacting,
-      @Nullable NodeVersion version) {
+      @Nullable NodeVersion version,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String obstacle) {
     public static final String UP = "up";
     public static final String LEADER = "leader";
     public static final String FOLLOWER = "follower";
@@ -232,7 +235,7 @@ public record ClusterStatus(
     }
 
     NodeStatus(String name, Role role, String state, @Nullable NodeVersion version) {
-      this(name, role, state, null, null, null, null, version);
+      this(name, role, state, null, null, null, null, version, null);
     }
 
     /** Returns the status of the standby that has sent the detailed {@code report}. */
@@ -251,7 +254,8 @@ public record ClusterStatus(
           storage.usedBytes(),
           storage.limitBytes(),
           storage.compacting(),
-          report.versions().get(standby.name()));
+          report.versions().get(standby.name()),
+          report.obstacle());
     }
 
     public static String formatState(AgentState state) {

@@ -127,6 +127,7 @@ final class NodeStatusBuilder {
             null,
             null,
             null,
+            null,
             null)
         : NodeStatus.ofStandby(standby, report, savedEpochs, lostCuts, config.getEpochInterval());
   }

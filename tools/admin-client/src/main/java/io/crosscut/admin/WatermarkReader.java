@@ -1,6 +1,7 @@
 package io.crosscut.admin;
 
 import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
+import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.platform.Futures;
 import io.crosscut.platform.Platform;
@@ -152,8 +153,9 @@ public final class WatermarkReader {
   }
 
   /**
-   * Returns the unconfirmed watermark on the disk of the only reachable node, which need not have
-   * compared it with a peer. Empty if several nodes answer, or if that node has no saved cut.
+   * Returns the highest watermark on the disks of the reachable nodes, which need not have
+   * recovered. It is unconfirmed. Empty if all nodes answer, because they then recover, or if none
+   * has a saved cut.
    */
   CompletableFuture<Optional<Reading>> readLastStandby() {
     long requestedAtNanos = platform.clock().getMonotonicNanos();
@@ -167,15 +169,21 @@ public final class WatermarkReader {
     }
     return answers.thenApply(
         reports ->
-            reports.size() == 1 && reports.getFirst().watermark().epoch() > 0
-                ? Optional.of(
-                    new Reading(
-                        reports.getFirst().watermark(),
-                        false,
-                        reports,
-                        List.of(),
-                        requestedAtNanos))
-                : Optional.empty());
+            reports.stream()
+                .filter(
+                    report ->
+                        reports.size() < ClusterConfig.GROUP_SIZE && report.watermark().epoch() > 0)
+                .reduce(
+                    (first, second) ->
+                        first.watermark().includes(second.watermark()) ? first : second)
+                .map(
+                    report ->
+                        new Reading(
+                            report.watermark(),
+                            false,
+                            List.of(report),
+                            List.of(),
+                            requestedAtNanos)));
   }
 
   private CompletableFuture<Reading> readWatermark(ReadReport query) {
@@ -289,7 +297,10 @@ public final class WatermarkReader {
                         failures.add(Futures.describeFailure(failure));
                       } else if (report.recovering()
                           || !report.watermark().includes(query.knownWatermark())) {
-                        failures.add(node.getName() + ": " + RECOVERING_DETAIL);
+                        failures.add(
+                            node.getName()
+                                + ": "
+                                + requireNonNullElse(report.obstacle(), RECOVERING_DETAIL));
                       } else {
                         addReport(node.getName(), report);
                       }

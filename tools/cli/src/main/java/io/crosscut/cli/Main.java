@@ -55,6 +55,7 @@ public final class Main {
           VerifyCommand.class,
           FollowCommand.class,
           PromoteCommand.class,
+          RecoverCommand.class,
           StrandedCommand.class,
           DrillCommand.class,
           WaitCommand.class,

@@ -54,6 +54,15 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    */
   record ReadLocalReport() implements Query {}
 
+  /**
+   * An operator accepts that {@code peer} may have newer state, so that the node recovers from its
+   * other peer alone. Answered like {@link ReadLocalReport}, and repeated until that shows the
+   * effect.
+   */
+  record AcceptAbsence(String peer) implements Query {
+    public static final int MIN_PROTOCOL_VERSION = 4;
+  }
+
   /** Answered by {@link StoredTopology}. */
   record ReadTopology() implements Query {}
 
@@ -116,6 +125,7 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    * @param versions by name, of the node and of the senders of its recent reports
    * @param peerConnectionAgesNanos by peer, the time since the node started or last opened the
    *     connection for its state. A peer process that started later has not received that state
+   * @param obstacle what keeps the node from recovering, and the remedy; it follows the node's name
    */
   record NodeReport(
       boolean recovering,
@@ -129,8 +139,39 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
       @Nullable Promotion promotion,
       AgeHistory ageHistory,
       Map<String, NodeVersion> versions,
-      Map<String, Long> peerConnectionAgesNanos)
-      implements Answer {}
+      Map<String, Long> peerConnectionAgesNanos,
+      @Nullable String obstacle)
+      implements Answer {
+    /** Creates a report without an obstacle. */
+    public NodeReport(
+        boolean recovering,
+        int timeline,
+        Watermark watermark,
+        StorageReport storage,
+        @Nullable Long provenAgeNanos,
+        @Nullable Long wallClockAgeNanos,
+        List<SourceReport> sources,
+        Map<String, CoordinatorReport> coordinators,
+        @Nullable Promotion promotion,
+        AgeHistory ageHistory,
+        Map<String, NodeVersion> versions,
+        Map<String, Long> peerConnectionAgesNanos) {
+      this(
+          recovering,
+          timeline,
+          watermark,
+          storage,
+          provenAgeNanos,
+          wallClockAgeNanos,
+          sources,
+          coordinators,
+          promotion,
+          ageHistory,
+          versions,
+          peerConnectionAgesNanos,
+          null);
+    }
+  }
 
   /**
    * A node's disk, and the committed decisions that it has.

@@ -73,6 +73,7 @@ public sealed interface GroupProtocol extends ProtocolMessage {
    * @param floorCandidate the floor that the catalog's leader would commit; 0 from other nodes
    * @param oldestBacklogEpoch the least such value of the other groups
    * @param sealedTimelines the timelines that a planned switchover has ended
+   * @param backupId see {@link SessionProtocol.StoredHistory}
    */
   record CatalogUpdate(
       int timeline,
@@ -81,7 +82,8 @@ public sealed interface GroupProtocol extends ProtocolMessage {
       Retention retention,
       long floorCandidate,
       long oldestBacklogEpoch,
-      List<Integer> sealedTimelines)
+      List<Integer> sealedTimelines,
+      long backupId)
       implements GroupProtocol {}
 
   /**

@@ -3,13 +3,51 @@ package io.crosscut.protocol.message;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Identification and liveness, common to all connections. */
 public sealed interface SessionProtocol extends ProtocolMessage {
-  /** The first message on a connection, from the side that opened it. */
-  record Hello(NodeVersion version, UUID clusterId, int timeline, Role role, String name)
+  /**
+   * The backup and the promotions that a standby's data directory has.
+   *
+   * @param backupId 0 until the directory is bound to a backup
+   * @param firstTimeline the oldest timeline of its topology; 0 if it has none
+   * @param finalEpochs the final cut of each ended timeline from {@code firstTimeline} on
+   */
+  record StoredHistory(long backupId, int firstTimeline, List<Long> finalEpochs, long savedEpoch) {
+    public OptionalLong findFinalEpoch(int timeline) {
+      int index = timeline - firstTimeline;
+      return index >= 0 && index < finalEpochs.size()
+          ? OptionalLong.of(finalEpochs.get(index))
+          : OptionalLong.empty();
+    }
+  }
+
+  /**
+   * The first message on a connection, from the side that opened it.
+   *
+   * @param timeline the value in the sender's configuration
+   * @param history present on a connection that carries a standby's state
+   */
+  record Hello(
+      NodeVersion version,
+      UUID clusterId,
+      int timeline,
+      Role role,
+      String name,
+      @Nullable StoredHistory history)
       implements SessionProtocol {
+    public Hello(NodeVersion version, UUID clusterId, int timeline, Role role, String name) {
+      this(version, clusterId, timeline, role, name, null);
+    }
+
+    public Hello addHistory(StoredHistory storedHistory) {
+      return new Hello(version, clusterId, timeline, role, name, storedHistory);
+    }
+
     public static Hello create(ClusterConfig config, Role role, String name) {
       return new Hello(NodeVersion.CURRENT, config.clusterId(), config.getTimeline(), role, name);
     }

@@ -55,7 +55,8 @@ final class CatalogMember {
                 peers,
                 self.dataDirectory().resolve(DIRECTORY_NAME),
                 SNAPSHOT_INTERVAL,
-                TIMER_SCALE),
+                TIMER_SCALE,
+                /* requiresContinuity= */ true),
             new CatalogStateMachine(),
             this::applyState);
   }
@@ -66,6 +67,14 @@ final class CatalogMember {
 
   List<Promotion> getPromotions() {
     return appliedState.promotions();
+  }
+
+  long getGroupId() {
+    return member.getGroupId();
+  }
+
+  void acceptAbsence(String peerName) {
+    member.acceptAbsence(peerName);
   }
 
   boolean isRecovering() {

@@ -38,8 +38,9 @@ public final class CatalogService {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final Unavailable RECOVERING =
       new Unavailable(
-          "is recovering, and needs both peers if its disk is empty, old or damaged (if one is lost"
-              + " permanently, use 'crosscut restore')");
+          "is recovering, and needs both peers after a reboot or with an empty, old or damaged disk"
+              + " (if one cannot be started, run 'crosscut recover --without NAME', or use"
+              + " 'crosscut restore')");
 
   private final CatalogHost host;
   private final FenceController fenceController;
@@ -89,6 +90,16 @@ public final class CatalogService {
         .toList();
   }
 
+  /** Returns the group id of this node's log, or 0 if it has none. */
+  public long getLogGroupId() {
+    return member.map(CatalogMember::getGroupId).orElse(0L);
+  }
+
+  /** Lets this node's log recover without {@code peerName}. */
+  public void acceptAbsence(String peerName) {
+    member.ifPresent(log -> log.acceptAbsence(peerName));
+  }
+
   /** Applies an edited configuration. */
   public void updateConfig(ClusterConfig config) {
     member.ifPresent(log -> log.getProposer().setRetention(config.getRetention()));
@@ -109,6 +120,7 @@ public final class CatalogService {
     }
     Consumer<Outcome> callback = outcome -> connection.send(new DecisionReply(id, outcome));
     switch (operation) {
+      case LogOperation _ when isRecovering() -> callback.accept(RECOVERING);
       case LogOperation logOperation ->
           member.ifPresentOrElse(
               log -> log.getProposer().submitOperation(logOperation, callback),

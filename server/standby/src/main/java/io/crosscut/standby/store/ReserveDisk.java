@@ -91,8 +91,8 @@ public final class ReserveDisk extends ForwardingDisk {
 
   @Override
   public DiskFile openForWriting(Path path) throws IOException {
-    if (path.startsWith(layout.getScratchDirectory())) {
-      // Compaction handles the failure of its temporary files.
+    if (path.startsWith(layout.getScratchDirectory()) || !path.startsWith(layout.dataDirectory())) {
+      // Compaction handles the failure of its temporary files, and shared memory has no reserve.
       return super.openForWriting(path);
     }
     return new ForwardingFile(runWithReserve(() -> super.openForWriting(path))) {

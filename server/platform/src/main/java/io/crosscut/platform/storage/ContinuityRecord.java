@@ -1,0 +1,136 @@
+package io.crosscut.platform.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.DiskFile;
+import io.crosscut.platform.Platform;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Proves to a restarted process that a directory has everything that its predecessor synced.
+ *
+ * <p>No file on a disk can prove that, because a rollback restores that file too. So shared memory
+ * keeps a counter that grows with each sync, the boot id, and a random token that the directory
+ * also stores. After a reboot there is no proof.
+ */
+public final class ContinuityRecord implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ContinuityRecord.class);
+  private static final FileFormat FORMAT = new FileFormat("XCNT", 1);
+  private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
+  private static final int RECORD_BYTES = FileFormat.HEADER_BYTES + 4 * Long.BYTES;
+  private static final int TOKEN_FILE_BYTES = FileFormat.HEADER_BYTES + Long.BYTES;
+
+  private final Disk disk;
+  private final UUID bootId;
+  private final Path tokenPath;
+  private final Path recordPath;
+  private final boolean diskCurrent;
+  private final long token;
+  private boolean started;
+  private @Nullable DiskFile recordFile;
+  private long recordedCounter = -1;
+
+  /** Compares {@code storedCounter}, the value in the locked {@code directory}, with the record. */
+  public ContinuityRecord(Platform platform, String nodeName, Path directory, long storedCounter) {
+    disk = platform.disk();
+    bootId = platform.clock().getBootId();
+    tokenPath = directory.resolve("continuity");
+    String owner = nodeName + directory.toAbsolutePath().normalize();
+    recordPath =
+        SHARED_MEMORY_DIRECTORY.resolve(
+            "crosscut.continuity." + UUID.nameUUIDFromBytes(owner.getBytes(UTF_8)));
+    Long provenToken = findProvenToken(storedCounter);
+    diskCurrent = provenToken != null;
+    // A new token keeps an earlier copy with a higher counter from matching later records.
+    token = provenToken == null ? platform.random().nextLong() : provenToken;
+  }
+
+  /** Returns whether the directory was proven current when this record was opened. */
+  public boolean isDiskCurrent() {
+    return diskCurrent;
+  }
+
+  /**
+   * Records that the directory is current if it has {@code counter}. Call it from one thread, after
+   * the sync and before any message that depends on it.
+   */
+  public void recordCounter(long counter) throws IOException {
+    if (!started) {
+      started = true;
+      startRecording(counter);
+    } else if (recordFile != null && counter != recordedCounter) {
+      recordFile.write(encodeRecord(token, counter), 0);
+    }
+    recordedCounter = counter;
+  }
+
+  /** A failure costs only the proof, so that a full disk or shared memory stops no node. */
+  private void startRecording(long counter) throws IOException {
+    try {
+      disk.createDirectories(SHARED_MEMORY_DIRECTORY);
+      recordFile = disk.openForWriting(recordPath);
+      if (!diskCurrent) {
+        recordFile.truncate(0);
+        AtomicFiles.replace(
+            disk,
+            tokenPath,
+            ByteBuffer.allocate(TOKEN_FILE_BYTES).put(FORMAT.encodeHeader()).putLong(token).flip());
+      }
+      recordFile.write(encodeRecord(token, counter), 0);
+    } catch (IOException e) {
+      LOGGER.warn(
+          "cannot write {} or {} ({}); this node will need both peers at its next start",
+          recordPath,
+          tokenPath,
+          e.toString());
+      close();
+    }
+  }
+
+  private @Nullable Long findProvenToken(long storedCounter) {
+    try {
+      long storedToken = readFile(tokenPath, TOKEN_FILE_BYTES).getLong(FileFormat.HEADER_BYTES);
+      ByteBuffer content = readFile(recordPath, RECORD_BYTES);
+      long counter = content.getLong(RECORD_BYTES - Long.BYTES);
+      return storedCounter >= counter && content.equals(encodeRecord(storedToken, counter))
+          ? storedToken
+          : null;
+    } catch (IOException absentOrDamaged) {
+      return null;
+    }
+  }
+
+  private ByteBuffer readFile(Path path, int byteCount) throws IOException {
+    try (DiskFile file = FORMAT.openForReading(disk, path)) {
+      ByteBuffer content = ByteBuffer.allocate(byteCount);
+      file.read(content, 0);
+      return content.flip();
+    }
+  }
+
+  private ByteBuffer encodeRecord(long recordToken, long counter) {
+    return ByteBuffer.allocate(RECORD_BYTES)
+        .put(FORMAT.encodeHeader())
+        .putLong(bootId.getMostSignificantBits())
+        .putLong(bootId.getLeastSignificantBits())
+        .putLong(recordToken)
+        .putLong(counter)
+        .flip();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (recordFile != null) {
+      recordFile.close();
+      recordFile = null;
+    }
+  }
+}

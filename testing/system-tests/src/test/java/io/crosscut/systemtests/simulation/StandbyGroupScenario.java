@@ -1,0 +1,94 @@
+package io.crosscut.systemtests.simulation;
+
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.simulation.ConfigTrees;
+import io.crosscut.simulation.SimulatedClusters;
+import io.crosscut.simulation.SimulatedProcess;
+import io.crosscut.simulation.Simulation;
+import io.crosscut.standby.Standby;
+import io.crosscut.standby.store.FrameStore;
+import io.crosscut.standby.store.NodeState;
+import io.crosscut.standby.store.ReserveDisk;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Three standbys without a primary region and a checker, for directories outside the fault model.
+ */
+abstract class StandbyGroupScenario {
+  static final Duration SETTLING_DURATION = Duration.ofSeconds(8);
+
+  private static final ReserveDisk.Options RESERVE_OPTIONS =
+      new ReserveDisk.Options(
+          1 << 10,
+          failure -> {
+            throw failure;
+          });
+
+  final Simulation simulation = new Simulation(1);
+  private final Map<String, Standby> standbys = new TreeMap<>();
+  private final Map<String, SimulatedProcess> processes = new TreeMap<>();
+
+  static ClusterConfig createConfig(int timeline) {
+    return ConfigTrees.fromTree(
+        ConfigTrees.toTree(SimulatedClusters.createConfig(1, 1, 100)).put("timeline", timeline));
+  }
+
+  /**
+   * Starts {@code names} with {@code timeline} in their files, and runs until they have settled.
+   */
+  void startStandbys(int timeline, List<String> names) {
+    for (String name : names) {
+      processes.put(
+          name,
+          simulation
+              .getHost(name)
+              .startProcess(
+                  name,
+                  platform ->
+                      standbys.put(
+                          name,
+                          Standby.start(platform, createConfig(timeline), name, RESERVE_OPTIONS))));
+    }
+    simulation.runFor(SETTLING_DURATION);
+  }
+
+  void restartProcesses(List<String> names) {
+    names.forEach(name -> processes.get(name).kill());
+    startStandbys(1, names);
+  }
+
+  NodeReport createReport(String name) {
+    return standbys.get(name).createReport(true);
+  }
+
+  /** Powers {@code names} off, and stores that they have announced the cuts up to {@code epoch}. */
+  void storeAnnouncedCuts(List<String> names, long epoch, Retention retention) throws IOException {
+    for (String name : names) {
+      simulation.getHost(name).losePower();
+      Map<String, Long> peerWatermarks = new TreeMap<>();
+      names.forEach(peer -> peerWatermarks.put(peer, epoch));
+      peerWatermarks.remove(name);
+      try (FrameStore store =
+          new FrameStore(
+              simulation.getHost(name).getDisk().openDirectly(),
+              SimulatedClusters.getDataDirectory(name),
+              1 << 20)) {
+        store.appendMetadata(
+            new NodeState(
+                1, new Watermark(1, IntervalSet.ofRange(1, epoch), null), false, peerWatermarks),
+            Topology.fromConfig(createConfig(1)),
+            retention);
+        store.commit();
+      }
+    }
+  }
+}
