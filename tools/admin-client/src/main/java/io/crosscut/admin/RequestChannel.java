@@ -42,6 +42,11 @@ public final class RequestChannel<R> {
     return connectFailed || dialer.getRefusal().isPresent();
   }
 
+  /** Returns whether the standby accepts a connection of version {@code minProtocol} or higher. */
+  public boolean isConnectedWith(int minProtocol) {
+    return dialer.isConnected() && !isUnreachable() && dialer.getProtocolVersion() >= minProtocol;
+  }
+
   /**
    * Sends the message that {@code requestFactory} creates for a new id, and returns that id. Passes
    * the cause to {@code failureCallback} if the connection fails before the reply.

@@ -118,6 +118,14 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
   /** Withdraws a {@link RequestSeal}. Answered by {@link Confirmed}. */
   record CancelSeal(long requesterId) implements Operation {}
 
+  /**
+   * Makes a follower of the catalog log ignore the member {@code excludedNode} until the next term
+   * or for 5 s. Two followers that do so elect one of themselves. Answered by {@link Confirmed}.
+   */
+  record ElectWithout(String excludedNode) implements Operation {
+    public static final int MIN_PROTOCOL = 4;
+  }
+
   /** The content of a reply. */
   sealed interface Outcome {}
 

@@ -1,10 +1,14 @@
 package io.crosscut.standby.catalog;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.crosscut.consensus.GroupConfig;
 import io.crosscut.consensus.GroupMember;
 import io.crosscut.consensus.MemberStatus;
 import io.crosscut.platform.Address;
+import io.crosscut.platform.Clock;
 import io.crosscut.platform.Connection;
+import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -17,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,16 +37,24 @@ final class CatalogMember {
   /** A heartbeat every 100 ms, and an election after 700 ms without one. */
   private static final int TIMER_SCALE = 4;
 
+  private static final long EXCLUSION_NANOS = SECONDS.toNanos(5);
+
+  /** See {@link #excludePeer}. */
+  private record Exclusion(String peerName, int term, long endsAtNanos) {}
+
+  private final Clock clock;
   private final CatalogHost host;
   private final CatalogProposer proposer;
   private final GroupMember<CatalogState> member;
   private CatalogState appliedState = CatalogState.INITIAL;
-  private boolean recovering = true;
+  private MemberStatus appliedStatus = MemberStatus.INITIAL;
+  private @Nullable Exclusion exclusion;
 
   CatalogMember(
       Platform platform, ClusterConfig config, StandbyConfig self, Hello hello, CatalogHost host)
       throws IOException {
     this.host = host;
+    clock = platform.clock();
     Map<String, Address> peers =
         config.listPeers(self).stream()
             .collect(Collectors.toMap(StandbyConfig::name, StandbyConfig::address));
@@ -78,11 +91,46 @@ final class CatalogMember {
   }
 
   boolean isRecovering() {
-    return recovering;
+    return appliedStatus.state() == MemberStatus.State.RECOVERING;
   }
 
   Optional<Acceptor.Session> openPeerSession(String peerName, Connection connection) {
-    return member.openSession(peerName, connection);
+    return member
+        .openSession(peerName, connection)
+        .map(
+            session ->
+                new Acceptor.Session() {
+                  @Override
+                  public void onMessage(Message message) {
+                    if (!isExcluded(peerName)) {
+                      session.onMessage(message);
+                    }
+                  }
+
+                  @Override
+                  public void onClose() {
+                    session.onClose();
+                  }
+                });
+  }
+
+  /**
+   * Drops the messages of {@code peerName} for a limited time, if this member is a follower. To
+   * Raft that is a partition, which cannot affect committed commands.
+   */
+  void excludePeer(String peerName) {
+    if (appliedStatus.state() == MemberStatus.State.FOLLOWER) {
+      exclusion =
+          new Exclusion(
+              peerName, appliedStatus.term(), clock.getMonotonicNanos() + EXCLUSION_NANOS);
+    }
+  }
+
+  private boolean isExcluded(String peerName) {
+    return exclusion != null
+        && exclusion.peerName().equals(peerName)
+        && exclusion.term() == appliedStatus.term()
+        && clock.getMonotonicNanos() - exclusion.endsAtNanos() < 0;
   }
 
   private void proposeCommand(CatalogCommand command, int term) {
@@ -105,7 +153,7 @@ final class CatalogMember {
                   promotion.location()));
     }
     appliedState = state;
-    recovering = status.state() == MemberStatus.State.RECOVERING;
+    appliedStatus = status;
     proposer.acceptChange(status, state);
   }
 }

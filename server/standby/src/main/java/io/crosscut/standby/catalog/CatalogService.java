@@ -15,6 +15,7 @@ import io.crosscut.protocol.message.DecisionProtocol.CheckSeal;
 import io.crosscut.protocol.message.DecisionProtocol.Confirmed;
 import io.crosscut.protocol.message.DecisionProtocol.DecisionReply;
 import io.crosscut.protocol.message.DecisionProtocol.DecisionRequest;
+import io.crosscut.protocol.message.DecisionProtocol.ElectWithout;
 import io.crosscut.protocol.message.DecisionProtocol.Fence;
 import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
 import io.crosscut.protocol.message.DecisionProtocol.Operation;
@@ -133,6 +134,10 @@ public final class CatalogService {
         callback.accept(new Confirmed());
       }
       case CheckRecovered _ -> callback.accept(host.isRecovering() ? RECOVERING : new Confirmed());
+      case ElectWithout(String excludedNode) -> {
+        member.ifPresent(log -> log.excludePeer(excludedNode));
+        callback.accept(new Confirmed());
+      }
       case CheckCut(long epoch) ->
           callback.accept(
               host.storesCut(epoch)

@@ -40,6 +40,11 @@ final class DecisionChannel {
     return channel.isUnreachable();
   }
 
+  /** See {@link RequestChannel#isConnectedWith}. */
+  boolean isConnectedWith(int minProtocol) {
+    return channel.isConnectedWith(minProtocol);
+  }
+
   /** Passes the reply to {@code callback}, or {@link Unavailable} if the connection fails first. */
   void sendOperation(Operation operation, Consumer<Outcome> callback) {
     var _ =

@@ -59,12 +59,13 @@ public final class DecisionSession {
   private final Hello hello;
   private final NavigableMap<Integer, List<StandbyConfig>> standbysByGroup;
   private final Map<Integer, List<DecisionChannel>> channelsByGroup = new HashMap<>();
+  private final ElectionRequester elections;
 
   public DecisionSession(Platform platform, ClusterConfig config) {
     this.platform = platform;
     hello = Hello.createOperator(config);
     standbysByGroup = StandbyConfig.indexByGroup(config.standbys());
-    var _ = getChannels(ClusterConfig.CATALOG_GROUP);
+    elections = new ElectionRequester(platform, getChannels(ClusterConfig.CATALOG_GROUP));
   }
 
   public CompletableFuture<CatalogView> readCatalog() {
@@ -179,7 +180,16 @@ public final class DecisionSession {
   }
 
   CompletableFuture<CatalogView> commitOperation(LogOperation operation, Duration timeout) {
-    return callNodes(() -> operation, CatalogView.class, 1, timeout).thenApply(List::getFirst);
+    return commitLatestOperation(() -> operation, timeout).thenApply(List::getFirst);
+  }
+
+  /** Calls the leader with the operation that {@code operationSupplier} returns for each retry. */
+  CompletableFuture<List<CatalogView>> commitLatestOperation(
+      Supplier<Operation> operationSupplier, Duration timeout) {
+    CompletableFuture<List<CatalogView>> result =
+        callNodes(operationSupplier, CatalogView.class, 1, timeout);
+    elections.watchOperation(result);
+    return result;
   }
 
   CompletableFuture<Void> confirmInAllGroups(Operation operation, Duration timeout) {

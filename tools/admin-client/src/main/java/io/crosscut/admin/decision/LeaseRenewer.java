@@ -59,14 +59,12 @@ public final class LeaseRenewer {
     // Evaluated for each retry, so that a retry cannot recreate a released lease.
     var _ =
         session
-            .callNodes(
+            .commitLatestOperation(
                 () ->
                     released
                         ? new ReleaseLease(grant.id())
                         : new PutLease(
                             grant.id(), grant.cutEpoch(), grant.floorLimit(), grant.purpose()),
-                CatalogView.class,
-                1,
                 DecisionSession.LOG_TIMEOUT)
             .whenComplete(
                 (_, failure) -> {
