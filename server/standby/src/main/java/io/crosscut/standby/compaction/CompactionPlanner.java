@@ -144,9 +144,15 @@ final class CompactionPlanner {
 
   private Plan createPlan(SequenceId neededBase, SequenceId input) {
     long availableBytes = budget.getAvailableBytes();
-    boolean isLastAttempt = countFailures(input, availableBytes) == MAX_ATTEMPT_COUNT - 1;
+    int failureCount = countFailures(input, availableBytes);
+    // A held input stays, so the step after an intermediate base needs space for a third copy.
+    boolean lacksThirdCopy =
+        writer.getDurableState().getRetention().listBaseEpochs().contains(input.baseEpoch())
+            && availableBytes < 2 * getBaseBytes(input);
+    boolean isDirect =
+        failureCount == MAX_ATTEMPT_COUNT - 1 || (failureCount == 0 && lacksThirdCopy);
     return new Plan(
-        isLastAttempt || stepEpoch >= neededBase.baseEpoch()
+        isDirect || stepEpoch >= neededBase.baseEpoch()
             ? neededBase
             : neededBase.getBaseAt(stepEpoch),
         neededBase,

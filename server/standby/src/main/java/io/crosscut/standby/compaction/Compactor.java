@@ -119,7 +119,11 @@ public final class Compactor {
       // Until the committed floor is durable, the data below it would justify a second rewrite.
       return false;
     }
-    if (budget.isFull() && !writer.getDurableState().getMissingCuts().isEmpty()) {
+    boolean isBehind = budget.isFull() && !writer.getDurableState().getMissingCuts().isEmpty();
+    if ((!isBehind || budget.hasSavingStopped()) && budget.wouldFillWithHeldBases(floorEpoch)) {
+      return false;
+    }
+    if (isBehind) {
       // The peers save cuts without this node, so its own disk must not stop their expiry.
       return budget.wouldExpireHalfOfCuts(floorEpoch);
     }
@@ -214,19 +218,20 @@ public final class Compactor {
           this::buildFrames,
           result -> {
             IOException failure = result.failure();
+            long byteCount =
+                result.frames().stream().mapToLong(frame -> frame.payload().length).sum();
             if (failure != null && !ReserveDisk.isOutOfSpace(failure)) {
               handleFailure(failure);
-            } else if (failure != null
-                || result.frames().stream().mapToLong(frame -> frame.payload().length).sum()
-                    >= budget.getAvailableBytes()) {
+            } else if (failure != null || budget.wouldExceedConfiguredLimit(byteCount)) {
               endJob(0, /* outOfSpace= */ true);
             } else if (result.frames().isEmpty() && !builder.isFinished()) {
               scheduleStep(startedAtNanos);
             } else {
+              long previousBytes = writer.getDurableState().getBaseBytes(base);
               writer.storeFrames(
                   base,
                   result.frames(),
-                  builder.isFinished() ? this::finishBase : () -> scheduleStep(startedAtNanos));
+                  () -> finishStep(startedAtNanos, previousBytes + byteCount));
             }
           });
     }
@@ -250,8 +255,14 @@ public final class Compactor {
     }
 
     /** The writer drops frames for which the file system has no space. */
-    private void finishBase() {
-      endJob(0, !writer.getDurableState().getSequence(base).isCompleteBase());
+    private void finishStep(long startedAtNanos, long expectedBytes) {
+      DurableState durableState = writer.getDurableState();
+      if (builder.isFinished()
+          || (durableState.getBaseBytes(base) < expectedBytes && budget.isAlmostFull())) {
+        endJob(0, /* outOfSpace= */ !durableState.getSequence(base).isCompleteBase());
+      } else {
+        scheduleStep(startedAtNanos);
+      }
     }
 
     private void scheduleStep(long previousStartNanos) {

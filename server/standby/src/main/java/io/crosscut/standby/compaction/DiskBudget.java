@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class DiskBudget {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskBudget.class);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final long STOPPED_SAVING_NANOS = MILLISECONDS.toNanos(1000);
   private static final long MIN_SEGMENT_BYTES = 16 << 10;
   public static final long MAX_SEGMENT_BYTES = 512 << 20;
   private static final long SEGMENTS_PER_LIMIT = 64;
@@ -117,7 +118,7 @@ public final class DiskBudget {
   }
 
   /** Returns the bytes below the limit, the reserve for compaction included. */
-  public long getAvailableBytes() {
+  long getAvailableBytes() {
     return Math.max(0, limitBytes - getUsedBytes());
   }
 
@@ -272,6 +273,16 @@ public final class DiskBudget {
     return writer.getDurableState().view().listSources().size() * 1e9 / epochIntervalNanos;
   }
 
+  /** Returns whether the stored data can produce a base that the node lacks. */
+  public boolean hasPendingCompaction() {
+    return !new ExpiryRules(writer.getDurableState()).listBuildableBases().isEmpty();
+  }
+
+  /** Returns whether no cut was saved recently, so that the peers do not move ahead either. */
+  public boolean hasSavingStopped() {
+    return writer.getNanosSinceSavedCut() >= STOPPED_SAVING_NANOS;
+  }
+
   void setCompacting(boolean value) {
     compacting = value;
   }
@@ -307,6 +318,11 @@ public final class DiskBudget {
     return estimateNeededBytes() > limitBytes / 2;
   }
 
+  /** Ignores the file system, whose polled free space is inexact while data is written. */
+  boolean wouldExceedConfiguredLimit(long addedBytes) {
+    return getUsedBytes() + addedBytes >= configuredLimitBytes;
+  }
+
   public boolean isExhausted() {
     return getUsedBytes() >= limitBytes;
   }
@@ -319,13 +335,6 @@ public final class DiskBudget {
     DurableState durableState = writer.getDurableState();
     ExpiryEstimate estimate = ExpiryEstimate.estimateFloor(writer, floorEpoch);
     long expiredBytes = estimate.expiredBytes();
-    if (estimate.getGainBytes() < 0
-        && getUsedBytes() - estimate.getGainBytes() > limitBytes - reservedBytes
-        && floorEpoch < durableState.getWatermark().epoch()
-        && writer.wouldPassHold(floorEpoch)) {
-      // The held cut's bases would take more than this floor frees, and a later floor frees more.
-      return false;
-    }
     if (estimate.getGainBytes() >= 0
         && (wouldExpireHalfOfCuts(floorEpoch) || expiredBytes >= getBatchBytes())) {
       return true;
@@ -338,6 +347,18 @@ public final class DiskBudget {
     return isFull()
         ? expiredBytes > 0
         : isShortOfSpace() && expiredBytes >= limitBytes / BATCHES_PER_LIMIT;
+  }
+
+  /**
+   * Returns whether {@code floorEpoch} would leave the node full and free less than the bases of a
+   * hold that it passes take. A later floor frees more for the same bases.
+   */
+  boolean wouldFillWithHeldBases(long floorEpoch) {
+    long gainBytes = ExpiryEstimate.estimateFloor(writer, floorEpoch).getGainBytes();
+    return gainBytes < 0
+        && getUsedBytes() - gainBytes > limitBytes - reservedBytes
+        && floorEpoch < writer.getDurableState().getWatermark().epoch()
+        && writer.wouldPassHold(floorEpoch);
   }
 
   /** Returns whether {@code floorEpoch} would expire at least as many cuts as it retains. */

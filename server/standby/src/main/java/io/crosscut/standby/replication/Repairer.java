@@ -51,9 +51,6 @@ public final class Repairer {
   /** Bounds the replies that wait for the disk, whatever the number of sources. */
   private static final long MAX_STORING_BYTES = 52 << 20;
 
-  /** If no cut was saved for this long, a full node's missing cuts no longer grow. */
-  private static final long STOPPED_SAVING_NANOS = SECONDS.toNanos(1);
-
   /**
    * Repair may exceed the disk limit by the limit divided by this, which the reserve file holds.
    */
@@ -174,7 +171,9 @@ public final class Repairer {
         remainingBytes -= frame.payload().length;
       }
     }
-    if (!frames.isEmpty() && storingBytes < MAX_STORING_BYTES) {
+    if (!frames.isEmpty()
+        && storingBytes < MAX_STORING_BYTES
+        && findLastFittingEpoch(reply.sequence()) > 0) {
       long byteCount = frames.stream().mapToLong(frame -> frame.payload().length).sum();
       stripe.storing = true;
       storingBytes += byteCount;
@@ -285,7 +284,8 @@ public final class Repairer {
   /**
    * Returns the last delta or part of {@code sequence} for which there is space. A full node still
    * repairs the saved cuts that it has begun to store. It fetches later saved cuts only while no
-   * more are saved, because they would otherwise take its reserve for compaction.
+   * more are saved, because they would otherwise take its reserve for compaction. For the same
+   * reason, a large repair follows a pending compaction.
    */
   private long findLastFittingEpoch(SequenceId sequence) {
     if (!budget.isFull()) {
@@ -301,11 +301,15 @@ public final class Repairer {
     if (budget.isExhausted()) {
       return mayExceedLimit() ? begunEpoch : 0;
     }
+    if (bytesSinceFull >= budget.getLimitBytes() / EXCESS_DIVISOR
+        && budget.hasPendingCompaction()) {
+      return 0;
+    }
     if (sequence.isBase()) {
       // A node that is behind the floor stores no cut until it has a newer base.
       return Long.MAX_VALUE;
     }
-    return writer.getNanosSinceSavedCut() >= STOPPED_SAVING_NANOS ? savedEpoch : begunEpoch;
+    return budget.hasSavingStopped() ? savedEpoch : begunEpoch;
   }
 
   /** A node that repair itself has filled up to its limit has used this allowance. */

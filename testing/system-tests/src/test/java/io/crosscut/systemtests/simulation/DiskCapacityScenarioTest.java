@@ -1,0 +1,181 @@
+package io.crosscut.systemtests.simulation;
+
+import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.client.HybridTimestamp;
+import io.crosscut.protocol.frame.FrameSetId;
+import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.simulation.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Standbys whose file systems refuse writes. The exit of any node fails a scenario. */
+final class DiskCapacityScenarioTest extends Scenario {
+  private static final long CAPACITY_BYTES = 6_000_000;
+  private static final int VALUE_BYTES = 30_000;
+  private static final double RETENTION_S = 25;
+  private static final Duration WRITE_INTERVAL = Duration.ofMillis(50);
+  private static final Duration EXPIRY_TIMEOUT = Duration.ofSeconds(70);
+
+  private int writeCount;
+
+  /** The live data is a third of the capacity, and belongs to one source. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesAfterOverwritesHaveFilledTheDisks(boolean hasBase) throws IOException {
+    startSystem(RETENTION_S);
+    listDisks().forEach(disk -> disk.setCapacityBytes(CAPACITY_BYTES));
+    writeValues(66, 66);
+    if (hasBase) {
+      simulation.runFor(EXPIRY_TIMEOUT);
+    }
+
+    writeValues(130, 66);
+    awaitFullStandbys();
+
+    assertResumes();
+  }
+
+  /** The free space is less than the live data, and the older deltas are mostly overwritten. */
+  @Test
+  void compactsThroughIntermediateBases() throws IOException {
+    startSystem(RETENTION_S);
+    limitFreeBytes(2 * CAPACITY_BYTES);
+    writeValues(140, 4);
+    writeValues(40, 40);
+    awaitFreshCut();
+
+    limitFreeBytes(700_000);
+    awaitFullStandbys();
+    writeValues(1, 1);
+
+    assertResumes();
+    assertThat(getHistory(getSource(0)).generations()).hasSize(1);
+  }
+
+  @Test
+  void keepsItsCutsWhileNoBaseFitsAndResumesWithMoreSpace() throws IOException {
+    startSystem(RETENTION_S);
+    writeValues(60, 60);
+    simulation.runFor(EXPIRY_TIMEOUT);
+    writeValues(60, 60);
+    awaitFreshCut();
+    limitFreeBytes(1_000_000);
+    awaitFullStandbys();
+    writeValues(1, 1);
+
+    simulation.runFor(EXPIRY_TIMEOUT);
+    restartStandbys();
+
+    assertThat(system.getLatestReading().confirmed()).isTrue();
+    RestoreCheck.checkAllStandbys(system, system.checker.getSavedEpoch());
+    limitFreeBytes(2_500_000);
+    awaitResumption();
+  }
+
+  @Test
+  void startsAndRepairsSavedDataWithoutFreeSpace() throws IOException {
+    startSystem(3600);
+    writeValues(40, 40);
+    awaitFreshCut();
+    // Only frames before a checkpoint can be damaged without a restart noticing it.
+    restartStandbys();
+    limitFreeBytes(0);
+    awaitFullStandbys();
+    restartStandbys();
+    for (int index = 0; index < STANDBYS.size(); index++) {
+      LogImage log = system.checker.getImage(STANDBYS.get(index)).listLogs().getFirst();
+      log.damageFrame(
+          listDisks().get(index),
+          log.listCheckpointedFrames().stream()
+              .filter(frame -> frame.set().kind() == FrameSetId.Kind.RECORDS)
+              .toList()
+              .get(5 * index));
+    }
+
+    operator.getOperator().verifyStandbys();
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(system.getLatestReading().confirmed()).isTrue();
+    assertThat(system.getLatestReading().getLostCuts()).isEqualTo(LostCuts.NONE);
+    assertThat(system.checker.getGroupOf(STANDBYS.getFirst()).isRepaired()).isTrue();
+  }
+
+  /** Its expired deltas take all of its space, and the peers have deleted the following ones. */
+  @Test
+  void replacesExpiredDataWithThePeersBase() {
+    startSystem(RETENTION_S);
+    writeValues(100, 10);
+    awaitFreshCut();
+    system.setDiskLimit(STANDBYS.getLast(), 2_500_000);
+
+    simulation.runFor(EXPIRY_TIMEOUT);
+
+    awaitFreshCut();
+  }
+
+  private void startSystem(double retentionS) {
+    startSystem(
+        SystemParameters.createBuilder().withClientCount(0).withRetentionS(retentionS).build(),
+        ClusterLayout.ONE_GROUP,
+        2);
+  }
+
+  private void writeValues(int count, int keyCount) {
+    ExpectedSource source = getSource(0);
+    for (int index = 0; index < count; index++) {
+      ByteBuffer key = ByteBuffer.allocate(Integer.BYTES).putInt(0, index % keyCount);
+      byte[] value = new byte[VALUE_BYTES];
+      new Random(writeCount++).nextBytes(value);
+      Write write =
+          BlobDamageFaults.createWrite(source, writer -> writer.put(key, ByteBuffer.wrap(value)));
+      system.getPrimary().getService(source.name).submitWrite(write, HybridTimestamp.ZERO, _ -> {});
+      simulation.runFor(WRITE_INTERVAL);
+    }
+  }
+
+  private void limitFreeBytes(long freeBytes) {
+    listDisks().forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + freeBytes));
+  }
+
+  private List<SimulatedDisk> listDisks() {
+    return STANDBYS.stream().map(name -> simulation.getHost(name).getDisk()).toList();
+  }
+
+  private void restartStandbys() {
+    for (String name : STANDBYS) {
+      system.getNode(name).getProcess().kill();
+      system.getNode(name).startIfStopped();
+    }
+    simulation.runFor(FAULT_DURATION);
+  }
+
+  private void awaitFullStandbys() {
+    system.runUntil(
+        "the standbys are full",
+        () ->
+            system.getLatestReading().reports().stream()
+                .allMatch(report -> report.storage().full()),
+        TIMEOUT);
+  }
+
+  private void awaitResumption() {
+    simulation.runFor(FAULT_DURATION);
+    system.runUntil("cuts resume", () -> getLossWindow().toSeconds() < 1, EXPIRY_TIMEOUT);
+    awaitFreshCut();
+  }
+
+  private void assertResumes() throws IOException {
+    awaitResumption();
+    long epoch = system.checker.getSavedEpoch();
+    system.runUntilReplicated(epoch, TIMEOUT);
+    RestoreCheck.checkAllStandbys(system, epoch);
+  }
+}
