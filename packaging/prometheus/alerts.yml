@@ -119,7 +119,7 @@ groups:
 
       - alert: CrosscutStandbyDiskFilling
         expr: |
-          max by (cluster_id, node) (crosscut_standby_used_bytes / crosscut_standby_limit_bytes) > 0.65
+          max by (cluster_id, node) (crosscut_standby_used_bytes / crosscut_standby_limit_bytes) > 0.55
         for: 15m
         labels: { severity: warning }
         annotations:

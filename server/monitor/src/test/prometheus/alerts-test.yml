@@ -230,7 +230,7 @@ tests:
       - series: 'crosscut_standby_limit_bytes{cluster_id="a", node="n"}'
         values: 100x50
       - series: 'crosscut_standby_used_bytes{cluster_id="a", node="n"}'
-        values: 60x19 70x30
+        values: 50x19 60x30
       - series: 'crosscut_standby_full{cluster_id="a", node="n"}'
         values: 0x39 1x10
     promql_expr_test:

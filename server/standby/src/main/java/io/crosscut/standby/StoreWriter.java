@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -57,6 +58,8 @@ public final class StoreWriter {
   private static final long MAX_QUEUED_DELTA_BYTES = 96 << 20;
 
   private static final long MAX_QUEUED_BASE_BYTES = 48 << 20;
+
+  private static final long MAX_ANNOUNCEMENT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Clock clock;
   private final FrameStore deltaStore;
@@ -366,7 +369,17 @@ public final class StoreWriter {
   void updatePeer(String name, PeerState peer) {
     PeerState previous = peers.put(name, peer);
     adoptState(peer.timeline(), peer.watermark(), peer.retention());
-    if (canConfirmClaim() || previous == null || previous.topologyEpoch() != peer.topologyEpoch()) {
+    // A full node writes no more batches, and the floor reaches only a cut that is known to be
+    // announced.
+    boolean isAnnouncementOverdue =
+        getNanosSinceSavedCut() > MAX_ANNOUNCEMENT_DELAY_NANOS
+            && peer.watermark().timeline() == durableState.getWatermark().timeline()
+            && peer.watermark().epoch()
+                > durableState.getState().peerWatermarks().getOrDefault(name, 0L);
+    if (isAnnouncementOverdue
+        || canConfirmClaim()
+        || previous == null
+        || previous.topologyEpoch() != peer.topologyEpoch()) {
       deltaQueue.requestBatch();
     }
   }
