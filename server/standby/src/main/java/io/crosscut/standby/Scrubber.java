@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ public final class Scrubber {
   private static final long VERIFY_STEP_BYTES = 64 << 20;
   private static final long MAX_STEP_DELTAS = 2048;
   private static final int MAX_CORRUPT_OBJECT_COUNT = 100;
+  private static final int MAX_EARLIER_RESULT_COUNT = 64;
 
   /** Only {@code verify} uses more than one. Measurements: journal/verify-speed.md. */
   private static final int THREAD_COUNT = 4;
@@ -57,6 +59,8 @@ public final class Scrubber {
 
   private record StepResult(long deltaCount, long byteCount, List<DeltaCheck> failedChecks) {}
 
+  private record PassResult(long checkedBytes, long damagedCount, List<String> corruptObjects) {}
+
   private final Clock clock;
   private final StoreWriter writer;
   private final Deque<ScrubThread> idleThreads = new ArrayDeque<>();
@@ -64,6 +68,10 @@ public final class Scrubber {
   private final Map<SequenceId, IntervalSet> uncheckedEpochs = new LinkedHashMap<>();
   private final Map<SequenceId, IntervalSet> suspectEpochs = new LinkedHashMap<>();
   private final Set<String> corruptObjects = new LinkedHashSet<>();
+
+  /** By verification id, for callers that still poll while another's pass runs. */
+  private final SequencedMap<Long, PassResult> earlierResults = new LinkedHashMap<>();
+
   private long verificationId;
   private boolean verifying;
   private long checkedBytes;
@@ -91,7 +99,12 @@ public final class Scrubber {
 
   /** Starts the verification that {@code query} names, unless it or another has started. */
   Verification verifyStore(Verify query, long repairedBytes) {
-    if (!verifying && query.id() != verificationId) {
+    PassResult earlier = earlierResults.get(query.id());
+    if (earlier == null && !verifying && query.id() != verificationId) {
+      earlierResults.put(verificationId, getPassResult());
+      if (earlierResults.size() > MAX_EARLIER_RESULT_COUNT) {
+        earlierResults.pollFirstEntry();
+      }
       verificationId = query.id();
       verifying = true;
       checkedBytes = 0;
@@ -100,13 +113,18 @@ public final class Scrubber {
       startPass();
       startSteps();
     }
+    PassResult result = earlier == null ? getPassResult() : earlier;
     return new Verification(
-        !verifying,
-        checkedBytes,
-        damagedCount,
+        earlier != null || !verifying,
+        result.checkedBytes(),
+        result.damagedCount(),
         repairedBytes,
         writer.getDurableState().getMissingCuts(),
-        List.copyOf(corruptObjects));
+        result.corruptObjects());
+  }
+
+  private PassResult getPassResult() {
+    return new PassResult(checkedBytes, damagedCount, List.copyOf(corruptObjects));
   }
 
   private void startPass() {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.MutationWriter;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
@@ -69,7 +68,6 @@ class ScrubberTest {
 
   /** {@code verify} reports a missing cut only after its verification has stayed finished. */
   @Test
-  @KnownBug(ids = "KB173", failure = "the first verification is still finished")
   void finishedVerificationStaysFinishedAfterAnother() {
     var _ = storeDeltas("first");
     simulation.runFor(Duration.ofSeconds(5));
