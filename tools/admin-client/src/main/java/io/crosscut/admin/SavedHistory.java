@@ -49,10 +49,17 @@ public record SavedHistory(
     return watermark.timeline() > timeline;
   }
 
-  /** Returns whether these standbys started to back up only after {@code timeline} had ended. */
+  /**
+   * Returns whether these standbys started to back up only after {@code timeline} had ended. Their
+   * topology can still name that timeline, because the coordinators supply it.
+   */
   public boolean startsAfter(int timeline) {
     return hasEnded(timeline)
-        && (topology.sources().isEmpty() || topology.sources().getFirst().timeline() > timeline);
+        && topology.sources().stream()
+            .mapToInt(source -> source.timeline())
+            .filter(earlier -> earlier <= timeline)
+            .distinct()
+            .allMatch(earlier -> findNewestEpoch(earlier) == 0);
   }
 
   /**
