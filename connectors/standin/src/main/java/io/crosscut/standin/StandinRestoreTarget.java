@@ -107,6 +107,11 @@ public final class StandinRestoreTarget implements RestoreTarget {
     }
     for (StandinConfig standin : config.listSources(StandinConfig.class)) {
       openSource(standin.toSourceTopology()).markComplete();
+      RoutingGuard.updateRouting(
+          disk,
+          resolveSource(standin.name()),
+          standin.streams(),
+          ServiceDirectories.fromConfig(config));
       DataDirectory.writeIdentity(disk, resolveSource(standin.name()), standin.getIdentity(config));
     }
   }
