@@ -4,6 +4,7 @@ import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.DataUnavailableException;
 import io.crosscut.admin.RestorePlan;
 import io.crosscut.admin.TaskScope;
+import io.crosscut.admin.WatermarkReader;
 import io.crosscut.platform.Futures;
 import io.crosscut.platform.UsageException;
 import java.io.IOException;
@@ -96,19 +97,26 @@ public final class Follower {
 
   /** Returns the plan of the newest announced cut; empty if no new one is announced in time. */
   private Optional<RestorePlan> awaitPlan() throws IOException {
+    WatermarkReader.Reading reading;
     try {
       long epoch = catalog.awaitSavedEpochAbove(appliedEpoch, SYNC_INTERVAL);
       if (epoch > appliedEpoch) {
         return Optional.of(catalog.planRestore(epoch));
       }
-      if (!catalog.readWatermark().confirmed()) {
+      reading = catalog.readWatermark();
+      if (!reading.confirmed()) {
         throw new IOException("only one standby answers, so no newer cut can be confirmed");
       }
-      return Optional.empty();
     } catch (InterruptedIOException e) {
       throw e;
     } catch (IOException | UsageException e) {
       throw new DataUnavailableException(e.getMessage(), e);
     }
+    if (reading.watermark().epoch() < appliedEpoch) {
+      throw new UsageException(
+          "the copy is at cut %d, but these standbys have saved only cut %d, so they have another backup; follow them into a new directory"
+              .formatted(appliedEpoch, reading.watermark().epoch()));
+    }
+    return Optional.empty();
   }
 }
