@@ -62,6 +62,7 @@ public final class WatermarkReader {
      */
     public CutFlags createFlags(Topology topology, Retention retention) {
       return CutFlags.create(topology, retention)
+          .removeDroppedBreaks(topology, watermark)
           .addOverdueBreaks(
               reports.stream()
                   .flatMap(report -> report.storage().overdueBreaks().stream())

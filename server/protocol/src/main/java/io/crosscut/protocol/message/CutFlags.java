@@ -68,6 +68,21 @@ public record CutFlags(List<Flag> flags, List<HistoryBreak> pendingBreaks) {
             .orElse(null));
   }
 
+  /** Removes the breaks of each ended timeline that saved no cut after their last closed one. */
+  public CutFlags removeDroppedBreaks(Topology topology, Watermark watermark) {
+    List<Flag> remaining = new ArrayList<>(flags);
+    for (SourceHistory source : topology.sources()) {
+      if (source.timeline() < watermark.timeline() && !source.breaks().isEmpty()) {
+        long finalEpoch = watermark.savedEpochs().intersect(topology.getEpochsOf(source)).getLast();
+        remaining.removeIf(
+            flag ->
+                finalEpoch <= flag.historyBreak().lastClosedEpoch()
+                    && source.breaks().contains(flag.historyBreak()));
+      }
+    }
+    return new CutFlags(remaining, pendingBreaks);
+  }
+
   /** Adds each source's earliest of {@code breaks}, unless an open flag covers its cuts. */
   public CutFlags addOverdueBreaks(List<HistoryBreak> breaks) {
     List<Flag> extended = new ArrayList<>(flags);
