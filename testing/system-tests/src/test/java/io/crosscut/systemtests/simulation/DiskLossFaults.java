@@ -28,8 +28,9 @@ final class DiskLossFaults {
   private BooleanSupplier coordinatorRepaired = () -> true;
 
   /**
-   * Takes the snapshots that disks are rolled back to. Run some epochs without faults afterwards:
-   * an old disk that no reachable node has seen in a newer state cannot be told from an intact one.
+   * Takes the snapshots that disks are rolled back to. Run some epochs without faults afterwards: a
+   * source's old disk that no reachable node has seen in a newer state cannot be told from an
+   * intact one.
    */
   DiskLossFaults(SimulatedSystem system) {
     this.system = system;
@@ -44,6 +45,13 @@ final class DiskLossFaults {
                     node.host.getName(), _ -> node.host.getDisk().takeSnapshot()));
 
     copies = new SourceCopyFaults(system);
+  }
+
+  /** Replaces the snapshot of a standby's disk, unless that disk may have damage. */
+  void renewStandbySnapshot(SimulatedHost host) {
+    if (system.checker.getGroupOf(host.getName()).isRepaired()) {
+      snapshots.put(host.getName(), host.getDisk().takeSnapshot());
+    }
   }
 
   /** Returns false without a change if a standby is still being repaired. */

@@ -1,6 +1,8 @@
 package io.crosscut.systemtests.simulation;
 
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.storage.AtomicFiles;
+import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.FrameSetId;
@@ -19,6 +21,7 @@ import io.crosscut.standby.store.StoreEntry.FrameEntry;
 import io.crosscut.standby.store.StoreEntry.StateEntry;
 import io.crosscut.standby.store.StoreEntry.TopologyEntry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,10 @@ import java.util.stream.Stream;
 
 /** The cuts and the watermark that the synced part of one standby's disk contains. */
 final class DurableImage implements LogImage.Listener {
+  private record CheckpointTopology(TopologyPrefix topology) {}
+
+  private record TopologyPrefix(int timeline, long epoch) {}
+
   private final SimulatedDisk disk;
   private final int group;
   private final Disk durableView;
@@ -37,7 +44,7 @@ final class DurableImage implements LogImage.Listener {
   private final LogImage deltas;
   private final Map<String, BaseImage> bases = new TreeMap<>();
   private NodeState state = new NodeState(0, Watermark.NONE, true, Map.of());
-  private TopologyVersion topologyVersion = Topology.NONE.getVersion();
+  private TopologyVersion topologyVersion;
   private long scannedSyncCount = -1;
   private Topology storedCutsTopology;
   private IntervalSet storedCuts;
@@ -50,6 +57,19 @@ final class DurableImage implements LogImage.Listener {
     durableView = disk.openDurableView();
     basesDirectory = dataDirectory.resolve("bases");
     deltas = new LogImage(durableView, dataDirectory.resolve("log"), this);
+    topologyVersion = readTopologyVersion(dataDirectory.resolve("checkpoint"));
+  }
+
+  /** The log of an old or damaged disk may no longer have the entry of its topology. */
+  private TopologyVersion readTopologyVersion(Path checkpointFile) {
+    try {
+      return AtomicFiles.readValue(
+              durableView, checkpointFile, new FileFormat("XCKP", 2), CheckpointTopology.class)
+          .map(stored -> new TopologyVersion(stored.topology.timeline, stored.topology.epoch))
+          .orElse(Topology.NONE.getVersion());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   NodeState getState() {

@@ -346,11 +346,19 @@ final class FaultInjector {
     List<String> standbys = new ArrayList<>(group);
     Collections.shuffle(standbys, random);
     Fault isolation = partitionHosts(List.of(standbys.get(0)), system.listHosts());
+    SimulatedHost victim = simulation.getHost(standbys.get(1));
+    // The isolated standby then never sees the victim in a newer state than that of its snapshot.
+    boolean hidesLoss = random.nextBoolean();
+    if (hidesLoss) {
+      diskLosses.renewStandbySnapshot(victim);
+    }
     return new Fault(
         standbys.toString(),
         () -> {
+          if (hidesLoss) {
+            simulation.getNetwork().resetConnections(standbys.subList(0, 1), system.listHosts());
+          }
           isolation.undo().run();
-          SimulatedHost victim = simulation.getHost(standbys.get(1));
           if (!stopped && dataLoss.test(victim)) {
             restartHost(victim);
             activateFault(FaultType.KILL, killNode(system.getNode(standbys.get(2))));

@@ -18,8 +18,8 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
- * Stops a backup node and flips bits in one of its files. A standby's or coordinator's damage
- * counts as a lost disk in the failure model of {@link DiskLossFaults}.
+ * Stops a backup node, and flips bits in one of its files or erases the end of a log. A standby's
+ * or coordinator's damage counts as a lost disk in the failure model of {@link DiskLossFaults}.
  */
 final class FileDamageFaults {
   /** The caller restarts the nodes of {@code host}. */
@@ -111,6 +111,11 @@ final class FileDamageFaults {
     }
     byte[] content = readContent(disk, file);
     int offset = selectOffset(file, content);
+    if (LogReader.isSegment(file)
+        && offset > LogImage.SEGMENT_HEADER_BYTES
+        && random.nextInt(3) == 0) {
+      return eraseSegmentTail(host, owner, file, offset);
+    }
     // Two bytes exceed what a small file's checksum corrects.
     int byteCount =
         LogReader.isSegment(file) ? selectByteCount(disk, file, offset) : random.nextInt(1, 3);
@@ -124,9 +129,33 @@ final class FileDamageFaults {
   }
 
   /**
-   * Keeps damage of several bytes inside the body of one entry. With a wrong length too, the last
-   * entry can equal the torn write of a longer one.
+   * Truncates {@code segment} at {@code offset}, or fills it from there with zeros or random bytes.
    */
+  private Damage eraseSegmentTail(SimulatedHost host, NodeConfig owner, Path segment, int offset) {
+    String method = List.of("truncation", "zeros", "random bytes").get(random.nextInt(3));
+    // Marks the disk as damaged for the checker.
+    host.getDisk().flipDurableBit(segment, offset);
+    try (DiskFile file = host.getDisk().openDirectly().openForWriting(segment)) {
+      byte[] tail = new byte[(int) Math.max(0, file.getSize() - offset)];
+      if (method.equals("random bytes")) {
+        random.nextBytes(tail);
+      }
+      if (method.equals("truncation")) {
+        file.truncate(offset);
+      } else {
+        file.write(ByteBuffer.wrap(tail), offset);
+      }
+      file.sync();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (owner instanceof NodeConfig.StandbyConfig) {
+      system.checker.recordDiskLoss(owner.name());
+    }
+    return new Damage(host, "%s from offset %d of %s".formatted(method, offset, segment));
+  }
+
+  /** Keeps flipped bits inside the body of one entry, because {@link LogImage} tracks one frame. */
   private int selectByteCount(Disk disk, Path segment, int offset) {
     long basePosition = LogImage.parseSegmentStart(segment.getFileName().toString());
     long position = basePosition + offset - LogImage.SEGMENT_HEADER_BYTES;

@@ -87,15 +87,18 @@ final class LogImage {
     return !keys.isEmpty();
   }
 
+  private long readCheckpointPosition() throws IOException {
+    return AtomicFiles.readValue(
+            disk,
+            directory.resolveSibling("checkpoint"),
+            new FileFormat("XCKP", 2),
+            CheckpointPosition.class)
+        .map(CheckpointPosition::logPosition)
+        .orElse(0L);
+  }
+
   List<FrameKey> listCheckpointedFrames() throws IOException {
-    long endPosition =
-        AtomicFiles.readValue(
-                disk,
-                directory.resolveSibling("checkpoint"),
-                new FileFormat("XCKP", 2),
-                CheckpointPosition.class)
-            .map(CheckpointPosition::logPosition)
-            .orElse(0L);
+    long endPosition = readCheckpointPosition();
     return frames.keySet().stream()
         .filter(key -> frames.get(key).position() < endPosition)
         .toList();
@@ -167,10 +170,12 @@ final class LogImage {
     long previousStart = startPosition;
     startPosition = RecordLog.findStartPosition(disk, directory);
     long previousEnd = scannedPosition;
+    // A node appends after erased bytes that precede its checkpoint, because it does not read them.
+    long minEndPosition = previousEnd == 0 && mayHaveDamage ? readCheckpointPosition() : 0;
     scannedPosition = Math.max(scannedPosition, startPosition);
     while (true) {
       scannedPosition = reader.scanEntries(scannedPosition, this::addEntry);
-      if (reader.findNextSegment(scannedPosition).isEmpty()) {
+      if (scannedPosition >= minEndPosition && reader.findNextSegment(scannedPosition).isEmpty()) {
         break;
       }
       requireTrue(
