@@ -89,9 +89,14 @@ final class PeerAdmission {
                 && history.savedEpoch() >= droppedCuts.findFirstPresent(0)));
   }
 
+  /** Returns whether both peers belong to another backup than this node's directory. */
+  boolean isForeignDirectory() {
+    return foreignNodes.containsAll(peerNames);
+  }
+
   /** Returns why this node cannot be a member of its group, and the remedy. */
   Optional<String> findExclusion() {
-    if (foreignNodes.containsAll(peerNames)) {
+    if (isForeignDirectory()) {
       return Optional.of(
           "has the data_directory of another backup than its peers; restart it with an empty one");
     }

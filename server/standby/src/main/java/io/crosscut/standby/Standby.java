@@ -319,6 +319,11 @@ public final class Standby {
   }
 
   private void answerRequest(Request request, Connection connection) {
+    if (admission.isForeignDirectory() && !(request.query() instanceof ReadReport)) {
+      // Two backups can have sequences of the same name. The reader turns to another node.
+      connection.close();
+      return;
+    }
     Consumer<Answer> reply = answer -> connection.send(new Reply(request.id(), answer));
     switch (request.query()) {
       case ReadReport query -> reportService.answerQuery(query, reply);

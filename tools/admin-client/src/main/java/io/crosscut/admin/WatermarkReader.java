@@ -155,8 +155,8 @@ public final class WatermarkReader {
 
   /**
    * Returns the highest watermark on the disks of the reachable nodes, which need not have
-   * recovered. It is unconfirmed. Empty if all nodes answer, because they then recover, or if none
-   * has a saved cut.
+   * recovered. It is unconfirmed. Empty if none has a saved cut, or if they may belong to different
+   * backups.
    */
   CompletableFuture<Optional<Reading>> readLastStandby() {
     long requestedAtNanos = platform.clock().getMonotonicNanos();
@@ -171,9 +171,7 @@ public final class WatermarkReader {
     return answers.thenApply(
         reports ->
             reports.stream()
-                .filter(
-                    report ->
-                        reports.size() < ClusterConfig.GROUP_SIZE && report.watermark().epoch() > 0)
+                .filter(report -> report.watermark().epoch() > 0 && haveExchangedStates(reports))
                 .reduce(
                     (first, second) ->
                         first.watermark().includes(second.watermark()) ? first : second)
@@ -185,6 +183,12 @@ public final class WatermarkReader {
                             List.of(report),
                             List.of(),
                             requestedAtNanos)));
+  }
+
+  /** Connected nodes of one backup have the same saved cuts, unless they are fenced. */
+  private static boolean haveExchangedStates(List<NodeReport> reports) {
+    return reports.stream().map(report -> report.watermark().savedEpochs()).distinct().count() == 1
+        || reports.stream().allMatch(report -> report.timeline() > report.watermark().timeline());
   }
 
   private CompletableFuture<Reading> readWatermark(ReadReport query) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.admin.StandbyClient;
 import io.crosscut.admin.WatermarkReader;
 import io.crosscut.admin.decision.DecisionSession;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.message.CatalogProtocol.AcceptAbsence;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
@@ -113,17 +114,38 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
     assertThat(createReport("standby-0").watermark().timeline()).isEqualTo(2);
   }
 
+  @Test
+  @KnownBug(ids = "KB189", failure = "holds after the return")
+  void returningStandbyKeepsAHoldThatWasPlacedInItsAbsence() throws IOException {
+    storeAnnouncedCuts(STANDBYS, 20, Retention.NONE);
+    startStandbys(1, STANDBYS);
+    SimulatedDisk.Snapshot oldDisk = stopStandby2AndCopyDisk();
+    storeAnnouncedCuts(STANDBYS.subList(0, 2), 20, new Retention(900, 0, List.of(5L), List.of()));
+    recoverWithOldDisk(oldDisk);
+    awaitResult(() -> decisions.holdCut(10));
+
+    startStandbys(1, List.of("standby-0"));
+
+    assertThat(createReport("standby-1").storage().retention().heldEpochs())
+        .as("holds after the return")
+        .contains(10L);
+  }
+
   private SimulatedDisk.Snapshot stopStandby2AndCopyDisk() {
     simulation.getHost("standby-2").losePower();
     return simulation.getHost("standby-1").getDisk().takeSnapshot();
   }
 
   private Promotion promoteWithOldDisk(SimulatedDisk.Snapshot oldDisk) {
+    recoverWithOldDisk(oldDisk);
+    return promoteTimeline();
+  }
+
+  private void recoverWithOldDisk(SimulatedDisk.Snapshot oldDisk) {
     simulation.getHost("standby-0").losePower();
     simulation.getHost("standby-1").rollBackDisk(oldDisk);
     startStandbys(1, SURVIVORS);
     acceptAbsence();
-    return promoteTimeline();
   }
 
   private void rebootStandbys(List<String> names) {
@@ -151,7 +173,7 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
 
   private <T> T awaitResult(Supplier<CompletableFuture<T>> request) {
     CompletableFuture<T> result =
-        CompletableFuture.supplyAsync(request, platform.loop()).thenCompose(future -> future);
+        CompletableFuture.completedFuture(request).thenComposeAsync(Supplier::get, platform.loop());
     simulation.runUntil("the request has ended", result::isDone, Scenario.TIMEOUT);
     return result.join();
   }
