@@ -25,7 +25,7 @@ final class StaleReportScenarioTest extends Scenario {
         ClusterLayout.ONE_GROUP,
         5);
     SimulatedNetwork network = simulation.getNetwork();
-    system.runUntil(
+    simulation.runUntil(
         "only standby-0 has the newest watermark",
         () -> PEERS.stream().allMatch(peer -> getEpoch(peer) < getEpoch("standby-0")),
         TIMEOUT);
@@ -34,7 +34,7 @@ final class StaleReportScenarioTest extends Scenario {
     network.partition(otherHosts, STANDBYS);
     network.partition(List.of("standby-0"), PEERS);
     network.partition(List.of("standby-1"), List.of("standby-2"));
-    PEERS.forEach(peer -> system.getNode(peer).host.losePower());
+    PEERS.forEach(peer -> system.getNode(peer).getProcess().kill());
     PEERS.forEach(peer -> system.getNode(peer).startIfStopped());
     simulation.runFor(Duration.ofMillis(500));
     Watermark reported = system.checker.getImage("standby-0").getState().watermark();
