@@ -92,3 +92,4 @@ make a cut look fresher. They can go when no 1.0.0 service is supported and a ne
   refused until the epoch ended. Any limit has that edge, so the value is now clamped to 2^61 instead.
 - **The application's context.** It keeps a maximum, so one forged header would fail all later writes of the process. Imports are now kept
   apart from replies, and a refusal removes just the forged one. Falling back to the last reply would have lost an honest import that it hid.
+  That removal [was unsafe too](kb123-forged-import-unorders.md), and the key has [a third copy](kb33-lost-epoch-key.md) now.

@@ -41,6 +41,5 @@ Restarting the 3 s timer at each comparison was not built, because it leaves the
 ## What remains
 
 - No protocol can flag a cut for a copy that no standby has heard before the fence: the standbys are in the same state as without the copy.
-- Readers see an uncommitted break only after 3 s, so a `restore` in that time can miss it. Showing it at once would flag old cuts for a moment at
-  every rollback and whenever an idle image boots, and `follow` and `restore` would record that flag.
+- Readers [wait for a recent claim](kb16-recent-claim-passes.md) to be resolved.
 - The seeded runs do not know what a standby has heard, so their checker still excuses a break that a fence precedes.

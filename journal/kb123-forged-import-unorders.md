@@ -1,0 +1,23 @@
+# KB123: a forged cookie removed the order of another payment
+
+2027-01-08. Found by an independent test of the clients.
+
+**Symptom.** After one scope imported a forged token, every token of that process had the forged epoch. Waits for them timed out. An importer was refused once, and its repeated message landed in an unflagged cut without its row. 1,024 forged imports evicted an authentic one.
+
+**Cause.** Scopes shared their unverified imports, a token has only the greatest timestamp, and a refusal discarded it with all that it hid.
+
+**Fix.** Three parts:
+
+- A scope's import is in that scope's requests and tokens only, and is never discarded. A refused scope keeps failing.
+- The client sends all scopes' unverified imports ahead of its next request on each connection (`ImportCheck`). The server orders that connection's later writes after the authentic ones.
+  The first version lacked this part, and a randomized history check of 180 s found 1 of 81,143 writes ahead of another scope's import. With it, a run of 300 s passed all 54 checks.
+- A process's own context must survive a forged token, or one request could stop it for good. It replaces its imports by the clocks of all sources, read after the refusal, which bound
+  every authentic timestamp. The refusal names those sources, and without an answer from each the imports stay.
+
+A wait uses the greatest epoch of the token and its proofs, so a token whose timestamp lags its proofs gets no false `HISTORY_BREAK`.
+
+**Test.** `EpochAuthenticationTest`. Without the fix, `forgedImportFailsEveryWriteOfItsScopeAndNoOther` had another scope refused, and the two tests of a refused import of the process had the repeated write accepted. `authenticImportOfAScopeOrdersOtherScopesDespiteForgedImports` failed on the first version with epoch 1 instead of 50. The reproduction and its control pass unchanged.
+
+**Cost.** A process that imports a forged token into its own context cannot write while any source is down, or ever again with a partial directory. `discardTimestamp` is removed. The stand-in protocol has one more request, which older servers refuse harmlessly, and one more field in a refusal. Speed was not measured.
+
+**What remains.** A token that another context exports between a scope's import and the process's next reply lacks that import (`ScopeImportTokenTest`, an expected failure). It would need a second timestamp in the token, which released importers and standbys reject; that was not built. An import also orders only its own scope behind 1,023 lesser unverified ones, or with a stand-in of an earlier release.

@@ -1,0 +1,15 @@
+# KB16: readers missed a known break for 3 s
+
+2027-01-08. Found by the project's own records, and shown on real processes by an independent test.
+
+**Symptom.** `restore` returned an unclosed cut as unflagged, and flagged it 4 s later without new evidence.
+
+**Cause.** Standbys withheld the break of a claim until it was overdue, to avoid false flags for idle images. They never passed on the renewal of an acknowledged break.
+
+**Fix.** They report it at once as *pending*, renewals included. `CatalogClient.readRestorableCuts` and waits pause until it is resolved or overdue. `status`, which must not block, shows the flag.
+
+**Test.** `UnreportedBreakScenarioTest.claimIsPendingForEveryReaderUntilItIsOverdue` found no flag without the fix. `imageWithoutWritesOnlyDelaysReaders` guards against false flags. The reproduction and its control pass unchanged.
+
+**Cost.** Readers pause for up to 4 s for each read while an old disk or an image starts, and `status` can show a flag for that long. `MissingCuts` and `StorageReport` have a new field, which older nodes skip.
+
+**What remains.** A catalog node learns the claims of another group from that group's reports, which it lacks for up to 1 s after its restart.

@@ -1,0 +1,15 @@
+# KB162: a copy's break named an unclosed cut as closed
+
+2027-01-08. Found by an independent test of source losses.
+
+**Symptom.** A database was moved to a copy that had taken a write while the original was still backed up. The held, unflagged cut had a message without its row.
+
+**Cause.** The break was dated by the original's newest saved cut, which is right only if the reporter's writes began after the original's end.
+
+**Fix.** A reporter at another location applies the rule of `CopyTracker`, and asks two standbys in place of the writer's log (`ForkDetector`). If the backup has its tail, the date is unchanged. Otherwise it is the copy's last marker that the backup has, or else its oldest marker.
+
+**Test.** `UnreportedBreakScenarioTest.copyThatReplacesItsOriginalFlagsTheCutsAfterItsFirstWrite` got cut 54 without the fix, after the copy's first write. `oldImageWithoutWritesThatReplacesItsOriginalKeepsLaterCutsUnflagged` guards against false flags. The reproduction and its control pass unchanged.
+
+**Cost.** An old image that takes writes at another location before its report flags every cut since the image was made, even if the original had stopped by then. So does any such image of a connector without log fingerprints.
+
+**What remains.** A copy with its original's host name, address and directory is still dated like a rollback.
