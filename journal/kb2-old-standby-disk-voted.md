@@ -1,0 +1,31 @@
+# KB2: an old standby disk voted
+
+**Found by** the project's own records ([restart-gate.md](restart-gate.md#what-cannot-be-done)). An independent test then restored one standby from a snapshot while its
+only reachable peer was stale. `promote` exited 0 without a confirmed row, and the intact standby dropped that cut when it returned.
+
+**Cause.** A restarted standby trusted its disk unless a peer had seen it in a newer state.
+
+**Fix.** It now needs proof, both peers, or an operator. Until then it stores data, but confirms no cut.
+
+| Proof | Verdict |
+|---|---|
+| The boot id, on the disk | A directory or volume that is restored without a reboot has it too |
+| A mark of a clean shutdown | So has a snapshot of the stopped node |
+| The agents' watermark | Gone in a failover, and says nothing about holds or a promotion |
+| **The log's end, in shared memory** (`ContinuityRecord`) | No rollback of the disk changes it, and it costs no fsync |
+
+`crosscut recover --without NAME` is the operator's decision. It also works with one empty disk, so two standbys can always fail over. `restore` and `cuts` need no decision.
+
+A catalog node that returns with announced cuts above a final cut refuses its peers' state, and so keeps them for `restore --from`. Status names them. It knows a cut as announced if it has
+stored a peer's watermark above the final cut. Otherwise, or if it returns between the fence and the commit, it only logs the dropped cuts.
+
+**Tests.** Three cases of `OldStandbyDiskScenarioTest` failed without the fix with "a promotion has dropped announced cut 49". `AbsentStandbyScenarioTest` covers the command,
+and fails if the returning node does not keep its cuts. `RecoverTest` and `DroppedCutsTest` run the remedies on real processes. The seeds now roll back to snapshots that the stale peer cannot expose (KB68),
+which catches the mutant `rule-11-trust-unproven-disk`.
+
+**Rerun.** The case passes unchanged. Its control cannot be told from the fault, so a copy runs `crosscut recover --without standby-0` in the control alone, and passes.
+
+**Cost.** A reboot while another standby of the group is down stops cuts, waits, holds and promotion until that one returns or an operator acts. So does the first start after an upgrade,
+or with a new `/dev/shm`. The request needs protocol 4.
+
+**Limit.** A snapshot that includes the host's memory restores the proof too. Only a peer that has seen the newer state exposes it.
