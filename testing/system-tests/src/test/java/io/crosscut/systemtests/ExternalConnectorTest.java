@@ -3,6 +3,7 @@ package io.crosscut.systemtests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemDisk;
 import java.io.IOException;
@@ -90,6 +91,14 @@ class ExternalConnectorTest {
         .contains("names no [[standin]] or [[text_log]]; use one of [db-0, notes]");
     assertThat(checkConfig(valid.replace("name = \"notes\"", "name = \"db-0\"")))
         .contains("line 4: text_log[0].name repeats 'db-0' of standin[0].name");
+  }
+
+  @Test
+  @KnownBug(ids = "KB63", failure = "warnings about a source without EpochStamping")
+  void configCheckNamesASourceWhoseCutsAreNotClosed() throws Exception {
+    assertThat(runCommand("config", "check", "--json").parseJson().get("warnings").toString())
+        .as("warnings about a source without EpochStamping")
+        .containsPattern("notes.*closed");
   }
 
   @Test

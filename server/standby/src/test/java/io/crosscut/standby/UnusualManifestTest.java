@@ -1,0 +1,147 @@
+package io.crosscut.standby;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Position;
+import io.crosscut.connector.source.Proof;
+import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.platform.Message;
+import io.crosscut.protocol.frame.DeltaEncoder;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.FrameSetId;
+import io.crosscut.protocol.frame.Frames;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.frame.Transfer.FrameTransfer;
+import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.message.CatalogProtocol.Answer;
+import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
+import io.crosscut.protocol.message.CatalogProtocol.Delta;
+import io.crosscut.protocol.message.CatalogProtocol.Deltas;
+import io.crosscut.protocol.message.CatalogProtocol.ReadDeltas;
+import io.crosscut.protocol.message.CatalogProtocol.Verdict;
+import io.crosscut.protocol.message.CatalogProtocol.Verdicts;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A standby receives manifests that are large or inconsistent. */
+final class UnusualManifestTest {
+  private static final SequenceId SEQUENCE = StandbyFixture.FIRST;
+  private static final long STANDBY_HEAP_BYTES = 576 << 20;
+
+  private final StandbyFixture standby = new StandbyFixture();
+  private final DeltaEncoder encoder = new DeltaEncoder(SEQUENCE, 1, null);
+
+  @Test
+  @KnownBug(ids = "KB182", failure = "position bytes in one reply")
+  void replyWithLargePositionsFitsIntoAMessage() {
+    int deltaCount = 128;
+    for (int epoch = 1; epoch <= deltaCount; epoch++) {
+      storeDelta(new Marker(epoch, Collections.nCopies(40, new Position(new byte[8 << 10]))));
+    }
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+
+    createReadService().readDeltas(new ReadDeltas(SEQUENCE, 1, deltaCount), answer::complete);
+
+    List<Delta> deltas = ((Deltas) awaitAnswer(answer)).deltas();
+    assertThat(deltas.size()).isPositive();
+    assertThat(
+            deltas.stream()
+                .flatMap(delta -> delta.manifest().markerEntry().marker().positions().stream())
+                .mapToInt(position -> position.bytes().length)
+                .sum())
+        .as("position bytes in one reply")
+        .isLessThan(Message.MAX_BYTES);
+  }
+
+  /** The store keeps each manifest of a batch decoded until the batch ends. */
+  @Test
+  @KnownBug(ids = "KB140", failure = "uncompressed bytes of the largest batch")
+  void batchOfManifestsWithManyStreamsFitsIntoTheHeap() {
+    Frame manifest = createManifest(LogPosition.START.toMarker(1, 65_000));
+    List<Long> batchSizes = new ArrayList<>();
+    BatchQueue<Long> queue =
+        new BatchQueue<>(
+            standby.platform.loop(),
+            "disk",
+            64 << 20,
+            frames -> () -> frames.stream().mapToLong(Frame::contentBytes).sum(),
+            batchSizes::add);
+
+    // The backlog of an outage of 40 s.
+    Collections.nCopies(400, manifest).forEach(queue::offerFrame);
+    standby.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(Collections.max(batchSizes))
+        .as("uncompressed bytes of the largest batch")
+        .isLessThan(STANDBY_HEAP_BYTES);
+  }
+
+  @Test
+  @KnownBug(ids = "KB61", failure = "verdicts on the first and the last commit.*UNKNOWN, MATCHES")
+  void provesEveryCommitOfALongEpoch() {
+    long commitCount = 70_000;
+    for (long position = 0; position <= commitCount; position++) {
+      encoder.acceptCommit(position, -position);
+    }
+    storeDelta(new LogPosition(commitCount, -commitCount).toMarker(1, 1));
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+
+    createReadService()
+        .checkProofs(
+            new CheckProofs(
+                SEQUENCE, 1, List.of(new Proof(1, -1), new Proof(commitCount, -commitCount))),
+            answer::complete);
+
+    assertThat(((Verdicts) awaitAnswer(answer)).verdicts())
+        .as("verdicts on the first and the last commit")
+        .containsExactly(Verdict.MATCHES, Verdict.MATCHES);
+  }
+
+  /** The checksum is all that {@link Standby} verifies before it offers an agent's frame. */
+  @Test
+  @KnownBug(ids = "KB48", failure = "failures of the standby process")
+  void frameWithAnUndecodableManifestDoesNotStopTheStandby() {
+    List<Throwable> failures = new ArrayList<>();
+    standby.simulation.setFailureHandler((_, failure) -> failures.add(failure));
+    Frame frame = Frames.encode(SEQUENCE, FrameSetId.forManifest(1, 1), 0, new byte[] {-1}, 1);
+    assertThat(Frames.hasValidChecksum(frame)).isTrue();
+
+    standby.writer.offerFrame(frame);
+    standby.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(failures).as("failures of the standby process").isEmpty();
+  }
+
+  private Frame createManifest(Marker marker) {
+    encoder.finishDelta(new MarkerEntry(1, marker, null, 0), DeltaManifest.Context.NONE, null);
+    return ((FrameTransfer) encoder.takeTransfers().getFirst()).frame();
+  }
+
+  private void storeDelta(Marker marker) {
+    standby.writer.storeFrames(SEQUENCE, List.of(createManifest(marker)), () -> {});
+    standby.simulation.runUntil(
+        "the delta is stored",
+        () -> standby.writer.getDurableState().getSequence(SEQUENCE).isStored(marker.epoch()),
+        Duration.ofSeconds(10));
+  }
+
+  private ReadService createReadService() {
+    return new ReadService(
+        standby.platform,
+        standby.layout,
+        standby.writer,
+        new Scrubber(standby.platform, standby.layout, standby.writer));
+  }
+
+  private Answer awaitAnswer(CompletableFuture<Answer> answer) {
+    standby.simulation.runUntil("the read has ended", answer::isDone, Duration.ofSeconds(10));
+    return answer.join();
+  }
+}

@@ -1,0 +1,57 @@
+package io.crosscut.standby.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.crosscut.admin.decision.LeaseRenewer;
+import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.protocol.message.DecisionProtocol;
+import io.crosscut.simulation.Simulation;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The time at which a hold or a lease stops protecting its cut. */
+final class ProtectionExpiryTest {
+  private static final Duration RETENTION = Duration.ofSeconds(40);
+
+  private final SimulatedCatalog catalog = new SimulatedCatalog(1, RETENTION);
+  private final Simulation simulation = catalog.simulation;
+  private final SimulatedCatalog.Operator operator = catalog.startOperator();
+
+  @Test
+  @KnownBug(ids = "KB154", failure = "hold within the grace period.*has expired")
+  void lastCutBeforeAnOutageGetsAGracePeriod() {
+    simulation.runFor(Duration.ofSeconds(10));
+    catalog.primaryRunning = false;
+    simulation.runFor(Duration.ofSeconds(5));
+    long epoch = catalog.getAnnouncedEpoch();
+    operator.runCall(session -> session.holdCut(epoch));
+    simulation.runFor(RETENTION.plusSeconds(5));
+    catalog.primaryRunning = true;
+    simulation.runFor(RETENTION.minusSeconds(10));
+
+    operator.runCall(session -> session.releaseHold(epoch, RETENTION.toMillis()));
+    simulation.runFor(RETENTION.minusSeconds(10));
+
+    assertThat(catchThrowable(() -> operator.runCall(session -> session.holdCut(epoch))))
+        .as("failure of a hold within the grace period")
+        .isNull();
+  }
+
+  /** A hung disk blocks the thread that applies cuts, but not the event loop of the lease. */
+  @Test
+  @KnownBug(ids = "KB169", failure = "floor beside a follower without progress")
+  void leaseOfAFollowerWithoutProgressLapses() {
+    LeaseRenewer lease = operator.runCall(session -> session.acquireLease(0, "follow"));
+    simulation.runFor(Duration.ofSeconds(10));
+    long appliedEpoch = catalog.getAnnouncedEpoch();
+    lease.advanceLease(appliedEpoch);
+    catalog.runUntilFloorReaches(appliedEpoch, RETENTION.multipliedBy(2));
+
+    simulation.runFor(DecisionProtocol.LEASE_DURATION.multipliedBy(10));
+
+    assertThat(catalog.getRetention().floorEpoch())
+        .as("floor beside a follower without progress")
+        .isGreaterThan(appliedEpoch);
+  }
+}
