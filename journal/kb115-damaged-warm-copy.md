@@ -14,8 +14,8 @@ its byte count too. It can only refuse, since transactions may be resolved by th
 
 Connectors get `SourceWriter.verifyRecords` and `verifyBlob`, which do nothing by default; their streams are scanned in any case.
 
-**Tests.** `DamagedCopyTest` (all five kinds of damage fail without the fix) and `PromotionSafetyTest.damagedObjectOfTheWarmCopyIsFetchedAgain`
-(`dump` fails a checksum). The case and its control pass.
+**Tests.** `DamagedCopyTest` (all five kinds of damage fail without the fix), `PromotionSafetyTest.damagedObjectOfTheWarmCopyIsFetchedAgain`
+(`dump` fails a checksum) and `unfinishedPromotionWithADamagedObjectIsNotFinished` (exit code 0). The case and its control pass.
 
 **Cost.** A promotion now reads the whole warm copy, so its time grows with the data. A planned switchover does that before the seal. One
 damaged byte costs a cold restore of its source. In one run of `scripts/benchmark-follow 13` (2.05 GB, 32 cores, load average about 85),

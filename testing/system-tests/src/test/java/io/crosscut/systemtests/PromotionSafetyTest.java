@@ -127,8 +127,7 @@ class PromotionSafetyTest {
         new CrosscutProcess(directory, "follow", "--config", configFile, "--output", warmDirectory);
     try {
       waitUntil("the follower reports a cut", () -> follower.readOutput().contains("At cut"));
-      Path blobs = warmDirectory.resolve(SOURCE, "blobs");
-      TestFiles.flipBit(blobs.resolve(new SystemDisk().listNames(blobs).getFirst()), 1000);
+      damageWarmObject();
 
       promoteTo(warmDirectory).requireSuccess();
     } finally {
@@ -136,6 +135,18 @@ class PromotionSafetyTest {
     }
 
     assertThat(CrosscutProcess.runDump(directory, warmDirectory)).contains("receipt");
+  }
+
+  @Test
+  void unfinishedPromotionWithADamagedObjectIsNotFinished() throws Exception {
+    startProduction(cluster.getDirectory(), UnaryOperator.identity());
+    promoteTo(warmDirectory).requireSuccess();
+    Files.delete(LocalCluster.getConfigFile(warmDirectory));
+    damageWarmObject();
+
+    assertFailure(promoteTo(warmDirectory), 1, "was damaged after an earlier run");
+
+    assertThat(LocalCluster.getConfigFile(warmDirectory)).doesNotExist();
   }
 
   @Test
@@ -241,6 +252,11 @@ class PromotionSafetyTest {
     startProduction(
         warmDirectory,
         text -> text.replace(standby.dataDirectory().getParent() + "/", warmDirectory + "/"));
+  }
+
+  private void damageWarmObject() throws IOException {
+    Path blobs = warmDirectory.resolve(SOURCE, "blobs");
+    TestFiles.flipBit(blobs.resolve(new SystemDisk().listNames(blobs).getFirst()), 1000);
   }
 
   private void editConfig(UnaryOperator<String> editor) throws IOException {
