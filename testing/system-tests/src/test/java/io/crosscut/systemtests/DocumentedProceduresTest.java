@@ -1,0 +1,37 @@
+package io.crosscut.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.knownbugs.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Steps without which a procedure of the manual does not work. */
+class DocumentedProceduresTest {
+  /** A standby cannot listen on the {@code wait_address} of the host that it replaces. */
+  @Test
+  @KnownBug(ids = "KB84", failure = "keys that the replacement of a standby changes")
+  void replacementOfAStandbyChangesItsWaitAddress() throws IOException {
+    String section =
+        Stream.of(Files.readString(Path.of("../../docs/topology.md")).split("\n## ", -1))
+            .filter(text -> text.startsWith("Replacing a standby"))
+            .findFirst()
+            .orElseThrow();
+
+    assertThat(section)
+        .as("keys that the replacement of a standby changes")
+        .contains("wait_address");
+  }
+
+  @Test
+  @KnownBug(ids = "KB84", failure = "receiver of the example's alerts")
+  void prometheusExampleSendsItsAlerts() {
+    assertThat(Path.of("../../packaging/prometheus/prometheus.yml"))
+        .content()
+        .as("receiver of the example's alerts")
+        .contains("alertmanagers:");
+  }
+}

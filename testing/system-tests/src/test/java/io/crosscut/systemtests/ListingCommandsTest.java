@@ -1,0 +1,77 @@
+package io.crosscut.systemtests;
+
+import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.systemtests.CrosscutProcess.Result;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** The reports of {@code cuts list} and {@code status} while the backup changes or is down. */
+class ListingCommandsTest extends OperatorTestBase {
+  private static final int HOLD_COUNT = 8;
+  private static final int FLOOR_CHANGE_COUNT = 100;
+
+  /** Each hold adds a read to the listing, and so time in which the floor can move. */
+  @Test
+  @KnownBug(ids = "KB153", failure = "listing while the floor moves")
+  void listsEveryCutThatItCallsRestorable() throws Exception {
+    startCluster();
+    waitUntil(
+        "the cuts are held",
+        () -> {
+          runCommand("cuts", "hold", "latest").requireSuccess();
+          return runCommand("cuts", "list").parseJson().required("holds").size() == HOLD_COUNT;
+        });
+    editConfig(tree -> tree.put("retention_s", 0.5));
+    runCommand("retention", "lower", "500ms").requireSuccess();
+
+    Set<Long> floorEpochs = new HashSet<>();
+    while (floorEpochs.size() < FLOOR_CHANGE_COUNT) {
+      Result result = runCommand("cuts", "list", "--limit=10000");
+      assertThat(result.errorOutput())
+          .as("listing while the floor moves")
+          .doesNotContain("has expired", "no intact copy");
+      JsonNode listing = result.parseJson();
+      assertThat(listing.required("cuts").valueStream().map(cut -> cut.required("epoch").asLong()))
+          .as("listing while the floor moves")
+          .isEqualTo(
+              listing
+                  .required("restorable")
+                  .valueStream()
+                  .flatMapToLong(
+                      range ->
+                          LongStream.rangeClosed(
+                              range.required("first").asLong(), range.required("last").asLong()))
+                  .boxed()
+                  .toList());
+      floorEpochs.add(listing.required("floor_epoch").asLong());
+    }
+  }
+
+  @Test
+  @KnownBug(ids = "KB83", failure = "JSON lines while no standby answers")
+  void watchPrintsAJsonLineWhileNoStandbyAnswers() throws Exception {
+    createCluster(Map.of(), 100);
+
+    CrosscutProcess watch =
+        startProcess("status", "--watch", "--json", "--config", cluster.getConfigFile());
+    waitUntil(
+        "a report is printed, or two reads have failed",
+        () ->
+            !watch.readOutput().isEmpty()
+                || watch
+                        .readErrorOutput()
+                        .lines()
+                        .filter(line -> line.contains("no standby"))
+                        .count()
+                    >= 2);
+
+    assertThat(watch.readOutput()).as("JSON lines while no standby answers").startsWith("{");
+  }
+}

@@ -1,0 +1,92 @@
+package io.crosscut.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.admin.process.ClusterReadiness;
+import io.crosscut.bench.local.LocalCluster;
+import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.platform.Role;
+import io.crosscut.systemtests.CrosscutProcess.Result;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@code stranded} after a failover, as docs/failover.md describes under "Reconcile". */
+class ReconciliationTest extends OperatorTestBase {
+  @Test
+  @KnownBug(ids = "KB26", failure = "exit code for a disk that lacks a reported write")
+  void diskFromBeforeTheReportedEndOfTheLogGivesAnIncompleteList() throws Exception {
+    startCluster();
+    writeAndSaveRow("saved");
+    // Without coordinators, no marker follows the next write.
+    cluster.killNodes(cluster.listNodes(Role.COORDINATOR));
+    cluster.stopNodes(listNodesNamed(SOURCE));
+    Path oldDisk = directory.resolve("old-disk");
+    TestFiles.copyDirectory(listNodesNamed(SOURCE).getFirst().dataDirectory(), oldDisk);
+    ClusterReadiness.startAndAwait(cluster, listNodesNamed(SOURCE));
+    writeRow("stranded", new byte[1]);
+    // No command shows when the standbys have the log's end, which the agent sends every 100 ms.
+    Thread.sleep(Duration.ofSeconds(3));
+    LocalCluster oldPrimary = cluster;
+    failOver("promoted");
+    cluster = oldPrimary;
+    runCommand("stranded", "--output", directory.resolve("intact")).requireSuccess();
+    assertThat(readKeys("intact")).containsExactly("stranded");
+
+    editConfig(tree -> tree.withObject("/standin/0").put("data_directory", oldDisk.toString()));
+
+    assertThat(runCommand("stranded", "--output", directory.resolve("old")).exitCode())
+        .as("exit code for a disk that lacks a reported write")
+        .isNotZero();
+  }
+
+  @Test
+  @KnownBug(ids = "KB129", failure = "writes listed with the cut that promote printed")
+  void printedCutListsTheWritesOfATimelineWithoutASavedCut() throws Exception {
+    startCluster();
+    writeAndSaveRow("saved");
+    failOver("second-timeline");
+    ClusterReadiness.startAndAwait(cluster, listNodesNamed(SOURCE));
+    writeRow("stranded", new byte[1]);
+    LocalCluster oldPrimary = cluster;
+    long finalEpoch = failOver("third-timeline", "--accept-timeline-loss");
+    cluster = oldPrimary;
+
+    Result result =
+        runCommand("stranded", "--cut", finalEpoch, "--output", directory.resolve("host"));
+
+    assertThat(readKeys("host"))
+        .as("writes listed with the cut that promote printed")
+        .containsExactly("stranded");
+    result.requireSuccess();
+    runCommand(
+            "stranded",
+            "--merge",
+            directory.resolve("host"),
+            "--output",
+            directory.resolve("merged"))
+        .requireSuccess();
+  }
+
+  @Test
+  @KnownBug(ids = "KB85", failure = "summary on an empty ext4 file system")
+  void outputMayBeTheRootOfAnEmptyFileSystem() throws IOException {
+    createCluster(Map.of(), 100);
+    Path mountPoint = Files.createDirectories(directory.resolve("mount/lost+found")).getParent();
+
+    Result result = runCommand("stranded", "--cut=1", "--output", mountPoint);
+
+    assertThat(mountPoint.resolve("summary.json"))
+        .as("summary on an empty ext4 file system; %s", result)
+        .exists();
+  }
+
+  private List<String> readKeys(String outputName) throws IOException {
+    return StrandedWritesTest.formatFields(
+        StrandedWritesTest.readLines(directory.resolve(outputName)), "/key");
+  }
+}

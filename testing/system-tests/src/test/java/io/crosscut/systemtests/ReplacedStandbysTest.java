@@ -1,0 +1,89 @@
+package io.crosscut.systemtests;
+
+import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.bench.local.LocalCluster;
+import io.crosscut.platform.Role;
+import io.crosscut.platform.codec.Json;
+import io.crosscut.platform.system.PortReservation;
+import io.crosscut.protocol.config.ClusterConfig;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The configuration of a running backup gets other standbys. */
+class ReplacedStandbysTest extends OperatorTestBase {
+  @AutoClose private final PortReservation ports = new PortReservation();
+
+  @Test
+  void emptyStandbysDoNotCallAPromotedWriteLost() throws Exception {
+    startCluster();
+    String tokenOption = "--token=" + writeRow("payment", new byte[1]);
+    runCommand("wait", "--timeout=3m", tokenOption).requireSuccess();
+    LocalCluster oldPrimary = cluster;
+    failOver("promoted");
+    startStoppedNodes();
+    writeAndSaveRow("on-old-standbys");
+
+    workspace.discardCluster(oldPrimary);
+    replaceStandbys();
+    startStoppedNodes();
+    writeAndSaveRow("on-new-standbys");
+
+    assertThat(runCommand("wait", "--timeout=1m", tokenOption).errorOutput())
+        .as("verdict of the new standbys on a confirmed write")
+        .contains("never backed up");
+  }
+
+  /** The two epoch intervals keep the separate backup's epochs below the final cut. */
+  @Test
+  void followerExitsWhenItIsRedirectedToASeparateBackup() throws Exception {
+    createCluster(Map.of(), 10);
+    startStoppedNodes();
+    waitUntil("cut 400 is saved", () -> readSavedEpoch() >= 400);
+    long finalEpoch = failOver("promoted");
+    CrosscutProcess follower =
+        startProcess(
+            "follow", "--config", cluster.getConfigFile(), "--output", directory.resolve("warm"));
+    waitUntil("the follower reports a cut", () -> !follower.readOutput().isEmpty());
+
+    editConfig(tree -> tree.put("epoch_interval_ms", 500));
+    replaceStandbys();
+    startStoppedNodes();
+    writeAndSaveRow("payment");
+    cluster.killNodes(cluster.listNodes(Role.COORDINATOR));
+    assertThat(readSavedEpoch()).isLessThan(finalEpoch);
+
+    waitUntil("the follower has exited", () -> !follower.getHandle().isAlive());
+    assertThat(follower.awaitResult().exitCode()).as(follower.readErrorOutput()).isEqualTo(2);
+  }
+
+  /** Gives all standby tables free addresses and empty data directories. */
+  private void replaceStandbys() throws IOException {
+    Map<String, ObjectNode> changesByPointer = new HashMap<>();
+    for (int index = 0; index < ClusterConfig.GROUP_SIZE; index++) {
+      changesByPointer.put(
+          "/standby/" + index,
+          Json.MAPPER
+              .createObjectNode()
+              .put("address", ports.allocateAddress().toString())
+              .putNull("wait_address")
+              .put("http_address", ports.allocateAddress().toString())
+              .put(
+                  "data_directory",
+                  cluster.getDirectory().resolve("replacement-" + index).toString()));
+    }
+    editConfig(
+        tree ->
+            changesByPointer.forEach(
+                (pointer, changes) -> tree.withObject(pointer).setAll(changes)));
+  }
+
+  private long readSavedEpoch() {
+    return runCommand("status").parseJson().required("saved_epoch").asLong();
+  }
+}

@@ -1,0 +1,65 @@
+package io.crosscut.systemtests;
+
+import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.platform.UsageException;
+import io.crosscut.systemtests.CrosscutProcess.Result;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Production continues on the output of {@code promote} or {@code restore}. */
+class RestoredServicesTest extends OperatorTestBase {
+  @Test
+  void firstStartRefusesAFileThatMovesKeys() throws Exception {
+    startCluster();
+    writeAndSaveRow("payment");
+    failOver("promoted");
+
+    editConfig(tree -> tree.withArray("/standin/0/streams").add("db/2"));
+
+    assertThat(catchThrowable(this::openDatabase))
+        .as("refusal of a third hashed shard")
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining("hashed over 2 streams");
+  }
+
+  /** The stream names take 1.1 MB on each timeline, and the limit of a topology is 2 MiB. */
+  @Test
+  @KnownBug(ids = "KB180", failure = "reseed of a promoted source.*the topology would take")
+  void largeTopologyCanBeSeededAfterAPromotion() throws Exception {
+    createCluster(Map.of("t".repeat(200), 5300), 500);
+    cluster.startNodes(listNodesWithoutSpares());
+    waitUntil("a cut is saved", () -> runCommand("cuts", "hold", "latest").exitCode() == 0);
+    failOver("promoted");
+    cluster.startNodes(listNodesWithoutSpares());
+
+    Result result = runCommand("reseed", "--timeout=3m", "--source", SOURCE);
+
+    assertThat(result.exitCode()).as("reseed of a promoted source; %s", result).isZero();
+  }
+
+  /** This is the remedy of docs/damage.md for a damaged state store. */
+  @Test
+  @KnownBug(ids = "KB161", failure = "start of the restored service in production.*cluster")
+  void oneRestoredServiceCanReplaceItsOriginal() throws Exception {
+    startCluster();
+    writeAndSaveRow("payment");
+    cluster.killNodes(listNodesNamed(SOURCE, AGENT));
+    Path outputDirectory = directory.resolve("restored");
+    runCommand("restore", "--cut=latest", "--output", outputDirectory).requireSuccess();
+
+    editConfig(
+        tree ->
+            tree.withObject("/standin/0")
+                .put("data_directory", outputDirectory.resolve(SOURCE).toString()));
+
+    assertThatCode(this::openDatabase)
+        .as("start of the restored service in production")
+        .doesNotThrowAnyException();
+  }
+}

@@ -1,0 +1,118 @@
+package io.crosscut.systemtests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.protocol.frame.FrameSetId;
+import io.crosscut.protocol.frame.IntervalSet;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The floor passes a delta that is damaged on every standby of its group (rule 14). */
+final class DamagedExpiryScenarioTest extends Scenario {
+  private Runnable leaseRelease;
+
+  /** A cut that needs the damaged delta. */
+  private long damagedEpoch;
+
+  @Test
+  @KnownBug(ids = "KB5", failure = "intact cuts after compaction has read the damage")
+  void keepsAnIntactCutWhenCompactionIsTheFirstReader() {
+    startWithLease(ClusterLayout.ONE_GROUP);
+    system.getNode("agent-0").getProcess().kill();
+    destroyDelta(1);
+
+    leaseRelease.run();
+    system.runUntil(
+        "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(system.checker.getRestorableCuts().subtract(system.lostCopies.getReportedCuts()))
+        .as("intact cuts after compaction has read the damage")
+        .isNotEqualTo(IntervalSet.EMPTY);
+  }
+
+  @Test
+  @KnownBug(ids = "KB6", failure = "lost cuts once both groups are connected again")
+  void keepsAHeldCutThatOnlyTheNewGroupOfItsSourceHas() {
+    startWithLease(ClusterLayout.create(3, 2, 1));
+    var _ = operator.getOperator().holdCut(damagedEpoch);
+    moveSource(getSource(0), 3);
+    simulation.getNetwork().partition(ClusterLayout.listStandbys(2), ClusterLayout.listStandbys(3));
+    destroyDelta(2);
+    operator.getOperator().verifyStandbys();
+    simulation.runFor(FAULT_DURATION);
+    assertThat(system.lostCopies.getReportedCuts()).isEqualTo(IntervalSet.EMPTY);
+
+    leaseRelease.run();
+    simulation.runFor(FAULT_DURATION);
+    simulation.getNetwork().healAll();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(system.checker.heldEpochs).containsExactly(damagedEpoch);
+    assertThat(system.lostCopies.getReportedCuts())
+        .as("lost cuts once both groups are connected again")
+        .isEqualTo(IntervalSet.EMPTY);
+  }
+
+  @Test
+  @KnownBug(ids = "KB37", failure = "full standbys beside a hold on a lost cut")
+  void holdOnALostCutDoesNotFillTheStandbys() {
+    startWithLease(ClusterLayout.ONE_GROUP);
+    var _ = operator.getOperator().holdCut(damagedEpoch);
+    // The agent cannot ship a delta of an earlier generation again.
+    operator.reseedSource(getSource(0));
+    simulation.runFor(FAULT_DURATION);
+    destroyDelta(1);
+    operator.getOperator().verifyStandbys();
+    system.runUntil(
+        "the held cut is lost",
+        () -> system.lostCopies.getReportedCuts().contains(damagedEpoch),
+        TIMEOUT);
+
+    leaseRelease.run();
+    simulation.runFor(Duration.ofSeconds(90));
+
+    assertThat(
+            system.getLatestReading().reports().stream()
+                .filter(report -> report.storage().full())
+                .count())
+        .as("full standbys beside a hold on a lost cut")
+        .isZero();
+  }
+
+  /** The lease keeps the floor below {@link #damagedEpoch} until {@link #leaseRelease} runs. */
+  private void startWithLease(ClusterLayout layout) {
+    startSystem(
+        SystemParameters.createBuilder()
+            .withMaxThinkTimeMs(100)
+            .withValueBytes(2000)
+            .withRetentionS(0.5)
+            .withDiskLimitBytes(4_000_000L)
+            .build(),
+        layout,
+        5);
+    leaseRelease = operator.getOperator().leaseCut(system.checker.getAnnouncedEpoch());
+    simulation.runFor(FAULT_DURATION);
+    damagedEpoch = system.checker.getSavedEpoch() - 5;
+  }
+
+  /** Only a checkpointed frame can be damaged, and a restart writes a checkpoint. */
+  private void destroyDelta(int group) {
+    for (String standby : ClusterLayout.listStandbys(group)) {
+      system.getNode(standby).getProcess().kill();
+      system.getNode(standby).startIfStopped();
+    }
+    simulation.runFor(FAULT_DURATION);
+    assertThat(
+            system.lostCopies.tryDestroyFrame(
+                ClusterLayout.listStandbys(group),
+                frame ->
+                    frame.sequence().source().equals("source-0")
+                        && !frame.sequence().isBase()
+                        && frame.set().kind() == FrameSetId.Kind.RECORDS
+                        && IntervalSet.ofRange(damagedEpoch - 10, damagedEpoch)
+                            .contains(frame.set().getEpoch())))
+        .isTrue();
+  }
+}
