@@ -33,7 +33,7 @@ final class SimulatedSystem {
   private static final Duration TIME_WITHOUT_BACKUP = Duration.ofSeconds(2);
 
   /** A simulated thread cannot block, so a standby exits once its reserve file is empty. */
-  private static final ReserveDisk.Options RESERVE_OPTIONS =
+  static final ReserveDisk.Options RESERVE_OPTIONS =
       new ReserveDisk.Options(
           128 << 10,
           failure -> {

@@ -4,6 +4,7 @@ import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.WatermarkReader;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadReport;
@@ -20,6 +21,16 @@ final class StaleReportScenarioTest extends Scenario {
 
   @Test
   void readerDiscardsAReportThatPrecedesTheRecoveryOfItsSender() {
+    verifyReadAcrossADiskLoss(/* suspendsReader= */ false);
+  }
+
+  @Test
+  @KnownBug(ids = "KB7", failure = "disks with the confirmed watermark")
+  void readerWhoseClockWasPausedDiscardsThatReportToo() {
+    verifyReadAcrossADiskLoss(/* suspendsReader= */ true);
+  }
+
+  private void verifyReadAcrossADiskLoss(boolean suspendsReader) {
     startSystem(
         SystemParameters.createBuilder().withMaxAnnouncementDelayMs(5).build(),
         ClusterLayout.ONE_GROUP,
@@ -45,6 +56,9 @@ final class StaleReportScenarioTest extends Scenario {
     CompletableFuture<WatermarkReader.Reading> reading =
         reader.awaitWatermark(reported.epoch(), FAULT_DURATION);
     simulation.runFor(Duration.ofMillis(100));
+    if (suspendsReader) {
+      simulation.getHost("operator").suspend();
+    }
 
     system.getNode("standby-0").host.wipeDisk();
     system.checker.recordDiskLoss("standby-0");
@@ -62,6 +76,9 @@ final class StaleReportScenarioTest extends Scenario {
     simulation.runFor(Duration.ofMillis(400));
     assertThat(countCopies(reported)).isZero();
     assertThat(reading).isNotDone();
+    if (suspendsReader) {
+      simulation.getHost("operator").resume();
+    }
 
     // The delayed write-back of another read.
     var _ =
