@@ -99,6 +99,11 @@ public final class SimulatedDisk {
     this.capacityBytes = capacityBytes;
   }
 
+  /** Acts like {@link #setCapacityBytes}, unless the capacity is already lower. */
+  public void lowerCapacityBytes(long maxBytes) {
+    capacityBytes = Math.min(capacityBytes, maxBytes);
+  }
+
   public long getUsedBytes() {
     return root.getSize();
   }

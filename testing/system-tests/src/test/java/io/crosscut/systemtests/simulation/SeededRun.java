@@ -50,6 +50,11 @@ final class SeededRun {
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(1);
   private static final long FRESH_AGE_NANOS = SECONDS.toNanos(1);
 
+  /** The reserve file, which {@code disk_limit_bytes} does not include. */
+  private static final long UNCOUNTED_DISK_BYTES = 128 << 10;
+
+  private static final Duration CAPACITY_INTERVAL = Duration.ofMillis(50);
+
   private final long seed;
   private final Simulation simulation;
   private final SystemParameters parameters;
@@ -72,6 +77,20 @@ final class SeededRun {
     initialLayout = ClusterLayout.createRandom(simulation.getRandom());
     system = new SimulatedSystem(simulation, parameters, initialLayout);
     operator = new OperatorActions(system);
+    if (parameters.diskLimitBytes() != null) {
+      limitStandbyCapacity();
+    }
+  }
+
+  /** Repeats, because groups are added, and the end of a fault removes a disk's capacity. */
+  private void limitStandbyCapacity() {
+    for (String name : system.getLayout().listStandbys()) {
+      simulation
+          .getHost(name)
+          .getDisk()
+          .lowerCapacityBytes(parameters.diskLimitBytes() + UNCOUNTED_DISK_BYTES);
+    }
+    simulation.schedule(CAPACITY_INTERVAL.toNanos(), this::limitStandbyCapacity);
   }
 
   /**
