@@ -4,6 +4,7 @@ import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.message.LostCuts;
 import io.crosscut.simulation.SimulatedDisk;
@@ -77,6 +78,22 @@ final class DiskCapacityScenarioTest extends Scenario {
     assertThat(system.getLatestReading().confirmed()).isTrue();
     RestoreCheck.checkAllStandbys(system, system.checker.getSavedEpoch());
     limitFreeBytes(2_500_000);
+    awaitResumption();
+  }
+
+  /** The live data is under a third of the remaining capacity, but exceeds the free space. */
+  @Test
+  @KnownBug(ids = "KB105", failure = "cuts resume")
+  void resumesAfterAnotherProgramHasTakenTheReserve() {
+    startSystem(RETENTION_S);
+    limitFreeBytes(2 * CAPACITY_BYTES);
+    writeValues(180, 60);
+    awaitFreshCut();
+
+    limitFreeBytes(1_000_000);
+    awaitFullStandbys();
+    writeValues(1, 1);
+
     awaitResumption();
   }
 
