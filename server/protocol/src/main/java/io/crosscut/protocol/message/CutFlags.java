@@ -74,9 +74,11 @@ public record CutFlags(List<Flag> flags, List<HistoryBreak> pendingBreaks) {
     for (SourceHistory source : topology.sources()) {
       if (source.timeline() < watermark.timeline() && !source.breaks().isEmpty()) {
         long finalEpoch = watermark.savedEpochs().intersect(topology.getEpochsOf(source)).getLast();
+        // Standbys that saved no cut of the timeline do not know where it ended.
         remaining.removeIf(
             flag ->
-                finalEpoch <= flag.historyBreak().lastClosedEpoch()
+                finalEpoch > 0
+                    && finalEpoch <= flag.historyBreak().lastClosedEpoch()
                     && source.breaks().contains(flag.historyBreak()));
       }
     }
