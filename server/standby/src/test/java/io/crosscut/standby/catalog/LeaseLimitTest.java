@@ -1,0 +1,52 @@
+package io.crosscut.standby.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.platform.codec.BinaryCodec;
+import io.crosscut.protocol.message.DecisionProtocol.Outcome;
+import io.crosscut.protocol.message.DecisionProtocol.PlaceHold;
+import io.crosscut.protocol.message.DecisionProtocol.PutLease;
+import io.crosscut.protocol.message.DecisionProtocol.ReleaseHold;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class LeaseLimitTest {
+  private static final long FLOOR_EPOCH = 1000;
+  private static final long RETENTION_MS = 3_600_000;
+
+  private final CatalogStateMachine machine = new CatalogStateMachine();
+  private CatalogState state = machine.createInitialState();
+
+  @Test
+  @KnownBug(ids = "KB201", failure = "refusal of the only restore's lease")
+  void releasedHoldsDoNotExhaustTheLeases() throws IOException {
+    for (long epoch = 1; epoch <= OperationValidator.MAX_HOLD_COUNT; epoch++) {
+      applyCommand(new CatalogCommand.Execute(0, new PlaceHold(epoch)));
+    }
+    applyCommand(new CatalogCommand.Tick(0, RETENTION_MS, FLOOR_EPOCH, List.of(), FLOOR_EPOCH, 0L));
+    assertThat(findLeaseRefusal()).as("refusal before the releases").isEmpty();
+
+    for (long epoch : state.retention().heldEpochs()) {
+      applyCommand(
+          new CatalogCommand.Execute(0, new ReleaseHold(epoch, state.version(), RETENTION_MS)));
+    }
+
+    assertThat(findLeaseRefusal()).as("refusal of the only restore's lease").isEmpty();
+  }
+
+  /** The validation of a lease does not use the {@link CatalogHost}. */
+  private Optional<Outcome> findLeaseRefusal() {
+    return OperationValidator.findRejection(
+        new PutLease(Long.MAX_VALUE, FLOOR_EPOCH, null, "restore"),
+        state.createView(),
+        null,
+        RETENTION_MS);
+  }
+
+  private void applyCommand(CatalogCommand command) throws IOException {
+    state = machine.applyCommand(state, BinaryCodec.encode(command, CatalogCommand.class));
+  }
+}
