@@ -59,8 +59,8 @@ public final class CausalContext {
    * being confirmed. This context's tokens also name those writes.
    *
    * <p>An authentic token that the scope imports orders all later writes of the process. A forged
-   * one fails every later write of the scope, and no other. Tokens of other contexts have its
-   * timestamp only once a service has verified it.
+   * one fails every later write of the scope, and no other. Until a service has verified it, tokens
+   * of other contexts have it among their {@link CausalToken#unverifiedImports}.
    */
   public CausalContext createScope() {
     return new CausalContext(this);
@@ -131,16 +131,19 @@ public final class CausalContext {
    */
   public String exportToken() {
     CausalToken token;
+    List<HybridTimestamp> imports;
     synchronized (proofs) {
       hasExportedToken = true;
-      // A timestamp is merged before its proof, so this one covers every proof.
+      // A timestamp is merged before its proof, so these cover every proof. An import is removed
+      // only after the reply that verifies it was merged, so the imports are read first.
+      imports = listScopeImports();
       token =
           proofs.isComplete() && proofs.getProofCount() <= getMaxProofCount()
               ? new CausalToken(
                   clusterId, timeline, getTimestamp(), /* isComplete= */ true, proofs.listProofs())
               : new CausalToken(clusterId, timeline, getTimestamp());
     }
-    return token.encode();
+    return token.attachImports(imports).encode();
   }
 
   /**
@@ -155,7 +158,7 @@ public final class CausalContext {
     if (token.timeline() < timeline) {
       throw new EndedTimelineException(token.timeline(), timeline);
     }
-    addImport(token.timestamp());
+    addImport(token);
     addProofs(token.proofs(), token.isComplete());
   }
 
@@ -168,7 +171,7 @@ public final class CausalContext {
   public void importOrdering(String encodedToken) {
     CausalToken token = parseToken(encodedToken);
     if (token.timeline() == timeline) {
-      addImport(token.timestamp());
+      addImport(token);
     }
   }
 
@@ -205,11 +208,12 @@ public final class CausalContext {
     scopeImports.removeImports(checked);
   }
 
-  private void addImport(HybridTimestamp timestamp) {
-    greatest.addImport(timestamp);
+  private void addImport(CausalToken token) {
+    greatest.addImport(token.timestamp());
     if (parent != null) {
-      scopeImports.addImport(timestamp);
+      scopeImports.addImport(token.timestamp());
     }
+    token.unverifiedImports().forEach(scopeImports::addImport);
   }
 
   private CausalToken parseToken(String encodedToken) {

@@ -17,15 +17,30 @@ import java.util.zip.CRC32C;
  *
  * @param isComplete {@code proofs} name every write that the context has seen. No wait confirms an
  *     incomplete token
+ * @param unverifiedImports later timestamps that other scopes of the exporter have imported. They
+ *     can be forged, so they order the importer's writes only if a service finds them authentic
  */
 public record CausalToken(
     UUID clusterId,
     int timeline,
     HybridTimestamp timestamp,
     boolean isComplete,
-    List<WriteProof> proofs) {
+    List<WriteProof> proofs,
+    List<HybridTimestamp> unverifiedImports) {
   /** A context with more proofs exports an incomplete token. */
   public static final int MAX_PROOF_COUNT = 512;
+
+  /** Keeps the largest token of a process within an 8 KiB header. */
+  static final int MAX_UNVERIFIED_IMPORT_COUNT = 7;
+
+  /**
+   * An unverified import is encoded as a repetition of the last proof, which every reader of
+   * version 2 accepts and drops as implied. This is the high half of that entry's MAC.
+   */
+  private static final int IMPORT_TAG = 0x58494D50;
+
+  /** Replaces the last proof in an incomplete token, whose proofs no wait reads. */
+  private static final WriteProof PLACEHOLDER_PROOF = new WriteProof("/", 0, 0, 0, 0, 0, 0);
 
   private static final byte VERSION = 2;
 
@@ -46,7 +61,23 @@ public record CausalToken(
     if (proofs.size() > MAX_PROOF_COUNT) {
       throw new IllegalArgumentException(proofs.size() + " proofs exceed " + MAX_PROOF_COUNT);
     }
+    int importCapacity = computeImportCapacity(isComplete, proofs);
+    if (unverifiedImports.size() > importCapacity) {
+      throw new IllegalArgumentException(
+          unverifiedImports.size() + " unverified imports exceed " + importCapacity);
+    }
     proofs = List.copyOf(proofs);
+    unverifiedImports = List.copyOf(unverifiedImports);
+  }
+
+  /** Creates a token without unverified imports. */
+  public CausalToken(
+      UUID clusterId,
+      int timeline,
+      HybridTimestamp timestamp,
+      boolean isComplete,
+      List<WriteProof> proofs) {
+    this(clusterId, timeline, timestamp, isComplete, proofs, List.of());
   }
 
   /** Creates a token that orders writes, and that no wait confirms. */
@@ -54,9 +85,31 @@ public record CausalToken(
     this(clusterId, timeline, timestamp, /* isComplete= */ false, List.of());
   }
 
+  /** Returns this token with the greatest of {@code sortedImports} that have a later epoch. */
+  CausalToken attachImports(List<HybridTimestamp> sortedImports) {
+    int firstIndex = Math.max(0, sortedImports.size() - computeImportCapacity(isComplete, proofs));
+    return new CausalToken(
+        clusterId,
+        timeline,
+        timestamp,
+        isComplete,
+        proofs,
+        sortedImports.subList(firstIndex, sortedImports.size()).stream()
+            .filter(imported -> imported.epoch() > timestamp.epoch())
+            .toList());
+  }
+
+  private static int computeImportCapacity(boolean isComplete, List<WriteProof> proofs) {
+    return isComplete && proofs.isEmpty()
+        ? 0
+        : Math.min(MAX_UNVERIFIED_IMPORT_COUNT, MAX_PROOF_COUNT - proofs.size());
+  }
+
   /** Returns the token as URL-safe Base64, for HTTP and message headers. */
   public String encode() {
-    ByteBuffer output = ByteBuffer.allocate(FIXED_BYTES + proofs.size() * MAX_PROOF_BYTES);
+    List<WriteProof> entries = new ArrayList<>(proofs);
+    unverifiedImports.forEach(imported -> entries.add(encodeImport(imported)));
+    ByteBuffer output = ByteBuffer.allocate(FIXED_BYTES + entries.size() * MAX_PROOF_BYTES);
     output
         .put(VERSION)
         .putLong(clusterId.getMostSignificantBits())
@@ -65,7 +118,7 @@ public record CausalToken(
     timestamp.writeTo(output);
     output.put((byte) (isComplete ? 1 : 0));
     String previousSource = "";
-    for (WriteProof proof : proofs) {
+    for (WriteProof proof : entries) {
       String name = proof.source().equals(previousSource) ? "" : proof.source();
       previousSource = proof.source();
       output.put((byte) name.length()).put(name.getBytes(US_ASCII));
@@ -146,9 +199,42 @@ public record CausalToken(
     UUID clusterId = new UUID(input.getLong(), input.getLong());
     int timeline = input.getInt();
     HybridTimestamp timestamp = HybridTimestamp.readFrom(input);
-    return version == TIMESTAMP_ONLY_VERSION
-        ? new CausalToken(clusterId, timeline, timestamp)
-        : new CausalToken(clusterId, timeline, timestamp, input.get() == 1, decodeProofs(input));
+    if (version == TIMESTAMP_ONLY_VERSION) {
+      return new CausalToken(clusterId, timeline, timestamp);
+    }
+    boolean isComplete = input.get() == 1;
+    List<WriteProof> proofs = new ArrayList<>();
+    List<HybridTimestamp> imports = new ArrayList<>();
+    for (WriteProof entry : decodeProofs(input)) {
+      if (isImport(entry, getRepeatedProof(proofs))) {
+        imports.add(new HybridTimestamp(entry.epoch(), entry.savedEpoch(), (int) entry.mac()));
+      } else {
+        proofs.add(entry);
+      }
+    }
+    return new CausalToken(clusterId, timeline, timestamp, isComplete, proofs, imports);
+  }
+
+  private WriteProof encodeImport(HybridTimestamp imported) {
+    WriteProof repeated = getRepeatedProof(proofs);
+    return new WriteProof(
+        repeated.source(),
+        repeated.position(),
+        repeated.fingerprint(),
+        imported.epoch(),
+        imported.physicalMicros(),
+        (long) IMPORT_TAG << Integer.SIZE | imported.logicalCounter(),
+        repeated.connectionId());
+  }
+
+  private static boolean isImport(WriteProof entry, WriteProof repeated) {
+    return entry.mac() >>> Integer.SIZE == IMPORT_TAG
+        && entry.source().equals(repeated.source())
+        && repeated.implies(entry);
+  }
+
+  private static WriteProof getRepeatedProof(List<WriteProof> proofs) {
+    return proofs.isEmpty() ? PLACEHOLDER_PROOF : proofs.get(proofs.size() - 1);
   }
 
   private static List<WriteProof> decodeProofs(ByteBuffer input) {

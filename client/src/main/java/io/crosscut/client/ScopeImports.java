@@ -22,18 +22,27 @@ final class ScopeImports {
     this.greatest = greatest;
   }
 
-  /** Returns the unverified imports, after a reply that covers the removed authentic ones. */
+  /**
+   * Returns a reply that covers the removed authentic imports, and the others, in ascending order.
+   */
   List<HybridTimestamp> listImports() {
     return snapshot;
   }
 
-  /** Beyond the limit, the greatest import orders only its own scope. */
+  /**
+   * Beyond the limit, keeps the greatest imports, of which an authentic one covers all others, and
+   * the least, which forged epochs of the future cannot displace.
+   */
   void addImport(HybridTimestamp timestamp) {
     if (timestamp.epoch() > greatest.getGreatestReply().epoch()) {
       synchronized (this) {
         unverified.add(timestamp);
         if (unverified.size() >= CausalContext.MAX_SCOPE_IMPORT_COUNT) {
-          unverified.pollLast();
+          unverified.remove(
+              unverified.descendingSet().stream()
+                  .skip(CausalToken.MAX_UNVERIFIED_IMPORT_COUNT)
+                  .findFirst()
+                  .orElseThrow());
         }
         publishSnapshot();
       }
