@@ -93,6 +93,18 @@ final class PaymentsExampleTest extends ClusterTestBase {
   }
 
   @Test
+  void refusesAPaidIdForAnotherAmountAfterItsRowsAreLost() throws Exception {
+    assertThat(postUntilDecided(checkout, formatPayment("reused", "100")).statusCode())
+        .isEqualTo(200);
+    client.getDatabase().delete("debit/reused").join();
+    client.getDatabase().delete("credit/reused").join();
+
+    assertThat(postUntilDecided(checkout, formatPayment("reused", "200")).statusCode())
+        .isEqualTo(409);
+    assertThat(payout.readOutput()).containsOnlyOnce("cents to reused");
+  }
+
+  @Test
   void servicesOnDifferentTimelinesReportNoInvalidRequest() throws Exception {
     Path promotedFile = cluster.getConfigFile().resolveSibling("promoted.toml");
     Files.writeString(

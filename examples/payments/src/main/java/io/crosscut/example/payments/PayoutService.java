@@ -1,5 +1,6 @@
 package io.crosscut.example.payments;
 
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_GONE;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -46,7 +47,14 @@ final class PayoutService implements PaymentService {
                 + cut.epoch()
                 + " is flagged; reconcile the payment, and repeat it after 'crosscut acknowledge'");
       }
-      bank.transferMoney(payment);
+      if (!bank.transferMoney(payment)) {
+        // The ledger has lost the rows of the earlier payment, so checkout saw no conflict.
+        return new Response(
+            HTTP_CONFLICT,
+            "this request paid nothing out: the bank has a different payment with id "
+                + payment.id()
+                + "; reconcile the ledger");
+      }
       return new Response(HTTP_OK, payment.id() + " is paid out, and saved in cut " + cut.epoch());
     } catch (NotSavedException e) {
       boolean isRetryable = e.getReason() == NotSavedException.Reason.TIMEOUT;

@@ -22,10 +22,14 @@ final class SimulatedBank {
                 System.getProperty("user.home"), ".crosscut-example-bank", clusterId.toString()));
   }
 
-  void transferMoney(Payment payment) throws IOException {
+  /** Returns false if the id of {@code payment} was used for another merchant or amount. */
+  boolean transferMoney(Payment payment) throws IOException {
+    // A payment's id and merchant are valid file names.
+    Path key = keyDirectory.resolve(payment.id());
+    Path parameters = Path.of(payment.merchant() + "." + payment.amountCents());
     try {
-      // This atomic step is the transfer. A payment's id is a valid file name.
-      Files.createFile(keyDirectory.resolve(payment.id()));
+      // This step is the transfer. Unlike a file, a link is created atomically with its content.
+      Files.createSymbolicLink(key, parameters);
       System.out.println(
           "Transferred " + payment.amountCents() + " cents to " + payment.merchant());
     } catch (FileAlreadyExistsException repeatedKey) {
@@ -34,5 +38,6 @@ final class SimulatedBank {
     try (FileChannel directory = FileChannel.open(keyDirectory)) {
       directory.force(true);
     }
+    return Files.readSymbolicLink(key).equals(parameters);
   }
 }
