@@ -20,4 +20,9 @@ A wait uses the greatest epoch of the token and its proofs, so a token whose tim
 
 **Cost.** A process that imports a forged token into its own context cannot write while any source is down, or ever again with a partial directory. `discardTimestamp` is removed. The stand-in protocol has one more request, which older servers refuse harmlessly, and one more field in a refusal. Speed was not measured.
 
-**What remains.** A token that another context exports between a scope's import and the process's next reply lacks that import (`ScopeImportTokenTest`, an expected failure). It would need a second timestamp in the token, which released importers and standbys reject; that was not built. An import also orders only its own scope behind 1,023 lesser unverified ones, or with a stand-in of an earlier release.
+**What remains.** See [KB202](kb202-process-token-lacks-import.md) and [KB203](kb203-greatest-import-evicted.md), which this fix caused.
+
+**An independent test of the fix** ran one program, compiled against dffd5f36, with both releases' libraries against both releases' clusters, and found KB202 and KB203. The old library behaves the same on both.
+The new one needs the whole cluster upgraded first: on dffd5f36, another scope's message landed in a cut without its row, 4 of 8 waits for the process's token ended with a false `HISTORY_BREAK`, and a forged import of the process stayed.
+That is now in the upgrade steps. The changes of `EpochAuthenticationTest` and the three replacements in `CausalContextTest` are as strict as before. `tokenOfFirstReleaseOrdersWritesButProvesNone` was weaker:
+it had been the check that a scope's import reaches the process, which `ScopeImportTokenTest` now makes.

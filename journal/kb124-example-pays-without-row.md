@@ -11,3 +11,5 @@
 **Test.** `PaymentsExampleTest.paysNothingIfTheLedgerHasOnlyOneRow` and `paysNothingWhileTheCutsAreFlagged` got 200 without the fix. The reproduction and its control pass unchanged.
 
 **Cost.** The example pays nothing between a break and `crosscut acknowledge`.
+
+**An independent test of the fix** reverted the database's disk and reseeded it. A new payment got 410 until `acknowledge`, and was then paid once.

@@ -11,3 +11,5 @@
 **Test.** `PaymentsExampleTest.newPayoutProcessRepeatsNoTransfer` saw two transfers without the fix. The reproduction and its control pass unchanged.
 
 **Cost.** One empty file and one fsync for each payment.
+
+**An independent test of the fix** sent one payment 16 times at once, and saw one transfer. It found [KB204](kb204-example-reused-id.md). `scripts/test-archive` only moves the bank's directory, and is as strict as before.

@@ -11,3 +11,5 @@
 **Test.** `PaymentsExampleTest.servicesOnDifferentTimelinesReportNoInvalidRequest` got 400 without the fix. The reproduction and its control pass unchanged.
 
 **Cost.** None.
+
+**An independent test of the fix** read the change. It noted that a forged token gets 503 instead of 400, and pays nothing.

@@ -11,3 +11,5 @@
 **Test.** `PaymentsExampleTest.refusesAnAmbiguousAmount` got 200 without the fix. The reproduction and its control pass unchanged.
 
 **Cost.** None.
+
+**An independent test of the fix** sent `"12.5"`, `1e2`, `12.0`, `true`, `null`, an array, an overflow and trailing JSON. Each got 400.

@@ -11,3 +11,5 @@
 **Test.** `TokenRulesTest.breakGivesNoFinalVerdictThatALaterTopologyReverses` got `HISTORY_BREAK` without the fix. `breakRefusesEveryTokenFromBeforeTheReseeding` had required the early verdict, and now requires it after the reseed. The reproduction and its control pass unchanged.
 
 **Cost.** While a source is `diverged`, a wait takes its whole timeout instead of failing at once.
+
+**An independent test of the fix** reverted a database's disk. A wait for a lost write was `pending` and named `reseed`, and was `history_break` after it. `breakRefusesEveryTokenFromBeforeTheReseeding` is as strict as before: it still confirms none of those tokens, and requires the verdict once it is final.

@@ -13,3 +13,5 @@
 **Cost.** An old image that takes writes at another location before its report flags every cut since the image was made, even if the original had stopped by then. So does any such image of a connector without log fingerprints.
 
 **What remains.** A copy with its original's host name, address and directory is still dated like a rollback.
+
+**An independent test of the fix** only read the change and its two new scenarios, and found nothing. No existing test was changed.

@@ -11,3 +11,5 @@
 **Test.** `TokenRulesTest.uncommittedBreakDelaysTheWaitAndThenFlagsIt` got a plain `SAVED` without the fix. The reproduction and its control pass unchanged.
 
 **Cost.** `acknowledge` fails while a break is uncommitted.
+
+**An independent test of the fix** reverted a database's disk. Waits were flagged from the break until `acknowledge`, and `acknowledge` refused before the reseed with a remedy that worked. It found nothing.

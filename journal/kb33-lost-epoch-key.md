@@ -13,3 +13,5 @@
 **Cost.** One entry in the state store, and one background flush for each change of the key.
 
 **What remains.** A disk from before the key accepts forged epochs until its agent runs. Without a secret, they look like authentic ones.
+
+**An independent test of the fix** upgraded a cluster of dffd5f36 one node at a time, overwrote both key files of the database, rebooted it without its agent and killed it once during its start. A lagging queue accepted its token, and it refused a forged one.
