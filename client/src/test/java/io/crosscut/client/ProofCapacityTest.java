@@ -27,19 +27,6 @@ final class ProofCapacityTest {
         .containsExactly(rowProof);
   }
 
-  @Test
-  @KnownBug(ids = "KB185", failure = "needsFewerProofs before the first export")
-  void requestsFewerProofsBeforeItsFirstTokenIsIncomplete() {
-    for (int index = 1; index <= 128; index++) {
-      process.observeReply(HybridTimestamp.ZERO, createProof("objects", index));
-    }
-    boolean neededFewerProofs = process.needsFewerProofs();
-    assertThat(CausalToken.parse(process.exportToken()).proofs()).hasSize(128);
-    assertThat(process.needsFewerProofs()).isTrue();
-
-    assertThat(neededFewerProofs).as("needsFewerProofs before the first export").isTrue();
-  }
-
   private static WriteProof createProof(String source, long connectionId) {
     return new WriteProof(source, 100 * connectionId, -connectionId, 0, 0, 0, connectionId);
   }

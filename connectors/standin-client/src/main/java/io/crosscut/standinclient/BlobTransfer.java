@@ -1,5 +1,6 @@
 package io.crosscut.standinclient;
 
+import io.crosscut.client.CausalContext;
 import io.crosscut.standinclient.wire.FrameReader;
 import io.crosscut.standinclient.wire.Operation;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Future;
 
 /** A blocking upload or download on a connection of its own, with a fixed window of chunks. */
 final class BlobTransfer {
@@ -24,19 +24,28 @@ final class BlobTransfer {
 
   private final Transport transport;
   private final String stream;
-  private final Future<?> result;
+  private final CompletableFuture<?> result;
+
+  /**
+   * Observes the dedicated connection, whose proof would count towards a token's limit. Its
+   * successful replies reveal no write beyond the commit or the lookup on the shared connection.
+   */
+  private final CausalContext chunkContext;
 
   /** Creates a transfer that stops when {@code result} is completed or cancelled. */
-  BlobTransfer(Transport transport, String stream, Future<?> result) {
+  BlobTransfer(Transport transport, String stream, CompletableFuture<?> result) {
     this.transport = transport;
     this.stream = stream;
     this.result = result;
+    chunkContext =
+        new CausalContext(
+            transport.getDirectory().getClusterId(), transport.getDirectory().getTimeline());
   }
 
   WriteResult uploadObject(String key, ContentSource content) throws IOException {
     for (int attempt = 1; ; attempt++) {
       // The server deletes an uncommitted blob when its connection closes.
-      ServerSession session = transport.sessions().openDedicatedSession(stream);
+      ServerSession session = openSession();
       try {
         UUID blobId;
         // Closing can fail, so it precedes the commit.
@@ -67,7 +76,7 @@ final class BlobTransfer {
     UUID blobId =
         session
             .sendRequest(
-                transport.context(),
+                chunkContext,
                 Operation.BEGIN_UPLOAD,
                 stream,
                 arguments -> {},
@@ -80,7 +89,7 @@ final class BlobTransfer {
       ByteBuffer chunk = ByteBuffer.wrap(buffer, 0, byteCount);
       window.add(
           session.sendRequest(
-              transport.context(),
+              chunkContext,
               Operation.WRITE_CHUNK,
               stream,
               arguments -> arguments.writeUuid(blobId).writeValue(chunk),
@@ -91,7 +100,7 @@ final class BlobTransfer {
     }
     window.add(
         session.sendRequest(
-            transport.context(),
+            chunkContext,
             Operation.FINISH_UPLOAD,
             stream,
             arguments -> arguments.writeUuid(blobId),
@@ -107,7 +116,7 @@ final class BlobTransfer {
       return;
     }
     MessageDigest digest = createSha256();
-    ServerSession session = transport.sessions().openDedicatedSession(stream);
+    ServerSession session = openSession();
     try {
       Deque<CompletableFuture<byte[]>> window = new ArrayDeque<>();
       long requestedBytes = 0;
@@ -118,7 +127,7 @@ final class BlobTransfer {
           int length = (int) Math.min(CHUNK_BYTES, object.size() - offset);
           window.add(
               session.sendRequest(
-                  transport.context(),
+                  chunkContext,
                   Operation.READ_BLOB,
                   stream,
                   arguments -> arguments.writeUuid(blobId).writeLong(offset).writeInt(length),
@@ -130,6 +139,10 @@ final class BlobTransfer {
           output.write(chunk);
         }
       }
+    } catch (CompletionException e) {
+      // DOWNLOAD_LOST reveals an overwrite or a deletion.
+      transport.context().importToken(chunkContext.exportToken());
+      throw e;
     } finally {
       transport.sessions().closeDedicatedSession(session);
     }
@@ -138,6 +151,15 @@ final class BlobTransfer {
           StandinException.Code.STORAGE_FAILURE,
           "blob " + blobId + " of " + stream + " fails its SHA-256 check");
     }
+  }
+
+  /** The session ends with {@link #result}, even while the application's stream blocks. */
+  private ServerSession openSession() {
+    ServerSession session = transport.sessions().openDedicatedSession(stream);
+    CompletableFuture<?> unused =
+        result.whenComplete(
+            (value, failure) -> transport.sessions().closeDedicatedSession(session));
+    return session;
   }
 
   private void checkNotCancelled() {

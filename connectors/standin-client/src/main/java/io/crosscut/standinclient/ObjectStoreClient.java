@@ -1,22 +1,15 @@
 package io.crosscut.standinclient;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Limits;
 import io.crosscut.standinclient.wire.Operation;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
 
 /**
  * The partitioned object store. Methods without a partition use {@link #getPartition} of the key.
@@ -25,33 +18,12 @@ public final class ObjectStoreClient {
   /** The largest object that {@link #get} returns as an array. */
   public static final int MAX_GET_BYTES = 256 << 20;
 
-  private static final int MAX_RUNNING_TRANSFERS = 64;
-  private static final int MAX_QUEUED_TRANSFERS = 10_000;
-
-  /** A blocking transfer that stops when {@code result} is done. */
-  private interface Transfer<T> {
-    T run(Future<?> result) throws IOException;
-  }
-
   private final Transport transport;
-  private final ThreadPoolExecutor transferThreads;
+  private final TransferPool transferThreads;
 
   ObjectStoreClient(Transport transport) {
     this.transport = transport;
-
-    transferThreads =
-        new ThreadPoolExecutor(
-            MAX_RUNNING_TRANSFERS,
-            MAX_RUNNING_TRANSFERS,
-            10,
-            SECONDS,
-            new LinkedBlockingQueue<>(MAX_QUEUED_TRANSFERS),
-            task -> {
-              Thread thread = new Thread(task, "standin-object-transfer");
-              thread.setDaemon(true);
-              return thread;
-            });
-    transferThreads.allowCoreThreadTimeOut(true);
+    transferThreads = new TransferPool();
   }
 
   /** Creates the client of a scope, which shares the threads of {@code parent}. */
@@ -191,7 +163,7 @@ public final class ObjectStoreClient {
   }
 
   void stopTransfers() {
-    transferThreads.shutdown();
+    transferThreads.close();
   }
 
   private CompletableFuture<Optional<StoredObject>> findObject(String stream, String key) {
@@ -199,25 +171,7 @@ public final class ObjectStoreClient {
         Operation.GET_OBJECT, stream, arguments -> arguments.writeKey(key), StoredObject::decode);
   }
 
-  private <T> CompletableFuture<T> startTransfer(Transfer<T> transfer) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    try {
-      transferThreads.execute(
-          () -> {
-            try {
-              result.complete(transfer.run(result));
-            } catch (IOException | RuntimeException | Error e) {
-              result.completeExceptionally(e);
-            }
-          });
-    } catch (RejectedExecutionException e) {
-      result.completeExceptionally(
-          transferThreads.isShutdown()
-              ? ServerSession.createClosedError()
-              : new StandinException(
-                  StandinException.Code.OVERLOADED,
-                  MAX_QUEUED_TRANSFERS + " transfers are queued; wait for some to finish"));
-    }
-    return result;
+  private <T> CompletableFuture<T> startTransfer(TransferPool.Transfer<T> transfer) {
+    return transferThreads.startTransfer(transfer);
   }
 }

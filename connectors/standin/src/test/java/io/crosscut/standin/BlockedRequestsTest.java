@@ -95,8 +95,8 @@ final class BlockedRequestsTest {
   }
 
   @Test
-  @KnownBug(ids = "KB186", failure = "blocked upload of a closed client")
   void closeFailsAnUploadWhoseContentBlocks() throws Exception {
+    cluster.startServers("objects");
     CompletableFuture<?> upload = startBlockedUpload();
 
     client.close();
@@ -109,20 +109,31 @@ final class BlockedRequestsTest {
   }
 
   @Test
-  @KnownBug(ids = "KB186", failure = "uploads after the cancellation")
   void cancellationDeletesAnUploadWhoseContentBlocks() throws Exception {
+    cluster.startServers("objects");
     CompletableFuture<?> upload = startBlockedUpload();
     Path uploadDirectory = cluster.getDirectory("objects").resolve("uploads");
     assertThat(uploadDirectory).isNotEmptyDirectory();
 
     upload.cancel(true);
-    Thread.sleep(TIMEOUT);
 
-    assertThat(uploadDirectory).as("uploads after the cancellation").isEmptyDirectory();
+    TestCluster.waitUntil(() -> cluster.disk.listNames(uploadDirectory).isEmpty());
+  }
+
+  @Test
+  void cancelledUploadsWhoseContentBlocksDelayNoLaterUpload() throws Exception {
+    cluster.startServers("objects");
+    for (int index = 0; index < 64; index++) {
+      startBlockedUpload().cancel(true);
+    }
+
+    assertThat(client.getObjectStore().upload("later", InputStream::nullInputStream))
+        .succeedsWithin(Duration.ofMinutes(1));
+    contentEnd.complete(-1);
+    assertThat(client.getObjectStore().get("key").get()).isEmpty();
   }
 
   private CompletableFuture<?> startBlockedUpload() throws Exception {
-    cluster.startServers("objects");
     CountDownLatch readStart = new CountDownLatch(1);
     CompletableFuture<?> upload =
         client

@@ -85,11 +85,15 @@ final class SourceAdapter {
   List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
       throws IOException {
     followTopology();
-    return callSource(
+    return readLog(
         "place markers",
         () -> {
           List<Marker> markers = new ArrayList<>();
           for (Marker marker : source.placeMarkers(firstEpoch, lastEpoch, previous)) {
+            checkSize(
+                "the positions of a marker",
+                marker.countPositionBytes(),
+                Marker.MAX_POSITION_BYTES);
             markers.add(selectCommittedStreams(marker));
           }
           return markers;
@@ -159,11 +163,11 @@ final class SourceAdapter {
   }
 
   Marker readTail() throws IOException {
-    return callSource("read the end of the log", source::readTail);
+    return readLog("read the end of the log", source::readTail);
   }
 
   void verifyMarker(Marker marker) throws IOException {
-    runAction("verify a marker", () -> source.verifyMarker(marker));
+    var _ = readLog("verify a marker", toTask(() -> source.verifyMarker(marker)));
   }
 
   int comparePositions(Position left, Position right) {
@@ -171,7 +175,7 @@ final class SourceAdapter {
   }
 
   SourceCursor openCursor(@Nullable Marker marker) throws IOException {
-    return new Cursor(callSource("open the log", () -> source.openCursor(marker)));
+    return new Cursor(readLog("open the log", () -> source.openCursor(marker)));
   }
 
   void retainFrom(Marker marker) throws IOException {
@@ -183,7 +187,7 @@ final class SourceAdapter {
   }
 
   SourceSnapshot openSnapshot() throws IOException {
-    return new Snapshot(callSource("open a snapshot", source::openSnapshot));
+    return new Snapshot(readState("open a snapshot", source::openSnapshot));
   }
 
   long getHighestEpoch() throws IOException {
@@ -235,17 +239,17 @@ final class SourceAdapter {
 
   boolean readBlob(UUID blobId, long offset, ByteBuffer destination) throws IOException {
     return source instanceof BlobAccess capability
-        && callSource("read a blob", () -> capability.readBlob(blobId, offset, destination));
+        && readState("read a blob", () -> capability.readBlob(blobId, offset, destination));
   }
 
   boolean verifiesChunks(UUID blobId) throws IOException {
     return source instanceof BlobAccess capability
-        && callSource("inspect a blob", () -> capability.verifiesChunks(blobId));
+        && readState("inspect a blob", () -> capability.verifiesChunks(blobId));
   }
 
   List<UUID> listObsoleteBlobs(List<BlobObject> objects) throws IOException {
     return source instanceof BlobAccess capability
-        ? callSource("list obsolete blobs", () -> capability.listObsoleteBlobs(objects))
+        ? readState("list obsolete blobs", () -> capability.listObsoleteBlobs(objects))
         : List.of();
   }
 
@@ -274,16 +278,39 @@ final class SourceAdapter {
   }
 
   private static void runAction(String operation, Action action) throws IOException {
-    var _ =
-        callSource(
-            operation,
-            () -> {
-              action.run();
-              return true;
-            });
+    var _ = callSource(operation, toTask(action));
   }
 
+  private static Worker.Task<Boolean> toTask(Action action) {
+    return () -> {
+      action.run();
+      return true;
+    };
+  }
+
+  /** For a call that reads no backed-up data, damage is an ordinary failure. */
   private static <T> T callSource(String operation, Worker.Task<T> call) throws IOException {
+    try {
+      return readState(operation, call);
+    } catch (SourceDamagedException e) {
+      throw new SourceFailedException(operation, e);
+    }
+  }
+
+  /** A damaged log has lost committed records, so only an operator may replace its generation. */
+  private static <T> T readLog(String operation, Worker.Task<T> call) throws IOException {
+    try {
+      return readState(operation, call);
+    } catch (SourceDamagedException e) {
+      SourceDivergedException divergence =
+          new SourceDivergedException("the log is damaged: " + e.getMessage());
+      divergence.initCause(e);
+      throw divergence;
+    }
+  }
+
+  /** Passes on the damage of a snapshot or a blob, which the caller reports. */
+  private static <T> T readState(String operation, Worker.Task<T> call) throws IOException {
     try {
       return call.run();
     } catch (SourceTrimmedException
@@ -296,15 +323,42 @@ final class SourceAdapter {
     }
   }
 
+  /** Standbys would drop an oversized frame as damaged, in each retransmission. */
+  private static void checkSize(String subject, long byteCount, int maxBytes) throws IOException {
+    if (byteCount > maxBytes) {
+      throw new IOException(
+          "the size of %s is %d bytes, and the limit is %d; correct the connector"
+              .formatted(subject, byteCount, maxBytes));
+    }
+  }
+
+  private record BoundedSink(RecordSink sink) implements RecordSink {
+    @Override
+    public void acceptRecord(int streamIndex, byte[] bytes, int offset, int length)
+        throws IOException {
+      checkSize("a record", length, MAX_RECORD_BYTES);
+      sink.acceptRecord(streamIndex, bytes, offset, length);
+    }
+
+    @Override
+    public void acceptCommit(long position, long fingerprint) {
+      sink.acceptCommit(position, fingerprint);
+    }
+  }
+
   private record Cursor(SourceCursor cursor) implements SourceCursor {
     @Override
     public void readOpenEpoch(long epoch, int maxBytes, RecordSink sink) throws IOException {
-      runAction("read the log", () -> cursor.readOpenEpoch(epoch, maxBytes, sink));
+      var _ =
+          readLog(
+              "read the log",
+              toTask(() -> cursor.readOpenEpoch(epoch, maxBytes, new BoundedSink(sink))));
     }
 
     @Override
     public boolean readToMarker(Marker marker, int maxBytes, RecordSink sink) throws IOException {
-      return callSource("read the log", () -> cursor.readToMarker(marker, maxBytes, sink));
+      return readLog(
+          "read the log", () -> cursor.readToMarker(marker, maxBytes, new BoundedSink(sink)));
     }
   }
 
@@ -316,12 +370,13 @@ final class SourceAdapter {
 
     @Override
     public long getEstimatedBytes() throws IOException {
-      return callSource("measure a snapshot", snapshot::getEstimatedBytes);
+      return readState("measure a snapshot", snapshot::getEstimatedBytes);
     }
 
     @Override
     public boolean readRecords(int maxBytes, RecordSink sink) throws IOException {
-      return callSource("read a snapshot", () -> snapshot.readRecords(maxBytes, sink));
+      return readState(
+          "read a snapshot", () -> snapshot.readRecords(maxBytes, new BoundedSink(sink)));
     }
 
     /** No later call depends on the result, so a failure is not retried. */

@@ -3,7 +3,6 @@ package io.crosscut.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.connector.source.SourceDamagedException;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
@@ -13,7 +12,6 @@ class DamagedSourceLogTest {
   private final FakeCluster cluster = new FakeCluster();
 
   @Test
-  @KnownBug(ids = "KB181", failure = "causes of the requested generations")
   void damageOutsideASnapshotIsNotReportedAsADroppedBacklog() {
     cluster.openEpochs(3);
     cluster.startAgent();
@@ -28,5 +26,8 @@ class DamagedSourceLogTest {
         .map(change -> ((StartGeneration) change).cause())
         .as("causes of the requested generations")
         .doesNotContain(Generation.Cause.BACKLOG_DROPPED);
+    assertThat(cluster.getReport().state()).isEqualTo(AgentState.DIVERGED);
+    assertThat(cluster.getReport().detail())
+        .contains("the log is damaged: a record fails its checksum");
   }
 }

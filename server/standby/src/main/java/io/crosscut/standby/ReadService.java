@@ -195,8 +195,11 @@ public final class ReadService {
             .takeWhile(epoch -> content.isStored(epoch) || baseEpochs.contains(epoch)),
         (reader, epoch, reply) -> {
           Delta delta = readDelta(reader, durableState, sequence, epoch);
+          DeltaManifest manifest = delta.manifest();
           reply.addItem(
-              delta, 64L * (delta.manifest().blobs().size() + delta.manifest().chains().length));
+              delta,
+              64L * (manifest.blobs().size() + manifest.chains().length)
+                  + manifest.markerEntry().marker().countPositionBytes());
         },
         deltas -> callback.accept(new Deltas(deltas)));
   }

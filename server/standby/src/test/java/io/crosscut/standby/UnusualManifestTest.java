@@ -39,7 +39,6 @@ final class UnusualManifestTest {
   private final DeltaEncoder encoder = new DeltaEncoder(SEQUENCE, 1, null);
 
   @Test
-  @KnownBug(ids = "KB182", failure = "position bytes in one reply")
   void replyWithLargePositionsFitsIntoAMessage() {
     int deltaCount = 128;
     for (int epoch = 1; epoch <= deltaCount; epoch++) {

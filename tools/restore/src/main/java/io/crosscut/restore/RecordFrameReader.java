@@ -26,6 +26,7 @@ final class RecordFrameReader implements AutoCloseable {
 
   private static final int DELTAS_PER_REQUEST = 128;
   private static final int MAX_PENDING_DELTA_REQUESTS = 8;
+  private static final long POSITION_BYTES_PER_REQUEST = 4 << 20;
 
   /** Agents ship records as they commit, so a frame can have any size from a few bytes. */
   private static final long BYTES_PER_REQUEST = 512 << 10;
@@ -45,16 +46,33 @@ final class RecordFrameReader implements AutoCloseable {
   /** The remaining requests for the first of {@link #deltas}. */
   private Iterator<FrameRange> requests = Collections.emptyIterator();
 
-  RecordFrameReader(DeltaReader reader, SequenceId sequence, long firstNumber, long lastNumber) {
+  RecordFrameReader(DeltaReader reader, SequenceId sequence, long firstNumber, long lastNumber)
+      throws IOException {
     this.reader = reader;
     this.sequence = sequence;
+    int pageSize = readPageSize(firstNumber, lastNumber);
     deltaReads =
         Prefetcher.fromRequests(
             MAX_PENDING_DELTA_REQUESTS,
-            LongStream.iterate(
-                    firstNumber, first -> first <= lastNumber, first -> first + DELTAS_PER_REQUEST)
+            LongStream.iterate(firstNumber, first -> first <= lastNumber, first -> first + pageSize)
                 .iterator(),
-            first -> readAllDeltas(first, Math.min(lastNumber, first + DELTAS_PER_REQUEST - 1)));
+            first -> readAllDeltas(first, Math.min(lastNumber, first + pageSize - 1)));
+  }
+
+  /** Returns the number of deltas in a request, so that large markers do not exhaust the heap. */
+  private int readPageSize(long firstNumber, long lastNumber) throws IOException {
+    if (lastNumber - firstNumber < MAX_PENDING_DELTA_REQUESTS) {
+      return DELTAS_PER_REQUEST;
+    }
+    long positionBytes =
+        readAllDeltas(firstNumber, firstNumber)
+            .getFirst()
+            .manifest()
+            .markerEntry()
+            .marker()
+            .countPositionBytes();
+    return Math.clamp(
+        POSITION_BYTES_PER_REQUEST / Math.max(1, positionBytes), 1, DELTAS_PER_REQUEST);
   }
 
   /** Returns null after the last delta. A delta without records yields one empty group. */

@@ -7,4 +7,11 @@ import java.util.List;
  *
  * @param positions indexed like {@link SourceTopology#streams}
  */
-public record Marker(long epoch, List<Position> positions) {}
+public record Marker(long epoch, List<Position> positions) {
+  /** The limit of {@link #countPositionBytes}, which keeps a manifest within one frame. */
+  public static final int MAX_POSITION_BYTES = 8 << 20;
+
+  public long countPositionBytes() {
+    return positions.stream().mapToLong(position -> position.bytes().length).sum();
+  }
+}

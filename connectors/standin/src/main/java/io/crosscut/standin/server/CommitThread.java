@@ -23,7 +23,6 @@ public final class CommitThread implements Closeable {
   private record QueuedWrite(ClientConnection connection, int streamIndex, Request request) {}
 
   private static final int MAX_QUEUED_BYTES = 4 << 20;
-  private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
   /** Trades latency for fewer fsyncs and wake-ups; see journal/standin-commit-path.md. */
   private static final long MIN_COMMIT_INTERVAL_NANOS = 2_000_000;
@@ -98,7 +97,7 @@ public final class CommitThread implements Closeable {
     for (List<QueuedWrite> writes; (writes = awaitWrites(nextMaintenanceNanos)) != null; ) {
       long startNanos = System.nanoTime();
       if (startNanos - nextMaintenanceNanos >= 0) {
-        nextMaintenanceNanos = startNanos + MAINTENANCE_INTERVAL_NANOS;
+        nextMaintenanceNanos = startNanos + Service.MAINTENANCE_INTERVAL_NANOS;
         pipeline.runMaintenance(service);
       }
       long startPosition = pipeline.getLog().getCheckpoint().position();

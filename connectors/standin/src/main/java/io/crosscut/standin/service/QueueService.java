@@ -24,6 +24,9 @@ public final class QueueService implements Service {
   /** Bounds both the memory of a partition and how long a message outlives its retention. */
   private static final int AGE_SAMPLES_PER_RETENTION = 32;
 
+  /** A due sample waits up to this long for the next call of {@link #runMaintenance}. */
+  private static final long MAX_SAMPLE_DELAY_NANOS = MAINTENANCE_INTERVAL_NANOS;
+
   private final StateStore store;
   private final Clock clock;
   private final OptionalLong retentionNanos;
@@ -141,7 +144,8 @@ public final class QueueService implements Service {
     if (retentionNanos.isEmpty() || nowNanos - nextExpiryNanos < 0) {
       return;
     }
-    nextExpiryNanos = nowNanos + retentionNanos.getAsLong() / AGE_SAMPLES_PER_RETENTION;
+    nextExpiryNanos =
+        nowNanos + retentionNanos.getAsLong() / AGE_SAMPLES_PER_RETENTION - MAX_SAMPLE_DELAY_NANOS;
     for (int streamIndex = 0; streamIndex < partitions.size(); streamIndex++) {
       OptionalLong startOffset =
           partitions.get(streamIndex).expireMessages(nowNanos, retentionNanos.getAsLong());

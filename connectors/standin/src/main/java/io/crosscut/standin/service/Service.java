@@ -11,6 +11,9 @@ import java.util.List;
 
 /** The operations of the database, the queue or the object store. */
 public interface Service extends Closeable {
+  /** The time between two calls of {@link #runMaintenance}. */
+  long MAINTENANCE_INTERVAL_NANOS = 250_000_000;
+
   /** A read that no longer has to wait. */
   @FunctionalInterface
   interface Read {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.source.MutationWriter;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.simulation.Simulation;
@@ -19,17 +18,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class QueueExpiryTest {
-  private static final long RETENTION_MS = 8_200;
+
   private static final long MAINTENANCE_INTERVAL_MS = 251;
 
   /** The message directly follows a maintenance call, as it can in {@code CommitThread}. */
-  @Test
-  @KnownBug(ids = "KB187", failure = "age of the message at its trim")
-  void trimsAMessageAtMostOneSixteenthOfTheRetentionLate(@TempDir Path directory)
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 8_200, 12_000, 16_100, 60_000})
+  void trimsAMessageAtMostOneSixteenthOfTheRetentionLate(long retentionMs, @TempDir Path directory)
       throws IOException {
     Simulation simulation = new Simulation(1);
     StandinConfig config =
@@ -39,7 +39,7 @@ final class QueueExpiryTest {
             new Address("queue", 1),
             directory,
             List.of("queue/payments/0"),
-            RETENTION_MS / 1000.0);
+            retentionMs / 1000.0);
     try (StateStore store = StateStore.open(directory, true);
         QueueService queue =
             new QueueService(config, store, simulation.getHost("queue").getClock())) {
@@ -57,7 +57,7 @@ final class QueueExpiryTest {
       queue.finishCommit();
 
       long ageMs = 0;
-      while (trimRecords.isEmpty() && ageMs < 2 * RETENTION_MS) {
+      while (trimRecords.isEmpty() && ageMs < 2 * retentionMs) {
         simulation.runFor(Duration.ofMillis(MAINTENANCE_INTERVAL_MS));
         ageMs += MAINTENANCE_INTERVAL_MS;
         queue.runMaintenance((_, record) -> trimRecords.add(record));
@@ -66,7 +66,8 @@ final class QueueExpiryTest {
       assertThat(trimRecords).hasSize(1);
       assertThat(ageMs)
           .as("age of the message at its trim")
-          .isLessThanOrEqualTo(RETENTION_MS * 17 / 16);
+          .isBetween(
+              retentionMs, retentionMs + Math.max(retentionMs / 16, 2 * MAINTENANCE_INTERVAL_MS));
     }
   }
 }

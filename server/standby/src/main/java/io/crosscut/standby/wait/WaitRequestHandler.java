@@ -88,14 +88,15 @@ final class WaitRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
     Matcher target = TARGET.matcher(request.uri());
     if (request.method().equals(HttpMethod.GET) && target.matches()) {
       return waiter
-          .awaitToken(target.group(1), WaitResult.POLL_DURATION)
+          .pollTokens(List.of(target.group(1)), WaitResult.POLL_DURATION)
+          .thenApply(List::getFirst)
           .thenApply(WaitRequestHandler::encodeResult);
     }
     if (request.method().equals(HttpMethod.POST) && request.uri().equals(WaitResult.PATH)) {
       List<String> tokens = request.content().toString(UTF_8).lines().toList();
       if (!tokens.isEmpty() && tokens.size() <= WaitResult.MAX_BATCH_BYTES / MIN_LINE_BYTES) {
         return waiter
-            .awaitTokens(tokens, WaitResult.POLL_DURATION)
+            .pollTokens(tokens, WaitResult.POLL_DURATION)
             .thenApply(
                 results ->
                     createResponse(

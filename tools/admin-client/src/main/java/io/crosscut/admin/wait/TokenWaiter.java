@@ -1,5 +1,7 @@
 package io.crosscut.admin.wait;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.SavedHistory;
 import io.crosscut.client.CausalToken;
@@ -38,6 +40,9 @@ public final class TokenWaiter implements Closeable {
 
   /** Bounds how late a timeout, a promotion or a break is noticed. A new cut is noticed at once. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Lets a working catalog answer first, because its result names the cause. */
+  private static final Duration DEADLINE_MARGIN = POLL_INTERVAL.multipliedBy(3);
 
   private final CatalogClient catalog;
   private final UUID clusterId;
@@ -91,6 +96,22 @@ public final class TokenWaiter implements Closeable {
       evaluateWaits(List.of(wait), history);
     }
     return wait.result();
+  }
+
+  /**
+   * Acts like {@link #awaitTokens}, but also ends after {@code timeout} while a read of the catalog
+   * blocks.
+   */
+  public CompletableFuture<List<WaitResult>> pollTokens(
+      List<String> encodedTokens, Duration timeout) {
+    WaitResult pending =
+        new WaitResult(
+            State.PENDING, "no two standbys have answered in time; see 'crosscut status'");
+    return awaitTokens(encodedTokens, timeout)
+        .completeOnTimeout(
+            Collections.nCopies(encodedTokens.size(), pending),
+            timeout.plus(DEADLINE_MARGIN).toMillis(),
+            MILLISECONDS);
   }
 
   private void serveWaits() {
