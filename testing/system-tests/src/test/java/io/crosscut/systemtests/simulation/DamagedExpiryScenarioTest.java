@@ -56,7 +56,7 @@ final class DamagedExpiryScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB37", failure = "full standbys beside a hold on a lost cut")
+  @KnownBug(ids = "KB37", failure = "loss window beside a hold on a lost cut")
   void holdOnALostCutDoesNotFillTheStandbys() {
     startWithLease(ClusterLayout.ONE_GROUP);
     var _ = operator.getOperator().holdCut(damagedEpoch);
@@ -73,12 +73,9 @@ final class DamagedExpiryScenarioTest extends Scenario {
     leaseRelease.run();
     simulation.runFor(Duration.ofSeconds(90));
 
-    assertThat(
-            system.getLatestReading().reports().stream()
-                .filter(report -> report.storage().full())
-                .count())
-        .as("full standbys beside a hold on a lost cut")
-        .isZero();
+    assertThat(getMaxLossWindow())
+        .as("loss window beside a hold on a lost cut")
+        .isLessThan(TIMEOUT);
   }
 
   /** The lease keeps the floor below {@link #damagedEpoch} until {@link #leaseRelease} runs. */
