@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member's view of a fixed group of three.
@@ -17,8 +18,8 @@ import java.util.TreeMap;
  * @param snapshotInterval the number of log entries between snapshots, which bounds the log
  * @param timerScale multiplies the heartbeat interval and all timeouts: less idle traffic, slower
  *     elections
- * @param requiresContinuity whether a disk counts as old unless a {@link ContinuityRecord} proves
- *     it current. Otherwise the application must handle {@link MemberStatus#electedAfterRestart}
+ * @param continuityKey the key of the {@link ContinuityRecord} without whose proof a disk counts as
+ *     old. If it is null, the application must handle {@link MemberStatus#electedAfterRestart}
  */
 public record GroupConfig(
     Hello self,
@@ -26,7 +27,7 @@ public record GroupConfig(
     Path directory,
     int snapshotInterval,
     int timerScale,
-    boolean requiresContinuity) {
+    @Nullable String continuityKey) {
   public GroupConfig {
     if (peers.size() != 2 || peers.containsKey(self.name())) {
       throw new IllegalArgumentException(
@@ -37,7 +38,11 @@ public record GroupConfig(
 
   /** Creates the configuration with the fastest elections. */
   public GroupConfig(Hello self, Map<String, Address> peers, Path directory, int snapshotInterval) {
-    this(self, peers, directory, snapshotInterval, 1, false);
+    this(self, peers, directory, snapshotInterval, 1, null);
+  }
+
+  boolean requiresContinuity() {
+    return continuityKey != null;
   }
 
   /** Returns this member's index in the name order of the group. */

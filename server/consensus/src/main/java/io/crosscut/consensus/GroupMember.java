@@ -101,9 +101,9 @@ public final class GroupMember<S> implements Closeable {
     random = new SplittableRandom(platform.random().nextLong());
     storage = new RaftStorage(platform.disk(), config.directory());
     continuity =
-        config.requiresContinuity()
+        config.continuityKey() != null
             ? new ContinuityRecord(
-                platform, config.self().name(), config.directory(), storage.getWriteCount())
+                platform, config.continuityKey(), config.directory(), storage.getWriteCount())
             : null;
     if (continuity != null && !continuity.isDiskCurrent()) {
       storage.markStale();

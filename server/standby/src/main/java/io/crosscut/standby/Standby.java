@@ -118,6 +118,7 @@ public final class Standby {
         new StoreWriter(
             replaceDisk(platform, disk),
             layout,
+            config.clusterId(),
             self,
             config.getTimeline(),
             this::publishDurableState);

@@ -19,6 +19,7 @@ import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.store.BaseStores;
+import io.crosscut.standby.store.ContinuityKeys;
 import io.crosscut.standby.store.DeltaCheck;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.FrameStore;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -106,6 +108,7 @@ public final class StoreWriter {
   StoreWriter(
       Platform platform,
       StoreLayout layout,
+      UUID clusterId,
       StandbyConfig self,
       int configuredTimeline,
       Runnable durableStateListener)
@@ -133,7 +136,10 @@ public final class StoreWriter {
     needsBothPeers = durableState.getState().needsBothPeers();
     continuity =
         new ContinuityRecord(
-            platform, self.name(), layout.getDeltaDirectory(), deltaStore.getEndPosition());
+            platform,
+            ContinuityKeys.getStoreKey(clusterId, self),
+            layout.getDeltaDirectory(),
+            deltaStore.getEndPosition());
     diskCurrent = continuity.isDiskCurrent() && !needsBothPeers;
     view = durableState.view();
     retention = durableState.getRetention();

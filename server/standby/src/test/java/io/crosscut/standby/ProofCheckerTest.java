@@ -19,6 +19,7 @@ import io.crosscut.standby.store.StoreReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +43,9 @@ final class ProofCheckerTest {
     simulation
         .getHost(self.name())
         .startProcess(
-            self.name(), platform -> writer = new StoreWriter(platform, layout, self, 1, () -> {}));
+            self.name(),
+            platform ->
+                writer = new StoreWriter(platform, layout, new UUID(1, 1), self, 1, () -> {}));
     simulation.runFor(Duration.ofSeconds(1));
     DeltaEncoder encoder = new DeltaEncoder(SEQUENCE, 1, null);
     encoder.acceptCommit(0, 0);

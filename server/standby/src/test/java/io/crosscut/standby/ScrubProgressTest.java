@@ -69,7 +69,9 @@ final class ScrubProgressTest {
             .startProcess(
                 "standby",
                 platform -> {
-                  writer = new StoreWriter(platform, layout, StandbyFixture.SELF, 1, () -> {});
+                  writer =
+                      new StoreWriter(
+                          platform, layout, new UUID(1, 1), StandbyFixture.SELF, 1, () -> {});
                   var _ = new Scrubber(platform, layout, writer);
                 });
     simulation.runFor(Duration.ofSeconds(1));

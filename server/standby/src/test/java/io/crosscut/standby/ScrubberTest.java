@@ -46,7 +46,7 @@ class ScrubberTest {
         .startProcess(
             self.name(),
             platform -> {
-              writer = new StoreWriter(platform, layout, self, 1, () -> {});
+              writer = new StoreWriter(platform, layout, new UUID(1, 1), self, 1, () -> {});
               scrubber = new Scrubber(platform, layout, writer);
             });
     simulation.runFor(Duration.ofSeconds(1));

@@ -25,6 +25,7 @@ import io.crosscut.standby.store.StoreLayout;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 
 /** A simulated standby's store, and deltas to put into it. */
 public final class StandbyFixture {
@@ -46,7 +47,7 @@ public final class StandbyFixture {
             SELF.name(),
             started -> {
               platform = started;
-              writer = new StoreWriter(platform, layout, SELF, 1, () -> {});
+              writer = new StoreWriter(platform, layout, new UUID(1, 1), SELF, 1, () -> {});
               writer.adoptTopology(TOPOLOGY);
             });
     finishWrites();

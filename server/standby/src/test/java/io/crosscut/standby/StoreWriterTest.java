@@ -25,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,7 +49,12 @@ class StoreWriterTest {
             platform -> {
               writer =
                   new StoreWriter(
-                      platform, new StoreLayout(self.dataDirectory()), self, 1, () -> {});
+                      platform,
+                      new StoreLayout(self.dataDirectory()),
+                      new UUID(1, 1),
+                      self,
+                      1,
+                      () -> {});
               writer.adoptTopology(TOPOLOGY);
             });
     finishWrites();

@@ -1,6 +1,7 @@
 package io.crosscut.platform.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
@@ -38,16 +39,27 @@ public final class ContinuityRecord implements Closeable {
   private @Nullable DiskFile recordFile;
   private long recordedCounter = -1;
 
-  /** Compares {@code storedCounter}, the value in the locked {@code directory}, with the record. */
-  public ContinuityRecord(Platform platform, String nodeName, Path directory, long storedCounter) {
+  /**
+   * Compares {@code storedCounter}, the value in the locked {@code directory}, with the record.
+   *
+   * @param key names the record. It must not depend on {@code directory}, so that a node's new
+   *     directory ends the proof of its previous one
+   */
+  public ContinuityRecord(Platform platform, String key, Path directory, long storedCounter)
+      throws IOException {
     disk = platform.disk();
     bootId = platform.clock().getBootId();
     tokenPath = directory.resolve("continuity");
-    String owner = nodeName + directory.toAbsolutePath().normalize();
     recordPath =
         SHARED_MEMORY_DIRECTORY.resolve(
-            "crosscut.continuity." + UUID.nameUUIDFromBytes(owner.getBytes(UTF_8)));
-    Long provenToken = findProvenToken(storedCounter);
+            "crosscut.continuity." + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)));
+    // A record that this process cannot update would go on proving copies of the present state.
+    Long provenToken =
+        disk.exists(recordPath) && tryOpenRecord() ? findProvenToken(storedCounter) : null;
+    if (provenToken == null && recordFile != null) {
+      // The counter of an old directory can grow past the recorded one before the next start.
+      recordFile.truncate(0);
+    }
     diskCurrent = provenToken != null;
     // A new token keeps an earlier copy with a higher counter from matching later records.
     token = provenToken == null ? platform.random().nextLong() : provenToken;
@@ -63,7 +75,7 @@ public final class ContinuityRecord implements Closeable {
    * the sync and before any message that depends on it.
    */
   public void recordCounter(long counter) throws IOException {
-    if (!started) {
+    if (!started && !diskCurrent) {
       started = true;
       startRecording(counter);
     } else if (recordFile != null && counter != recordedCounter) {
@@ -74,25 +86,39 @@ public final class ContinuityRecord implements Closeable {
 
   /** A failure costs only the proof, so that a full disk or shared memory stops no node. */
   private void startRecording(long counter) throws IOException {
+    if (recordFile == null && !tryOpenRecord()) {
+      return;
+    }
+    try {
+      AtomicFiles.replace(
+          disk,
+          tokenPath,
+          ByteBuffer.allocate(TOKEN_FILE_BYTES).put(FORMAT.encodeHeader()).putLong(token).flip());
+      requireNonNull(recordFile).write(encodeRecord(token, counter), 0);
+    } catch (IOException e) {
+      discardProof(e);
+    }
+  }
+
+  private boolean tryOpenRecord() throws IOException {
     try {
       disk.createDirectories(SHARED_MEMORY_DIRECTORY);
       recordFile = disk.openForWriting(recordPath);
-      if (!diskCurrent) {
-        recordFile.truncate(0);
-        AtomicFiles.replace(
-            disk,
-            tokenPath,
-            ByteBuffer.allocate(TOKEN_FILE_BYTES).put(FORMAT.encodeHeader()).putLong(token).flip());
-      }
-      recordFile.write(encodeRecord(token, counter), 0);
+      return true;
     } catch (IOException e) {
-      LOGGER.warn(
-          "cannot write {} or {} ({}); this node will need both peers at its next start",
-          recordPath,
-          tokenPath,
-          e.toString());
-      close();
+      discardProof(e);
+      return false;
     }
+  }
+
+  private void discardProof(IOException cause) throws IOException {
+    LOGGER.warn(
+        "cannot write {} or {} ({}); this node will need both peers at its next start",
+        recordPath,
+        tokenPath,
+        cause.toString());
+    close();
+    disk.delete(tokenPath);
   }
 
   private @Nullable Long findProvenToken(long storedCounter) {

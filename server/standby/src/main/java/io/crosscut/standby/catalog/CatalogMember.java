@@ -16,6 +16,7 @@ import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.standby.store.ContinuityKeys;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +70,7 @@ final class CatalogMember {
                 self.dataDirectory().resolve(DIRECTORY_NAME),
                 SNAPSHOT_INTERVAL,
                 TIMER_SCALE,
-                /* requiresContinuity= */ true),
+                ContinuityKeys.getCatalogKey(config.clusterId(), self)),
             new CatalogStateMachine(),
             this::applyState);
   }

@@ -46,6 +46,10 @@ abstract class StandbyGroupScenario {
    * Starts {@code names} with {@code timeline} in their files, and runs until they have settled.
    */
   void startStandbys(int timeline, List<String> names) {
+    startStandbys(createConfig(timeline), names);
+  }
+
+  void startStandbys(ClusterConfig config, List<String> names) {
     for (String name : names) {
       processes.put(
           name,
@@ -54,15 +58,17 @@ abstract class StandbyGroupScenario {
               .startProcess(
                   name,
                   platform ->
-                      standbys.put(
-                          name,
-                          Standby.start(platform, createConfig(timeline), name, RESERVE_OPTIONS))));
+                      standbys.put(name, Standby.start(platform, config, name, RESERVE_OPTIONS))));
     }
     simulation.runFor(SETTLING_DURATION);
   }
 
-  void restartProcesses(List<String> names) {
+  void killProcesses(List<String> names) {
     names.forEach(name -> processes.get(name).kill());
+  }
+
+  void restartProcesses(List<String> names) {
+    killProcesses(names);
     startStandbys(1, names);
   }
 

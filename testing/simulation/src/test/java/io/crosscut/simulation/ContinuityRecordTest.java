@@ -1,0 +1,82 @@
+package io.crosscut.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.DiskFile;
+import io.crosscut.platform.ForwardingDisk;
+import io.crosscut.platform.Platform;
+import io.crosscut.platform.storage.ContinuityRecord;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A record proves only a directory that has everything that was synced (rule 11). */
+class ContinuityRecordTest {
+  private static final Path DIRECTORY = Path.of("/data");
+  private static final long RECORDED_COUNTER = 200;
+
+  private final SimulatedHost host = new Simulation(1).getHost("host");
+  private final Platform platform = host.startProcess("node", _ -> {}).getPlatform();
+  private final Disk disk = host.getDisk().openDirectly();
+
+  @BeforeEach
+  void recordCounter() throws IOException {
+    disk.createDirectories(DIRECTORY);
+    try (ContinuityRecord record = openRecord(disk, 0)) {
+      record.recordCounter(RECORDED_COUNTER);
+    }
+  }
+
+  @Test
+  void restartedProcessKeepsTheProofAndRaisesTheCounter() throws IOException {
+    try (ContinuityRecord record = openRecord(disk, RECORDED_COUNTER)) {
+      assertThat(record.isDiskCurrent()).isTrue();
+      record.recordCounter(RECORDED_COUNTER + 1);
+    }
+
+    assertThat(isProven(disk, RECORDED_COUNTER + 1)).isTrue();
+    assertThat(isProven(disk, RECORDED_COUNTER)).isFalse();
+  }
+
+  @Test
+  void oldDirectoryStaysUnprovenWhenItsCounterPassesTheRecordedOne() throws IOException {
+    assertThat(isProven(disk, RECORDED_COUNTER - 1)).isFalse();
+
+    assertThat(isProven(disk, RECORDED_COUNTER + 1)).isFalse();
+  }
+
+  @Test
+  void readOnlyRecordProvesNothingEvenOnceItIsWritable() throws IOException {
+    Disk otherUsersDisk =
+        new ForwardingDisk(disk) {
+          @Override
+          public DiskFile openForWriting(Path file) throws IOException {
+            if (!file.startsWith(DIRECTORY)) {
+              throw new AccessDeniedException(file.toString());
+            }
+            return super.openForWriting(file);
+          }
+        };
+
+    assertThat(isProven(otherUsersDisk, RECORDED_COUNTER)).isFalse();
+    assertThat(isProven(disk, RECORDED_COUNTER)).isFalse();
+  }
+
+  private boolean isProven(Disk view, long storedCounter) throws IOException {
+    try (ContinuityRecord record = openRecord(view, storedCounter)) {
+      return record.isDiskCurrent();
+    }
+  }
+
+  private ContinuityRecord openRecord(Disk view, long storedCounter) throws IOException {
+    return new ContinuityRecord(
+        new Platform(
+            platform.clock(), platform.loop(), platform.network(), view, platform.random()),
+        "node",
+        DIRECTORY,
+        storedCounter);
+  }
+}
