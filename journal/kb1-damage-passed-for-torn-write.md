@@ -25,3 +25,8 @@ zero and overwrite the ends of logs (KB72).
 | Append and sync of 1,000 bytes, three alternating runs, load average 69 | One fsync | Two |
 |---|---|---|
 | p50 in µs | 440, 568, 619 | 733, 950, 955 |
+
+**An independent test of the fix.** A cluster of dffd5f36 was upgraded under load, 19 processes one at a time, and then had faults and a promotion. All 54 checks of its record passed.
+By reading, the logs without the second fsync rely on the gate alone; after `crosscut recover`, an erased end of a standby's log is among the losses that the operator accepts, and may be unreported.
+The changed script keeps its trigger and check. The `readBlob` case of `SourceFailureScenarioTest` allows cuts without a new blob for 4 s longer, which is correct, and then makes the old assertion.
+The changes to `DurableImage` and `LogImage` remove no assertion. The part that was added to the rule 19 mutants survives 60 seeds alone, so it does not explain an early catch.

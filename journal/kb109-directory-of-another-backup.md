@@ -18,3 +18,5 @@ lost their watermark to the other backup's.
 **Cost.** The file `backup`, and fields that earlier releases skip. Three empty catalog nodes start a new backup, which the other groups' directories do not join.
 
 **Limits.** A node that still runs an earlier release is not checked. Outside group 1, a directory of an earlier release has no id until it meets the catalog, and is checked only by its first timeline.
+
+**An independent test of the fix** read it, and saw no false refusal in an upgrade from dffd5f36 or with wiped standbys in two groups. It did not repeat the trigger.

@@ -12,3 +12,5 @@ left timeline 1 in the first, and the group started in the second.
 **Rerun.** Both cases and their controls pass unchanged.
 
 **Cost.** A new backup whose catalog nodes have different timelines in their files waits, and status says so.
+
+**An independent test of the fix** read it, and saw no false refusal in an upgrade from dffd5f36 or with wiped standbys in two groups. It did not repeat the trigger.

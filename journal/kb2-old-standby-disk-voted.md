@@ -29,3 +29,8 @@ which catches the mutant `rule-11-trust-unproven-disk`.
 or with a new `/dev/shm`. The request needs protocol 4.
 
 **Limit.** A snapshot that includes the host's memory restores the proof too. Only a peer that has seen the newer state exposes it.
+`MemorySnapshotScenarioTest` shows it, and is expected to fail.
+
+**An independent test of the fix** found [KB196](kb196-stale-continuity-record.md) and [KB200](kb200-disk-loss-between-fence-and-commit.md). In five rounds with two groups, each group lost one standby, and the others were rebooted,
+killed or wiped. `recover` succeeded each time, the holds stayed, and the promotion had every row. An unprivileged user with umask 077 creates the record; the units themselves were read, not run.
+The changed script keeps its trigger and check, and `StaleReportScenarioTest` keeps its assertions.

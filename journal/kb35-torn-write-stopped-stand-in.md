@@ -10,3 +10,5 @@ The content still decides if `synced` is damaged, and at the first start on a lo
 **Test.** `SyncedPositionTest.removesAnUnsyncedEntryThatIsOneBitFromValid` threw `DamagedLogException` without the fix. There is no case on real processes.
 
 **Cost.** That of KB1.
+
+**An independent test of the fix** read it and ran the upgrade in [KB1](kb1-damage-passed-for-torn-write.md), without a find. It tore no write.
