@@ -57,12 +57,14 @@ public record DirectoryLayout(String service, List<String> streams, boolean isRe
   static DirectoryLayout recover(Disk disk, StandinConfig standin, boolean hasAgent)
       throws IOException {
     Path directory = standin.dataDirectory();
+    List<String> configuredStreams =
+        StreamMapping.read(disk, directory).sortByDirectoryIndex(standin.streams());
     // A damaged file may have been a restored directory's. The empty service forces the rewrite.
-    DirectoryLayout replacement = new DirectoryLayout("", standin.streams(), true);
+    DirectoryLayout replacement = new DirectoryLayout("", configuredStreams, true);
     DirectoryLayout stored =
         AtomicFiles.readValueOrReplacement(
                 disk, directory.resolve(FILE_NAME), FORMAT, DirectoryLayout.class, replacement)
-            .orElse(new DirectoryLayout("", standin.streams(), false));
+            .orElse(new DirectoryLayout("", configuredStreams, false));
     if (stored.isRestored()) {
       CommitLog.adoptRestoredDirectory(disk, directory, stored.streams().size());
     }

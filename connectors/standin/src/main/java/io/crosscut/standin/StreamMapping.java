@@ -47,6 +47,15 @@ record StreamMapping(List<Integer> topologyIndexes) {
         : topologyIndex;
   }
 
+  /** Returns {@code topologyStreams}, which are in the topology's order, in the directory's. */
+  List<String> sortByDirectoryIndex(List<String> topologyStreams) {
+    return IntStream.range(0, Math.max(topologyStreams.size(), topologyIndexes.size()))
+        .map(this::getTopologyIndex)
+        .filter(index -> index < topologyStreams.size())
+        .mapToObj(topologyStreams::get)
+        .toList();
+  }
+
   /** Returns the inverse of {@link #topologyIndexes}. */
   List<Integer> listDirectoryIndexes() {
     return IntStream.range(0, topologyIndexes.size())

@@ -7,9 +7,11 @@ import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.epoch.EpochFeed;
 import io.crosscut.protocol.marker.MarkerJournal;
+import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.log.DirectoryOrigin;
 import java.io.IOException;
@@ -27,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class TimelineGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(TimelineGuard.class);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private final Disk disk;
   private final Path directory;
@@ -80,20 +82,80 @@ final class TimelineGuard {
     if (isBound || agent.isEmpty()) {
       return;
     }
-    if (hasMarkerOfAgent(agent.get().dataDirectory())) {
+    Path agentDirectory = agent.get().dataDirectory();
+    if (hasMarkerOfAgent(agentDirectory)) {
       bindTimeline();
-    } else if (identity.timeline() > 1
-        && !DirectoryOrigin.isRestoredWithoutMarkers(disk, directory)) {
+    } else if (identity.timeline() > 1 && !isPromotionOutput(agentDirectory)) {
       LOGGER.warn(
           "nothing proves that data_directory {} belongs to timeline {}; {} serves once its agent"
               + " has compared it with the backup",
           directory,
           identity.timeline(),
           identity.name());
-      while (!isBound) {
+      // An agent of protocol version 3 confirms no timeline.
+      while (!log.isConfirmedOn(identity.timeline()) && !hasMarkerOfAgent(agentDirectory)) {
         Futures.sleepFor(POLL_INTERVAL);
-        pollConfirmation(log);
       }
+      bindTimeline();
+    }
+  }
+
+  /**
+   * Returns whether the local files indicate that this timeline's promotion wrote the directory.
+   * One of them is editable, so this does not bind it, and the agent still checks its markers.
+   *
+   * @throws UsageException if it has no markers, and is in the output of another promotion
+   */
+  private boolean isPromotionOutput(Path agentDirectory) throws IOException {
+    if (!DirectoryOrigin.isRestored(disk, directory)) {
+      return false;
+    }
+    Path outputConfigFile = directory.resolveSibling(ConfigFiles.FILE_NAME);
+    Optional<Integer> outputTimeline = readTimeline(outputConfigFile);
+    long placedEpoch = DirectoryOrigin.readPlacedEpoch(disk, directory);
+    if (placedEpoch > 0) {
+      return outputTimeline.equals(Optional.of(identity.timeline()))
+          && !contradictsAgentTopology(agentDirectory, placedEpoch);
+    }
+    if (outputTimeline.isPresent() && outputTimeline.get() != identity.timeline()) {
+      throw new UsageException(
+          DataDirectory.describeOtherTimeline(
+                  directory, identity.withTimeline(outputTimeline.get()), identity.timeline())
+              + "; if that directory was moved here, remove the outdated "
+              + outputConfigFile);
+    }
+    return true;
+  }
+
+  /** Returns empty unless {@code configFile} is a valid configuration of this cluster. */
+  private Optional<Integer> readTimeline(Path configFile) {
+    try {
+      return Optional.of(ConfigFiles.read(configFile))
+          .filter(config -> config.clusterId().equals(identity.clusterId()))
+          .map(ClusterConfig::getTimeline);
+    } catch (UsageException _) {
+      return Optional.empty();
+    }
+  }
+
+  private boolean contradictsAgentTopology(Path agentDirectory, long placedEpoch) {
+    return readAgentTopology(agentDirectory)
+        .filter(
+            topology ->
+                topology.timeline() != identity.timeline()
+                    || topology
+                        .findSource(identity.timeline(), identity.name())
+                        .filter(source -> source.getFirstEpoch() <= placedEpoch)
+                        .isEmpty())
+        .isPresent();
+  }
+
+  private Optional<Topology> readAgentTopology(Path agentDirectory) {
+    try {
+      return EpochFeed.readStoredTopology(disk, agentDirectory);
+    } catch (IOException | UncheckedIOException e) {
+      LOGGER.debug("{} cannot read its agent's topology: {}", identity.name(), e.getMessage());
+      return Optional.empty();
     }
   }
 
@@ -115,13 +177,13 @@ final class TimelineGuard {
   private boolean hasMarkerOfAgent(Path agentDirectory) throws IOException {
     AtomicReference<Marker> lastMarker = new AtomicReference<>();
     try {
-      if (EpochFeed.readStoredTopology(disk, agentDirectory)
+      if (readAgentTopology(agentDirectory)
           .filter(topology -> topology.timeline() == identity.timeline())
           .isPresent()) {
         MarkerJournal.scanEntries(disk, agentDirectory, entry -> lastMarker.set(entry.marker()));
       }
     } catch (IOException | UncheckedIOException e) {
-      LOGGER.warn("{} cannot read its agent's data_directory: {}", identity.name(), e.getMessage());
+      LOGGER.debug("{} cannot read its agent's journal: {}", identity.name(), e.getMessage());
     }
     Marker marker = lastMarker.get();
     return marker != null && DirectoryOrigin.hasMarker(disk, directory, marker);

@@ -16,6 +16,7 @@ import io.crosscut.standinclient.wire.Reply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -137,6 +138,27 @@ final class StreamEditTest {
     }
     source.followTopology(committed);
     assertStreamIndex(applyTopology(cluster.config), REFUNDS, 3);
+  }
+
+  @Test
+  void damagedLayoutIsRebuiltInTheOrderOfTheStreamMapping() throws Exception {
+    serveWithoutAgent(REFUNDS, "queue/audits/0", PAYOUTS);
+    List<String> servedStreams = cluster.config.getSource(NAME).streams();
+    cluster.updateConfig(addStreams(PAYOUTS, REFUNDS, "queue/audits/0"));
+    StandinSource source = cluster.openSource(NAME);
+    assertThatThrownBy(() -> source.followTopology(createCommittedSource(cluster.config)))
+        .isInstanceOf(SourceDivergedException.class);
+    source.openSnapshot().close();
+    Path layoutFile = cluster.getDirectory(NAME).resolve("layout");
+    byte[] content = Files.readAllBytes(layoutFile);
+    Arrays.fill(content, 20, 36, (byte) 0);
+    Files.write(layoutFile, content);
+
+    cluster.restartServer(NAME);
+
+    assertThat(
+            DirectoryLayout.read(cluster.disk, cluster.getDirectory(NAME)).orElseThrow().streams())
+        .isEqualTo(servedStreams);
   }
 
   @Test

@@ -116,7 +116,11 @@ final class TimelineGuardTest {
     DataDirectory.writeIdentity(
         cluster.disk,
         restored,
-        cluster.config.getSource("db-1", StandinConfig.class).getIdentity(cluster.config));
+        cluster
+            .config
+            .getSource("db-1", StandinConfig.class)
+            .getIdentity(cluster.config)
+            .withTimeline(0));
     CommitLog.adoptRestoredDirectory(cluster.disk, restored, 2);
     StandinSource source = cluster.startServers("db-1").openSource("db-1");
     source.placeMarker(20, null);
@@ -152,7 +156,7 @@ final class TimelineGuardTest {
     return DataDirectory.readIdentity(cluster.disk, cluster.getDirectory(NAME)).orElseThrow();
   }
 
-  private static ClusterConfig withTimeline(ClusterConfig config, int timeline) {
+  static ClusterConfig withTimeline(ClusterConfig config, int timeline) {
     return new ClusterConfig(
         config.clusterId(),
         timeline,

@@ -7,6 +7,7 @@ import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.connector.source.TopologyBinding;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
@@ -63,6 +64,35 @@ class CommittedStreamsTest {
     cluster.openEpochs(4);
 
     assertThat(source.admittedCount).isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug(ids = "KB198", failure = "admitted streams without TopologyBinding")
+  void sourceWithoutTopologyBindingAlsoWaitsUntilTwoStandbysStoreTheTopology() {
+    source.streamCount = 2;
+    cluster.startAgent();
+    cluster.openEpochs(4);
+    assertThat(source.admittedCount).isEqualTo(1);
+    cluster.maxStandbyTopologyEpoch = cluster.getOpenEpoch();
+
+    appendStream("db/added/2");
+
+    assertThat(source.admittedCount).as("admitted streams without TopologyBinding").isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug(ids = "KB199", failure = "marker epoch of an empty promoted source")
+  void emptyPromotedSourceWithoutTopologyBindingGetsNoMarker() {
+    FakeCluster promoted = new FakeCluster(2);
+    promoted.openEpochs(4);
+    promoted.commitChange(DefineSources.fromConfig(FakeCluster.CONFIG));
+
+    promoted.startAgent();
+    promoted.openEpochs(4);
+
+    assertThat(promoted.getReport().markerEpoch())
+        .as("marker epoch of an empty promoted source")
+        .isLessThan(promoted.getHistory().getFirstEpoch());
   }
 
   /** An agent with a new directory can receive an older topology than its predecessor admitted. */

@@ -82,6 +82,7 @@ final class FakeCluster {
   /** What the agent gets instead of {@link #source}, if it is set. */
   @Nullable Source decoratedSource;
 
+  private final ClusterConfig config;
   private final Simulation simulation = new Simulation(1);
   private final List<EpochRecord> records = new ArrayList<>();
   private final List<Connection> subscriptions = new ArrayList<>();
@@ -89,6 +90,25 @@ final class FakeCluster {
   private Agent agent;
 
   FakeCluster() {
+    this(1);
+  }
+
+  /** The caller must give {@link #topology} the sources of {@code timeline}. */
+  FakeCluster(int timeline) {
+    config =
+        new ClusterConfig(
+            CONFIG.clusterId(),
+            timeline,
+            CONFIG.epochIntervalMs(),
+            CONFIG.maxClockErrorMs(),
+            CONFIG.retentionS(),
+            CONFIG.controlDirectory(),
+            CONFIG.coordinators(),
+            CONFIG.standbys(),
+            CONFIG.sources(),
+            CONFIG.agents(),
+            CONFIG.link(),
+            CONFIG.tls());
     listen(CONFIG.coordinators().getFirst(), Role.COORDINATOR, this::handleCoordinatorMessage);
     for (StandbyConfig standby : CONFIG.standbys()) {
       listen(
@@ -116,7 +136,7 @@ final class FakeCluster {
                     agent =
                         Agent.start(
                             platform,
-                            CONFIG,
+                            config,
                             AGENT.name(),
                             "host",
                             requireNonNullElse(decoratedSource, source)));
@@ -132,7 +152,7 @@ final class FakeCluster {
   }
 
   SourceHistory getHistory() {
-    return topology.findSource(1, AGENT.source()).orElseThrow();
+    return topology.findSource(config.getTimeline(), AGENT.source()).orElseThrow();
   }
 
   long getOpenEpoch() {
@@ -141,7 +161,7 @@ final class FakeCluster {
 
   /** Opens an epoch from which {@code change} applies. */
   void commitChange(TopologyChange change) {
-    topology = topology.applyChange(change, 1, getOpenEpoch() + 1);
+    topology = topology.applyChange(change, config.getTimeline(), getOpenEpoch() + 1);
     subscriptions.forEach(connection -> connection.send(new TopologyUpdate(topology)));
     changes.clear();
     openEpochs(1);
@@ -175,7 +195,7 @@ final class FakeCluster {
                 Acceptor.listen(
                     platform,
                     address,
-                    Hello.create(CONFIG, role, node.name()),
+                    Hello.create(config, role, node.name()),
                     (_, connection) ->
                         Optional.of(message -> handler.accept(connection, message))));
   }

@@ -4,6 +4,8 @@ import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.storage.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -20,8 +22,9 @@ public final class DirectoryOrigin {
       throws IOException {
     Optional<LogHistory> history = LogHistory.readIfIntact(disk, dataDirectory);
     long placedEpoch = readPlacedEpoch(disk, dataDirectory);
+    // A directory that is bound to the timeline has lower epochs only from another backup of it.
     if (history.filter(LogHistory::startsWithEmptyState).isPresent()
-        || (placedEpoch > 0 && placedEpoch < firstEpoch)) {
+        || (placedEpoch > 0 && placedEpoch < firstEpoch && !hasTimeline(disk, dataDirectory))) {
       String message =
           "data_directory "
               + dataDirectory
@@ -33,10 +36,9 @@ public final class DirectoryOrigin {
     }
   }
 
-  /** Returns whether {@code dataDirectory} was restored, and has never had a marker. */
-  public static boolean isRestoredWithoutMarkers(Disk disk, Path dataDirectory) throws IOException {
-    return !readHistory(disk, dataDirectory).startsWithEmptyState()
-        && readPlacedEpoch(disk, dataDirectory) == 0;
+  /** Returns whether {@code dataDirectory} has state that precedes its log. */
+  public static boolean isRestored(Disk disk, Path dataDirectory) throws IOException {
+    return !readHistory(disk, dataDirectory).startsWithEmptyState();
   }
 
   /** Returns whether {@code marker} was placed in {@code dataDirectory}. */
@@ -52,7 +54,16 @@ public final class DirectoryOrigin {
     return LogHistory.readIfIntact(disk, dataDirectory).orElse(LogHistory.EMPTY);
   }
 
-  private static long readPlacedEpoch(Disk disk, Path dataDirectory) throws IOException {
+  private static boolean hasTimeline(Disk disk, Path dataDirectory) throws IOException {
+    try {
+      return DataDirectory.hasTimeline(disk, dataDirectory);
+    } catch (CorruptDataException _) {
+      return false;
+    }
+  }
+
+  /** Returns the greatest epoch of any marker in {@code dataDirectory}, or 0. */
+  public static long readPlacedEpoch(Disk disk, Path dataDirectory) throws IOException {
     return new PlacedEpochFile(disk, dataDirectory).readProgress().placedEpoch();
   }
 }
