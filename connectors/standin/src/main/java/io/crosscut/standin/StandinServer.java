@@ -82,6 +82,8 @@ public final class StandinServer implements Closeable {
     DirectoryLayout layout =
         DirectoryLayout.recover(disk, standin, config.findAgentOf(name).isPresent());
     TimelineGuard.checkEmptyDirectory(config, standin, layout);
+    TimelineGuard timeline = new TimelineGuard(config, standin, disk);
+    timeline.checkOutputTimeline();
     RoutingGuard.updateRouting(disk, directory, layout.streams(), serviceDirectory);
     StateStore store = resources.add(layout.openStore(directory));
     StoredEpochKey storedKey = new StoredEpochKey(store);
@@ -91,7 +93,6 @@ public final class StandinServer implements Closeable {
             new WritePipeline(
                 config, name, clock, disk, controlBlocks, store, layout.createApplier(store)));
     CommitLog log = pipeline.getLog();
-    TimelineGuard timeline = new TimelineGuard(config, standin, disk);
     timeline.awaitEvidence(log);
     Service service =
         resources.add(

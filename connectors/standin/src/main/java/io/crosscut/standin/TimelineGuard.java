@@ -33,6 +33,10 @@ final class TimelineGuard {
 
   private final Disk disk;
   private final Path directory;
+
+  /** The file that {@code promote} writes beside {@link #directory}. */
+  private final Path outputConfigFile;
+
   private final DataDirectory.Identity identity;
   private final Optional<AgentConfig> agent;
   private boolean isBound;
@@ -40,6 +44,7 @@ final class TimelineGuard {
   TimelineGuard(ClusterConfig config, StandinConfig standin, Disk disk) throws IOException {
     this.disk = disk;
     directory = standin.dataDirectory();
+    outputConfigFile = directory.resolveSibling(ConfigFiles.FILE_NAME);
     identity = standin.getIdentity(config);
     agent = config.findAgentOf(standin.name());
     isBound = DataDirectory.hasTimeline(disk, directory);
@@ -77,6 +82,27 @@ final class TimelineGuard {
     }
   }
 
+  /**
+   * Throws a {@link UsageException} if the directory has no markers, and is in the output of
+   * another promotion. Call it before publishing the log, which an agent reads without the server.
+   */
+  void checkOutputTimeline() throws IOException {
+    if (isBound
+        || !DirectoryOrigin.isRestored(disk, directory)
+        || DirectoryOrigin.readPlacedEpoch(disk, directory) > 0
+        || (agent.isPresent() && hasMarkerOfAgent(agent.get().dataDirectory()))) {
+      return;
+    }
+    int outputTimeline = readOutputTimeline().orElse(identity.timeline());
+    if (outputTimeline != identity.timeline()) {
+      throw new UsageException(
+          DataDirectory.describeOtherTimeline(
+                  directory, identity.withTimeline(outputTimeline), identity.timeline())
+              + "; if that directory was moved here, remove the outdated "
+              + outputConfigFile);
+    }
+  }
+
   /** Blocks while the directory may be that of an ended timeline, and its agent can decide that. */
   void awaitEvidence(CommitLog log) throws IOException {
     if (isBound || agent.isEmpty()) {
@@ -103,34 +129,19 @@ final class TimelineGuard {
   /**
    * Returns whether the local files indicate that this timeline's promotion wrote the directory.
    * One of them is editable, so this does not bind it, and the agent still checks its markers.
-   *
-   * @throws UsageException if it has no markers, and is in the output of another promotion
    */
   private boolean isPromotionOutput(Path agentDirectory) throws IOException {
-    if (!DirectoryOrigin.isRestored(disk, directory)) {
-      return false;
-    }
-    Path outputConfigFile = directory.resolveSibling(ConfigFiles.FILE_NAME);
-    Optional<Integer> outputTimeline = readTimeline(outputConfigFile);
     long placedEpoch = DirectoryOrigin.readPlacedEpoch(disk, directory);
-    if (placedEpoch > 0) {
-      return outputTimeline.equals(Optional.of(identity.timeline()))
-          && !contradictsAgentTopology(agentDirectory, placedEpoch);
-    }
-    if (outputTimeline.isPresent() && outputTimeline.get() != identity.timeline()) {
-      throw new UsageException(
-          DataDirectory.describeOtherTimeline(
-                  directory, identity.withTimeline(outputTimeline.get()), identity.timeline())
-              + "; if that directory was moved here, remove the outdated "
-              + outputConfigFile);
-    }
-    return true;
+    return DirectoryOrigin.isRestored(disk, directory)
+        && (placedEpoch == 0
+            || (readOutputTimeline().equals(Optional.of(identity.timeline()))
+                && !contradictsAgentTopology(agentDirectory, placedEpoch)));
   }
 
-  /** Returns empty unless {@code configFile} is a valid configuration of this cluster. */
-  private Optional<Integer> readTimeline(Path configFile) {
+  /** Returns empty unless {@link #outputConfigFile} is a valid configuration of this cluster. */
+  private Optional<Integer> readOutputTimeline() {
     try {
-      return Optional.of(ConfigFiles.read(configFile))
+      return Optional.of(ConfigFiles.read(outputConfigFile))
           .filter(config -> config.clusterId().equals(identity.clusterId()))
           .map(ClusterConfig::getTimeline);
     } catch (UsageException _) {

@@ -106,6 +106,11 @@ final class PromotedDirectoryTimelineTest {
     assertThatThrownBy(() -> cluster.startServers(NAME))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining("belongs to timeline 2, but the configuration has timeline 3");
+    try (StandinSource source =
+        new StandinConnector()
+            .createSource(() -> configWithAgents, NAME, cluster.clock, cluster.disk)) {
+      assertThat(source.isReady()).as("the log is published").isFalse();
+    }
   }
 
   /** The epochs of a separate backup start at 1, below those of the original standbys. */
