@@ -21,3 +21,5 @@ stream count from its manifest, and so combined two versions of the topology.
 **Rerun.** The three cases and their controls pass. A cut that dffd5f36 stored and could not restore restores with exactly its topology's streams.
 
 **Cost.** Planning such a stored cut reads the manifests that have the extra stream. No format changes.
+
+**An independent test of the fix.** Reading the change found no fault. The changed test helpers only add the agent's new call and new settings, so their tests are as strict as before.

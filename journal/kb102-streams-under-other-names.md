@@ -22,3 +22,7 @@ before the change was not, and after `reseed` old and new messages restored into
 
 **Cost.** A new stream or an empty disk waits until the host's file matches the topology, and until its agent is upgraded. Status does not show that wait; the client's error does.
 The wrong cuts stay wrong, and flagged. There are two new control block fields, and the file `stream-mapping`.
+
+**An independent test of the fix.** dffd5f36 misnamed streams of all three services under load, for longer than the retention. After an upgrade by role all three
+diverged. After the reseeds and a restart, a restore and a promoted warm copy matched the clients' record. It found [KB193](kb193-damaged-layout-swaps-streams.md).
+`TestCluster`, `AdmissionTest`, `SnapshotTest` and `SeparateCopy` keep every assertion.

@@ -16,3 +16,5 @@ migration, and `newStreamWaitsUntilTheConfigurationMatchesTheTopology` for the p
 **Rerun.** Both cases and their controls pass. A directory in which dffd5f36 had stored a reverted edit starts with the original file.
 
 **Cost.** None. A service without an `[[agent]]` still serves an appended stream at once, which makes it permanent.
+
+**An independent test of the fix.** Reading the change found no fault. Reverted edits were not run again.

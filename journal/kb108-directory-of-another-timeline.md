@@ -21,3 +21,6 @@ has no markers or the backup is a separate one.
 **Rerun.** The case and its control pass. With directories written by dffd5f36, the promoted one served at once without a running agent, and that of timeline 1 served nothing and diverged.
 
 **Cost.** A new field in `identity`. From timeline 2 on, a service whose agent has lost its directory waits for the backup at its first start after the upgrade.
+
+**An independent test of the fix.** It upgraded a promoted timeline with the backup down, services first and agents first, and rebooted a host afterwards. It found
+[KB191](kb191-promoted-service-waits-after-upgrade.md), and reproduced one of the gaps as [KB195](kb195-output-of-another-promotion.md).

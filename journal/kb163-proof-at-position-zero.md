@@ -13,3 +13,5 @@
 **Rerun.** The case and its control pass.
 
 **Cost.** If the service was seeded at a later position, a wait for such a read ends as `UNPROVEN`, as for every position inside a seeded base.
+
+**An independent test of the fix.** A read of promoted data at position 0 under dffd5f36 was confirmed after later writes and an upgrade, so plain use is not refused.

@@ -1,0 +1,17 @@
+# KB195: the output of another promotion was served and backed up
+
+**Found by** the review of KB108's fix, and reproduced by an independent test of it.
+
+**Symptom.** dffd5f36 promoted timeline 2, and the service ran on a copy of its directory. On timeline 3 the unused original was started. Status was `healthy`, and the cut lacked a confirmed row.
+
+**Cause.** The directory had neither a timeline nor a marker.
+
+**Fix, in part.** A service refuses such a directory if the `crosscut.toml` beside it has another timeline. It does so before it publishes its log. A first version
+refused afterwards; the agent then placed markers without the service, and the next start accepted them as evidence.
+
+**Test.** `PromotedDirectoryTimelineTest.directoryWithoutMarkersInTheOutputOfAnotherTimelineIsRefused` fails without the fix. The case passes on real processes.
+
+**Open.** Such a directory is still accepted after a move, and so is the output of another backup's promotion to the same timeline number, because no directory names its promotion.
+The expected failure is `movedOutputOfAnotherPromotionIsRefused`.
+
+**Cost.** A promoted directory of an earlier build that was moved beside an outdated `crosscut.toml`, and never backed up, starts only once that file is removed.
