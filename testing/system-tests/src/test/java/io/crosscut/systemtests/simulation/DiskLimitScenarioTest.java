@@ -49,10 +49,10 @@ final class DiskLimitScenarioTest extends Scenario {
             .build(),
         ClusterLayout.ONE_GROUP,
         5);
-    system.getNode("agent-0").getProcess().kill();
+    simulation.getNetwork().partition(List.of("source-0"), ClusterLayout.listStandbys(1));
     simulation.runFor(Duration.ofSeconds(40));
 
-    system.getNode("agent-0").startIfStopped();
+    simulation.getNetwork().healAll();
     simulation.runFor(TIMEOUT);
     awaitFreshCut();
 
