@@ -18,3 +18,6 @@ without `--from-timeline`, unless the operator adds `--accept-timeline-loss`. Th
 
 **Not covered.** If one timeline was backed up first to the old standbys and then to a whole new set, the old ones have cuts of it. To them
 that equals a lost primary, and they promote their newest cut. This was reasoned, not run.
+
+**An independent test of the fix** mixed up the files and the standbys of two backups. Timeline 1's file with timeline 2's standbys is refused with
+exit code 2. Timeline 3's file with the first standbys promotes nothing, but fails only after `--timeout`, and advises a repetition that cannot help.

@@ -29,3 +29,7 @@ The stand-ins now skip that once any source has an identity. This was found by r
 `servicesThatCouldNotStartAreRefusedBeforeTheFence` (exit code 0 with an invalid configuration). The cases of KB113 and of KB101's promotion pass, as do their controls.
 
 **Cost.** One more catalog read and sync in each promotion. A planned switchover also takes a lease, syncs and checks once more while it is sealed.
+
+**An independent test of the fix** ran the runbook's rehearsal under load, through a failover and a failback, with `promote` starting the services.
+Every step exited with 0, and a restore from timeline 3 equalled the sealed services. Eight promotions were killed at the new steps (the temporary
+configuration, the owner id, a source's deletion, each completion file, the first identity and the configuration). Each repetition equalled a cold restore.

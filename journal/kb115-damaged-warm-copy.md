@@ -20,3 +20,7 @@ Connectors get `SourceWriter.verifyRecords` and `verifyBlob`, which do nothing b
 **Cost.** A promotion now reads the whole warm copy, so its time grows with the data. A planned switchover does that before the seal. One
 damaged byte costs a cold restore of its source. In one run of `scripts/benchmark-follow 13` (2.05 GB, 32 cores, load average about 85),
 `promote` took 7.4 s with the start of the services. The old code was not run beside it; [earlier runs](promotion.md#time) at such loads took 4.8 to 6.6 s.
+
+**An independent test of the fix** promoted a warm copy while the follower of dffd5f36 that had written it was running, with two of three standbys
+upgraded. Its 5,764 records equalled a cold restore. Deleting, truncating and flipping a bit in each kind of file found
+[KB205](kb205-missing-files-in-a-warm-copy.md).

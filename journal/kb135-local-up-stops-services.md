@@ -12,3 +12,5 @@ nodes keep running.
 **Tests.** `LocalClusterTest.failureOfTheBackupLeavesTheServicesRunning` found no process without the fix. The case passes.
 
 **Cost.** After such a failure, a test cluster needs `local down`.
+
+**An independent test of the fix** read the change and found no fault. `LocalClusterTest` gained one test, and its others are unchanged.

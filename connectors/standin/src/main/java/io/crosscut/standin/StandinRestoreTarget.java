@@ -57,12 +57,20 @@ public final class StandinRestoreTarget implements RestoreTarget {
     List<String> names = new ArrayList<>();
     for (String name : disk.listNames(rootDirectory)) {
       Path path = rootDirectory.resolve(name);
-      if (openDirectories.containsKey(name)
-          || (Files.isDirectory(path) && DirectoryLayout.read(disk, path).isPresent())) {
+      if (openDirectories.containsKey(name) || (Files.isDirectory(path) && hasLayoutFile(path))) {
         names.add(name);
       }
     }
     return names;
+  }
+
+  private boolean hasLayoutFile(Path path) throws IOException {
+    try {
+      return DirectoryLayout.read(disk, path).isPresent();
+    } catch (CorruptDataException _) {
+      // openSource rewrites the file.
+      return true;
+    }
   }
 
   @Override

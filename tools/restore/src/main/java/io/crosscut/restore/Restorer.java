@@ -48,7 +48,8 @@ public final class Restorer {
   private final Duration retryTimeout;
   private final ProgressCounters counters = new ProgressCounters();
   private final SourceRestorer sourceRestorer;
-  private final Set<String> unverifiedSourceNames = ConcurrentHashMap.newKeySet();
+  private final Set<String> verifiedSourceNames = ConcurrentHashMap.newKeySet();
+  private boolean isVerificationRequested;
 
   /** A source fails when its next data has been unavailable for {@code retryTimeout}. */
   public Restorer(
@@ -67,8 +68,10 @@ public final class Restorer {
    * Makes the application of the next cut read all that the target has already, and restore each
    * damaged source again.
    */
-  public void requestVerification() throws IOException {
-    unverifiedSourceNames.addAll(target.listSourceNames());
+  public void requestVerification() {
+    // Applies to every planned source, because damage can hide one from listSourceNames.
+    isVerificationRequested = true;
+    verifiedSourceNames.clear();
   }
 
   /**
@@ -177,13 +180,16 @@ public final class Restorer {
   private SourceWriter applyVerified(long epoch, SourcePlan plan, @Nullable DigestLog digestLog)
       throws IOException {
     SourceTopology source = plan.source();
-    if (!unverifiedSourceNames.remove(source.name())) {
+    if (!isVerificationRequested || !verifiedSourceNames.add(source.name())) {
       return applyWithRetries(epoch, plan, digestLog);
     }
     SourceVerifier verifier;
     try {
-      verifier = new SourceVerifier(target.openSource(source), source.streams().size());
-      verifier.readStoredData();
+      SourceWriter storedWriter = target.openSource(source);
+      verifier = new SourceVerifier(storedWriter, source.streams().size());
+      if (SourceProgress.readFrom(storedWriter).isPresent()) {
+        verifier.readStoredData();
+      }
     } catch (CorruptDataException damage) {
       return rebuildSource(epoch, plan, digestLog, damage);
     }

@@ -54,6 +54,7 @@ public final class RestoredStore implements SourceWriter, Closeable {
     if (hasBlobs) {
       blobs.createDirectories();
     }
+    requireManifest(disk, dataDirectory.resolve(RocksDatabase.DIRECTORY_NAME));
     AtomicReference<Options> bulkOptions = new AtomicReference<>();
     try {
       RocksDatabase database =
@@ -92,7 +93,11 @@ public final class RestoredStore implements SourceWriter, Closeable {
   /** Completes the trims that a crash of a bulk load has interrupted. */
   public void recoverStreams(int streamCount) throws IOException {
     if (tableLoader != null) {
-      tableLoader.repeatTrims(streamCount);
+      try {
+        tableLoader.repeatTrims(streamCount);
+      } catch (IOException e) {
+        throw classifyFailure(e);
+      }
     }
   }
 
@@ -103,7 +108,11 @@ public final class RestoredStore implements SourceWriter, Closeable {
   @Override
   public byte @Nullable [] readProgress() throws IOException {
     byte[] progress = tableLoader == null ? null : tableLoader.getProgress();
-    return progress == null ? store.findRawValue(PROGRESS_KEY) : progress;
+    try {
+      return progress == null ? store.findRawValue(PROGRESS_KEY) : progress;
+    } catch (IOException e) {
+      throw classifyFailure(e);
+    }
   }
 
   @Override
@@ -141,6 +150,14 @@ public final class RestoredStore implements SourceWriter, Closeable {
   @Override
   public void verifyRecords() throws IOException {
     try {
+      // RocksDB reports an absent value file as an I/O error, and only when a value is read.
+      for (String name : store.getHandle().getLiveFiles(false).files) {
+        Path file = Path.of(dataDirectory.toString(), RocksDatabase.DIRECTORY_NAME, name);
+        // A compaction may have deleted the file since it was listed.
+        if (!disk.exists(file) && store.getHandle().getLiveFiles(false).files.contains(name)) {
+          throw new CorruptDataException(file + " is missing");
+        }
+      }
       store.getHandle().verifyChecksum();
     } catch (RocksDBException e) {
       throw classifyFailure(StateStore.createReadError(e));
@@ -156,6 +173,15 @@ public final class RestoredStore implements SourceWriter, Closeable {
   public void markComplete() throws IOException {
     syncRecords();
     CompletionMarker.writeMarker(disk, dataDirectory, store);
+  }
+
+  /** RocksDB reports an absent MANIFEST as an I/O error, not as damage. */
+  private static void requireManifest(Disk disk, Path stateDirectory) throws IOException {
+    List<String> names = disk.listNames(stateDirectory);
+    if (names.contains("CURRENT")
+        && names.stream().noneMatch(name -> name.startsWith("MANIFEST-"))) {
+      throw new CorruptDataException(stateDirectory + " has no MANIFEST file");
+    }
   }
 
   /** Returns a {@link CorruptDataException} if RocksDB attributes {@code failure} to damage. */

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Continues restores whose output was damaged after an earlier run wrote it. */
 class DamagedCopyTest {
@@ -43,7 +44,9 @@ class DamagedCopyTest {
     "blobs, *, true",
     "state, *.sst, false",
     "state, *.sst, true",
-    "state, *.blob, false"
+    "state, *.blob, false",
+    "state, *.blob, true",
+    "state, MANIFEST-*, true"
   })
   void damagedSourceIsRestoredAgain(String subdirectory, String glob, boolean deletesFiles)
       throws IOException {
@@ -57,6 +60,25 @@ class DamagedCopyTest {
     damageFiles(subdirectory, glob, deletesFiles);
 
     assertThat(restoreCut(plan)).isEqualTo(expectedDigest);
+
+    assertBlobIsIntact(blob);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sourceWithoutAnIntactLayoutIsVerified(boolean deletesLayout) throws IOException {
+    Write blob = createBlob();
+    RestorePlan plan = addDelta(blob);
+    restoreCut(plan);
+    damageFiles("blobs", "*", false);
+    Path layoutFile = directory.resolve(SOURCE.name(), "layout");
+    if (deletesLayout) {
+      Files.delete(layoutFile);
+    } else {
+      Files.write(layoutFile, new byte[0]);
+    }
+
+    restoreCut(plan);
 
     assertBlobIsIntact(blob);
   }
