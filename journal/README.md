@@ -4,7 +4,8 @@ One file for each design decision: the problem, the options with their numbers, 
 Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-frames.md](deltas-and-frames.md).
 [baseline.md](baseline.md) has the figures that later versions are measured against.
 
-[open-work.md](open-work.md) lists the known defects and missed targets.
+[open-work.md](open-work.md) lists the leads and missed targets. Each `kbNNN-*.md` records one bug, and
+[cost-of-fixes.md](cost-of-fixes.md) what the fixes cost together.
 
 | Area | Entries |
 |---|---|

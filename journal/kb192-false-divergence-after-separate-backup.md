@@ -13,3 +13,6 @@ On dffd5f36 the same steps end `healthy`.
 `TimelineGuardTest.promotedDirectoryWithMarkersOfAnEarlierTimelineDiverges` now stores an identity without a timeline, as such a directory has; its assertions are unchanged.
 
 **Cost.** Low epochs no longer expose the output of another backup's promotion to the same timeline number ([KB195](kb195-output-of-another-promotion.md)).
+
+**Second reading.** The set-up of `TimelineGuardTest.promotedDirectoryWithMarkersOfAnEarlierTimelineDiverges` now stores no timeline, and its assertions are
+unchanged. That is the directory which it is about: one with an earlier timeline in its identity is refused before it starts.

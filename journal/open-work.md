@@ -3,36 +3,34 @@
 This list is for whoever continues. Delete each item when it is done. Repeat the [outside check](outside-check.md) and the
 [100,000 seeds](simulation.md) after any change to the protocol, with a new range of seeds.
 
-## Wrong answers and stops that remain
+## Open bugs
 
-Fix these before any restructuring or speed work. [fault-tests.md](fault-tests.md) lists the faults that are fixed, with their tests.
+The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
+file `kbNNN-*.md` here. The next free id is KBNEXT. The poms still say 1.0.0; raise the version before a release.
 
-| | Fault | Next step |
-|---|---|---|
-| 1 | A wait refuses a lost write, but flags no cut if it ends as `UNPROVEN` or `LOST`, or if the token precedes a reseed. A running client with that token does, except after a promotion | [client-evidence.md](client-evidence.md#what-remains) |
-| 2 | An epoch gets a second record if all coordinators and the only agent that accepted it lose their disks, and the only standby that stores it is unreachable: a new incarnation waits for two standbys. `CoordinatorLogLossScenarioTest` reproduces it | Examine the effect on the cut's time and age, and start above a margin when a standby is missing ([test-changes.md](test-changes.md#a-record-that-every-disk-has-lost)) |
+## Checks that are weaker than they should be
 
-The outside check's [own changes](outside-check.md#the-latest-check) to the history checker have no second reader. The poms still say 1.0.0; raise the version before a release.
-The last [outside check](outside-check.md#the-latest-check) names the commit that it covers.
+| Ids | State |
+|---|---|
+| KB68 for standbys, KB72 | Lifted: the seeds inject undetectable standby rollbacks and wide log damage |
+| KB66, KB67 | Their right behaviour is an expected failure. `SlowStandbyScenarioTest` still allows 1,500 ms |
+| KB68 for sources, KB69 to KB71, KB73 to KB81 | Open: the simulator and `bench` still avoid or excuse these faults ([test-changes.md](test-changes.md)) |
 
-## Limits and unexplained results
+## Leads
 
-1. One standby with a capped network raises the window above 1 s: 4.7 s in `slow-standbys.toml` at a quarter of the peak, and 1.2 s in `SlowStandbyScenarioTest`.
-2. A compromised agent can stop the backup with a forged topology. It cannot redefine a saved cut.
-3. The statistical P5 checks fail now and then on noisy machines ([write-stall.md](write-stall.md), [outside-check.md](outside-check.md)). No direct wait was ever measured. Capture packets while standbys catch up, to explain [one write of 485 ms](outside-check.md#findings).
-4. One run at a load average of 90 saved no cut for 19 s after a power loss ([unseen-workloads.md](unseen-workloads.md)). That file also lists misleading messages.
-5. A congested network between standbys can look like a failure and start [direct frames](direct-frames.md), at up to 1.27 link bytes for each payload byte.
-6. Emulated power loss never reaches a [reused log segment](segment-reuse.md). The simulation and real power loss do.
-7. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes. Run it for hours, and try `TrimNativeHeapInterval` as for the other nodes.
-8. `UnreadRepliesTest` timed out once on two cores at a load average of 100, and then passed 62 times.
-9. A `restore` within 3 s after the standbys first receive a claim with a break [can miss its flag](unreported-breaks.md#what-remains). A service that loses both files of its epoch key verifies no token until its agent returns.
-10. An agent whose disk hangs without an error keeps the writer's votes ([one-writer.md](one-writer.md#a-writer-whose-source-fails)). Every node needs each connector's jar, and shares
-   Crosscut's library versions with it ([connector-api.md](connector-api.md)).
-11. After a cancelled switchover, a source [stays sealed](connector-api.md#an-unseal-behind-a-failing-call) while one of its calls hangs, or while a restarted agent cannot inspect it.
-12. A damaged fingerprint can flag cuts needlessly, and invented proofs can evict one that a wait has refused ([test-changes.md](test-changes.md#the-second-reading)).
-13. A reader whose clock omits a pause of its host can count the report of a standby that lost its disk during that read ([stale-reports.md](stale-reports.md#the-choice)).
-14. An empty replica group requests a new floor twice a second while another compacts, and the threshold of 4,096 deltas in the pacer is not measured ([compaction-pacing.md](compaction-pacing.md)).
-15. The full peak takes [about 5% more CPU](module-layout.md#cost-of-the-whole-restructuring) than before the restructuring. It is not profiled.
+None of these is reproduced on a quiet machine.
+
+- **Flags:** a restarted catalog node lacks other groups' claims for up to 1 s. A copy with its original's host name, address and directory is dated like a
+  rollback. Cuts with streams under other names may stay unflagged if the source has already diverged. `drill` may miss a break that is reported while it runs.
+- **Failover:** if a timeline moves from the old standbys to new ones, `promote` on the old ones returns their last cut without a warning. The promoted file
+  drops `link_address`. 256 leases may block `promote`. A follower may exit when its own backup moves to empty standbys. A refused clone is not sealed.
+- **Standbys:** `ExpiryEstimate.estimateFloor` is quadratic, and took 90% of the leader's event loop with 256 holds. `LossDetector` intersects cuts, so
+  three differently damaged copies show as lost until one is repaired. `verify` may wait for ever on a node whose reads hang. Nobody has crossed epoch 65,536
+  on real processes. `Compactor.MIN_BACKLOG_DELTA_COUNT` is a special case.
+- **Sources and clients:** `fingerprints/` may be stale after `--discard-log-from`. `SessionOutcomes` never shrinks. `ConfigWatcher` and `ProofRefresher` can end
+  silently. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
+- **Tests:** the statistical P5 checks of `BenchTest` fail at load averages of about 80 and above ([write-stall.md](write-stall.md)). Emulated power loss never
+  reaches a [reused log segment](segment-reuse.md).
 
 ## Speed
 
