@@ -7,6 +7,7 @@ import io.crosscut.client.HybridTimestamp;
 import io.crosscut.simulation.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -52,7 +53,12 @@ final class TightDiskScenarioTest extends Scenario {
     simulation.runFor(Duration.ofSeconds(20));
     editDisks(disk -> disk.setSyncLatency(Duration.ofMillis(100)));
 
-    assertNeverFull(Duration.ofSeconds(30));
+    List<Duration> lossWindows = sampleLossWindowsWhileNotFull(Duration.ofSeconds(30));
+
+    // With these syncs the window has short peaks above 1 s, so no single sample decides.
+    assertThat(lossWindows.stream().filter(window -> window.toSeconds() < 1).count())
+        .as("samples with a loss window under 1 s")
+        .isGreaterThanOrEqualTo(lossWindows.size() * 95L / 100);
   }
 
   /** A standby is full at 2.6 MB, and the same 1.5 MB are briefly in deltas and in a base. */
@@ -158,12 +164,19 @@ final class TightDiskScenarioTest extends Scenario {
   }
 
   private void assertNeverFull(Duration duration) {
+    assertThat(sampleLossWindowsWhileNotFull(duration).getLast()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  /** Asserts every 10 ms that no standby is full. */
+  private List<Duration> sampleLossWindowsWhileNotFull(Duration duration) {
+    List<Duration> lossWindows = new ArrayList<>();
     long endNanos = simulation.getNowNanos() + duration.toNanos();
     while (simulation.getNowNanos() < endNanos) {
       simulation.runFor(Duration.ofMillis(10));
       assertThat(hasFullStandby()).as("full at %d ns", simulation.getNowNanos()).isFalse();
+      lossWindows.add(getLossWindow());
     }
-    assertThat(getLossWindow()).isLessThan(Duration.ofSeconds(1));
+    return lossWindows;
   }
 
   private boolean hasFullStandby() {
