@@ -76,6 +76,10 @@ public final class Compactor {
     this.budget = budget;
     this.peerBases = peerBases;
     planner = new CompactionPlanner(platform.clock(), writer, budget);
+    budget.setCompactionBlockedCondition(
+        () ->
+            new ExpiryRules(writer.getDurableState())
+                .listBuildableBases().stream().allMatch(planner::isBlocked));
     IntStream.range(0, THREAD_COUNT)
         .forEach(index -> idleThreads.add(platform.loop().createWorker("compaction-" + index)));
     pacer = new CompactionPacer(platform.clock(), writer.getDurableState().deltas().byteCount());

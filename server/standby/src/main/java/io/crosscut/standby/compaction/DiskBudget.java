@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +69,7 @@ public final class DiskBudget {
   private boolean hasPolled;
   private boolean wasFull;
   private boolean compacting;
+  private BooleanSupplier isCompactionBlocked = () -> false;
   private long blockedPollCount;
 
   /** The durable topology from before the poll that set {@code limitBytes}. */
@@ -176,7 +178,32 @@ public final class DiskBudget {
     if (totalBytes + largestBytes + 2 * stepBytes < limitBytes) {
       nextBaseBytes = Math.max(nextBaseBytes, largestBytes + stepBytes);
     }
-    return Math.max(minBytes, nextBaseBytes);
+    return nextBaseBytes <= minBytes || wouldStayFull(limitBytes - nextBaseBytes, totalBytes)
+        ? minBytes
+        : nextBaseBytes;
+  }
+
+  /**
+   * Returns whether the node uses {@code fullBytes}, of which bases take {@code baseBytes}, and
+   * neither compaction nor a reseed can free space. Only later cuts, whose base can be smaller, can
+   * then free any.
+   */
+  private boolean wouldStayFull(long fullBytes, long baseBytes) {
+    if (getUsedBytes() < fullBytes) {
+      return false;
+    }
+    DurableState durableState = writer.getDurableState();
+    return hasPendingCompaction()
+        ? isCompactionBlocked.getAsBoolean()
+        : !compacting
+            && durableState.getRetention().floorEpoch() == durableState.getWatermark().epoch()
+            && fullBytes - baseBytes < limitBytes / MIN_UNSAVED_DIVISOR
+            && new ExpiryRules(durableState).listExpiredDeltas().isEmpty();
+  }
+
+  /** {@code condition} tells whether no pending base fits into the present free space. */
+  void setCompactionBlockedCondition(BooleanSupplier condition) {
+    isCompactionBlocked = condition;
   }
 
   /** Notes that compaction builds {@code base} from deltas and a base of {@code inputBytes}. */

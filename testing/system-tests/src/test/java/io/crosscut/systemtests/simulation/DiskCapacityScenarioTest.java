@@ -97,6 +97,38 @@ final class DiskCapacityScenarioTest extends Scenario {
     awaitResumption();
   }
 
+  /** The base takes 46% of the capacity. The next cut exceeds the space beside its reserve. */
+  @Test
+  void resumesAfterALargeCutBesideALargeBase() throws IOException {
+    startSystem(RETENTION_S);
+    writeValues(90, 90);
+    simulation.runFor(EXPIRY_TIMEOUT);
+    STANDBYS.forEach(name -> system.setDiskLimit(name, 2 * CAPACITY_BYTES));
+    simulation.runFor(EXPIRY_TIMEOUT);
+    listDisks().forEach(disk -> disk.setCapacityBytes(CAPACITY_BYTES));
+    simulation.runFor(FAULT_DURATION);
+    awaitFreshCut();
+
+    writeValue(0, 600_000);
+    clearValues(90);
+
+    assertResumes();
+  }
+
+  /** The live data grows to 65% of the capacity, where no new base fits, and then shrinks. */
+  @Test
+  void resumesAfterLiveDataThatNoBaseHoldsHasShrunk() throws IOException {
+    startSystem(RETENTION_S);
+    listDisks().forEach(disk -> disk.setCapacityBytes(CAPACITY_BYTES));
+
+    writeValues(130, 130);
+    awaitFullStandbys();
+    clearValues(130);
+
+    simulation.runFor(EXPIRY_TIMEOUT);
+    assertResumes();
+  }
+
   @Test
   void startsAndRepairsSavedDataWithoutFreeSpace() throws IOException {
     startSystem(3600);
@@ -146,16 +178,26 @@ final class DiskCapacityScenarioTest extends Scenario {
   }
 
   private void writeValues(int count, int keyCount) {
-    ExpectedSource source = getSource(0);
     for (int index = 0; index < count; index++) {
-      ByteBuffer key = ByteBuffer.allocate(Integer.BYTES).putInt(0, index % keyCount);
-      byte[] value = new byte[VALUE_BYTES];
-      new Random(writeCount++).nextBytes(value);
-      Write write =
-          BlobDamageFaults.createWrite(source, writer -> writer.put(key, ByteBuffer.wrap(value)));
-      system.getPrimary().getService(source.name).submitWrite(write, HybridTimestamp.ZERO, _ -> {});
-      simulation.runFor(WRITE_INTERVAL);
+      writeValue(index % keyCount, VALUE_BYTES);
     }
+  }
+
+  private void clearValues(int keyCount) {
+    for (int index = 0; index < keyCount; index++) {
+      writeValue(index, 1);
+    }
+  }
+
+  private void writeValue(int keyIndex, int byteCount) {
+    ExpectedSource source = getSource(0);
+    ByteBuffer key = ByteBuffer.allocate(Integer.BYTES).putInt(0, keyIndex);
+    byte[] value = new byte[byteCount];
+    new Random(writeCount++).nextBytes(value);
+    Write write =
+        BlobDamageFaults.createWrite(source, writer -> writer.put(key, ByteBuffer.wrap(value)));
+    system.getPrimary().getService(source.name).submitWrite(write, HybridTimestamp.ZERO, _ -> {});
+    simulation.runFor(WRITE_INTERVAL);
   }
 
   private void limitFreeBytes(long freeBytes) {
