@@ -20,3 +20,7 @@ the node, and a start wrote checkpoints before it deleted anything.
 the newest cut restored then, after a restart of all three, after a flipped bit on each, and after a restart without reserve files. Cuts resumed when the space returned.
 
 **Cost.** A `reserve` file of 4 to 256 MiB on each standby, outside `disk_limit_bytes`. No format or protocol changes.
+
+**An independent test of the fix** ran three seeded sequences under a mixed load on 500 MB ext4 images: 14 fills of one to three standbys, which were brief, partial,
+continuous, or combined with a kill of all three. No node exited, and `verify` passed after each. Cuts that were restored during and after the fills equalled the client's record.
+The simulator's reserve file and hard capacity weaken no check. An upgrade on a full file system and a lack of inodes were not tried.

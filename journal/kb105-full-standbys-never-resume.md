@@ -27,3 +27,9 @@ Each intermediate step rewrites all bases.
 
 **What remains.** A base must fit beside its predecessor. If another program or a lowered limit leaves less, the node keeps its cuts and waits for space.
 A backlog that exceeds the disk can still end in a reseed with a gap, because the log is freed only from its start (KB60).
+
+**An independent test of the fix** found [KB207](kb207-reserve-keeps-standby-full.md), and read the changed tests.
+- `isFullAfterExpiry` is less strict: it accepts a gap between 5/8 and 3/4 of a disk. That is the fix's cost: a backlog of that size had no gap before.
+  It still requires two full disks with only the newest cut left. Neither H8 nor A25 names the level at which a node is full, and a node filled to 3/4 could not
+  compact the live data that A25 covers. A node whose base exceeds a third of the limit can request a reseed below 5/8, which the checker would reject.
+- The alert's test still has one value five points to each side of the threshold.

@@ -14,3 +14,5 @@ The floor alone is not enough evidence: until some node has finished that base, 
 **Rerun.** The case passes.
 
 **Cost.** One `ReadStart` a second for each such source, which protocol version 3 already answers.
+
+**An independent test of the fix** read the deletion rules and found no fault. It did not run a replacement.

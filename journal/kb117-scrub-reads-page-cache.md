@@ -13,3 +13,5 @@
 **Rerun.** The case passes.
 
 **Cost.** `verify` and the scrub wait for the device for each delta, and compaction reads one more block for each. The slowdown was not measured.
+
+**An independent test of the fix** ran `verify` 14 times under load on ext4, each after a disk fill. Direct reads reported no false damage.

@@ -16,3 +16,5 @@
 **Rerun.** Both cases pass.
 
 **Cost.** One more value of a node's `state`. No protocol change.
+
+**An independent test of the fix** read `VerifierTest`, whose earlier assertions are unchanged. After each of 14 disk fills, status returned to `healthy`, and `verify` refused no node.

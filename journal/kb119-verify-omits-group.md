@@ -13,3 +13,5 @@
 **Rerun.** The case passes.
 
 **Cost.** A group's tables must stay in the file until its cuts have expired.
+
+**An independent test of the fix** read the change and found no fault. It did not run a move.
