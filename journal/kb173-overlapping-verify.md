@@ -11,3 +11,5 @@
 **Tests.** `ScrubberTest.finishedVerificationStaysFinishedAfterAnother` failed without the fix.
 
 **Cost.** None.
+
+**An independent test of the fix** reran the case: both runs exited with 1 after 6 s. The test lost only its expected-failure marker.
