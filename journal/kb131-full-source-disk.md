@@ -22,3 +22,10 @@ pass.
 
 **Cost.** More reseeds on nearly full disks. A restart on one drops the backlog even if it is under a segment, and loses the fingerprints
 that were not archived yet. Copy-on-write file systems, where a deletion or an overwrite needs space, were not tested.
+
+**An independent test of the fix** overwrote objects while it filled the disk and killed the server, also during its start. In 13 complete
+rounds on ext4 and tmpfs, every dump and restore had each acknowledged version. In one, the server could not start with 319 KB free. Both
+runs ended in a further round, when a wait did not confirm a token after a reseed, although the status was healthy. Its reason was not
+recorded; a write in a gap is documented as unproven. After a start has deleted replaced blobs, the agent logs intact objects as damaged
+until it reseeds, which took 9 s. The change of `TrimmerTest` is as strict: the case above the limit is unchanged, and the other one
+asserted the bug.

@@ -17,3 +17,8 @@ saved its 50,000 uploads after 18 s, at a load average of about 80.
 
 **Cost.** Beyond 300,000 uploads in one epoch, an outage costs a reseed with a listed gap. A chunk that a standby discarded is noticed after
 up to 6 s in the largest delta, so the resend of the whole delta after 3 s can come first.
+
+**An independent test of the fix** found it incomplete. On a tmpfs, at a load average of 20 to 30, neither 298,000 nor 303,000 uploads were
+saved 120 s after the agent's return (one run each). Stack samples show that a standby passes over all open frame sets for each commit and
+acknowledgement (`DeltaAssembler.createSnapshot`, `PartialSetTable`), and that `SendWindow.assignEpoch` scans the window for each blob. By
+reading, the reseed starts only after the first 300,000 blobs were shipped. This part is open.

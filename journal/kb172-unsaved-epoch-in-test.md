@@ -12,3 +12,6 @@ it uses it.
 **Tests.** `GroupRestoreTest`. The race was not reproduced here; the cause is from reading. No assertion changed.
 
 **Cost.** None.
+
+**Second reader.** An independent reading found the test as strict: `parseJson` still requires the exit code 0, and the confirmed cut
+contains the round's writes.

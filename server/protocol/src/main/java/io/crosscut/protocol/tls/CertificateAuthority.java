@@ -2,6 +2,7 @@ package io.crosscut.protocol.tls;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import io.crosscut.platform.Names;
 import io.crosscut.platform.PeerIdentity;
@@ -11,6 +12,7 @@ import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -19,6 +21,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +29,8 @@ import java.util.stream.Stream;
 
 /**
  * Issues, rotates and revokes a cluster's certificates. Its state is authority.pem, which may be an
- * older copy, and so is completed from trust.pem. Each operation returns the files that must be
- * copied to hosts.
+ * older copy, and so is completed from trust.pem and the key files. Each operation returns the
+ * files that must be copied to hosts.
  */
 public final class CertificateAuthority {
   public static final int DEFAULT_VALIDITY_DAYS = 365;
@@ -107,8 +110,12 @@ public final class CertificateAuthority {
   public List<Path> rotateKeys(List<String> names, Duration validity)
       throws IOException, GeneralSecurityException {
     requireAuthority();
+    // An older authority.pem lists no valid certificate of a key that was renewed since.
+    List<PeerIdentity> identities =
+        Stream.concat(issued.keySet().stream(), listMissingIdentities(List.of()).stream()).toList();
     return writeNewKeys(
-        names.isEmpty() ? List.copyOf(issued.keySet()) : findIdentities(names), validity);
+        names.isEmpty() ? List.copyOf(issued.keySet()) : findIdentities(names, identities),
+        validity);
   }
 
   /** Adds a trusted authority, which signs all later certificates. */
@@ -140,7 +147,7 @@ public final class CertificateAuthority {
   public List<Path> revokeKeys(List<String> names) throws IOException, GeneralSecurityException {
     requireAuthority();
     List<X509Certificate> revoked = new ArrayList<>();
-    for (PeerIdentity identity : findIdentities(names)) {
+    for (PeerIdentity identity : findIdentities(names, issued.keySet())) {
       revoked.addAll(issued.remove(identity));
       Files.deleteIfExists(directory.getKeyFile(identity));
     }
@@ -195,15 +202,16 @@ public final class CertificateAuthority {
         .toList();
   }
 
-  private List<PeerIdentity> findIdentities(List<String> names) {
-    List<String> knownNames = issued.keySet().stream().map(PeerIdentity::name).toList();
+  private static List<PeerIdentity> findIdentities(
+      List<String> names, Collection<PeerIdentity> identities) {
+    List<String> knownNames = identities.stream().map(PeerIdentity::name).toList();
     for (String name : names) {
       if (!knownNames.contains(name)) {
         throw new UsageException(
             "no certificate has the name '" + name + "'; use one of " + knownNames);
       }
     }
-    return issued.keySet().stream().filter(identity -> names.contains(identity.name())).toList();
+    return identities.stream().filter(identity -> names.contains(identity.name())).toList();
   }
 
   private Stream<X509Certificate> streamIssuedCertificates() {
@@ -250,7 +258,7 @@ public final class CertificateAuthority {
   }
 
   /** The file's first certificates are the authorities', in the order of their keys. */
-  private void readState() throws GeneralSecurityException {
+  private void readState() throws IOException, GeneralSecurityException {
     if (!Files.exists(directory.getAuthorityFile()) && !Files.exists(directory.getTrustFile())) {
       return;
     }
@@ -278,6 +286,31 @@ public final class CertificateAuthority {
     for (X509Certificate certificate : certificates.subList(issuerCount, certificates.size())) {
       if (trust.revocationLists().stream().noneMatch(list -> list.isRevoked(certificate))) {
         recordCertificate(certificate);
+      }
+    }
+    try (DirectoryStream<Path> keyFiles = Files.newDirectoryStream(directory.path(), "*.*.pem")) {
+      for (Path keyFile : keyFiles) {
+        try {
+          mergeKeyFile(keyFile);
+        } catch (UsageException | GeneralSecurityException unusableKeyFile) {
+          // A damaged key file must not prevent the rotation that replaces it.
+        }
+      }
+    }
+  }
+
+  /** Adopts an unrevoked certificate that was issued after an older copy of authority.pem. */
+  private void mergeKeyFile(Path keyFile) throws GeneralSecurityException {
+    for (X509Certificate certificate : PemFile.read(keyFile, REMEDY).certificates()) {
+      for (Issuer issuer : issuers) {
+        if (issuer.hasIssued(certificate)
+            && !issuer.revocationList().isRevoked(certificate)
+            && streamIssuedCertificates().noneMatch(certificate::equals)) {
+          certificate.verify(issuer.certificate().getPublicKey());
+          recordCertificate(certificate);
+          requireNonNull(issued.get(IdentityUri.readIdentity(certificate)))
+              .sort(Comparator.comparing(X509Certificate::getNotBefore));
+        }
       }
     }
   }

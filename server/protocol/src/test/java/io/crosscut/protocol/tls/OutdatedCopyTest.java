@@ -58,6 +58,38 @@ class OutdatedCopyTest {
   }
 
   @Test
+  void rotationReplacesLostKeysThatWereRenewedAfterTheCopy() throws IOException {
+    rotateKeys();
+    CertificateAuthority.runLocked(config, CertificateAuthority::retireSuperseded);
+    Files.writeString(authorityFile, oldAuthority);
+    Files.delete(directory.resolve("agent.agent.pem"));
+    Files.writeString(directory.resolve("standby.standby.pem"), "damaged");
+    for (String name : List.of("agent", "standby")) {
+      CertificateAuthority.runLocked(
+          config, authority -> authority.rotateKeys(List.of(name), VALIDITY));
+      assertAgentRevoked(Credentials.loadNode(config, name));
+    }
+  }
+
+  @Test
+  void rotationOfAllKeysIncludesThoseRenewedAfterTheCopy() throws IOException {
+    List<Path> expectedFiles = rotateKeys();
+    CertificateAuthority.runLocked(config, CertificateAuthority::retireSuperseded);
+    Files.writeString(authorityFile, oldAuthority);
+    assertThat(rotateKeys()).containsExactlyInAnyOrderElementsOf(expectedFiles);
+  }
+
+  @Test
+  void revocationIncludesAKeyFileThatWasIssuedAfterTheCopy() throws IOException {
+    rotateKeys();
+    agentCertificate =
+        PemFile.read(directory.resolve("agent.agent.pem"), "").certificates().getFirst();
+    Files.writeString(authorityFile, oldAuthority);
+    revokeAgent();
+    assertAgentRevoked(Credentials.loadNode(config, "standby"));
+  }
+
+  @Test
   void rotationRepairsAndReportsAnOutdatedTrustFile() throws IOException {
     revokeAgent();
     Files.writeString(trustFile, oldTrust);
