@@ -6,13 +6,14 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 ## Open bugs
 
 The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
-file `kbNNN-*.md` here. The next free id is KBNEXT. The poms still say 1.0.0; raise the version before a release.
+file `kbNNN-*.md` here. The next free id is KB210. The poms still say 1.0.0; raise the version before a release.
 
 ## Checks that are weaker than they should be
 
 | Ids | State |
 |---|---|
 | KB68 for standbys, KB72 | Lifted: the seeds inject undetectable standby rollbacks and wide log damage |
+| None | `GroupImage.isFullAfterExpiry` accepts a reseed from 5/8 of a disk instead of 3/4. One [tight-disk test](tight-disk-loss-window.md) judges 95% of its samples, and a change of the system that passed the old test is still to be tried on real disks |
 | KB66, KB67 | Their right behaviour is an expected failure. `SlowStandbyScenarioTest` still allows 1,500 ms |
 | KB68 for sources, KB69 to KB71, KB73 to KB81 | Open: the simulator and `bench` still avoid or excuse these faults ([test-changes.md](test-changes.md)) |
 
@@ -24,11 +25,14 @@ None of these is reproduced on a quiet machine.
   rollback. Cuts with streams under other names may stay unflagged if the source has already diverged. `drill` may miss a break that is reported while it runs.
 - **Failover:** if a timeline moves from the old standbys to new ones, `promote` on the old ones returns their last cut without a warning. The promoted file
   drops `link_address`. 256 leases may block `promote`. A follower may exit when its own backup moves to empty standbys. A refused clone is not sealed.
+  `recover` with one wiped and one lagging standby may leave nothing to promote. Most refusals before the fence leave `follow` stopped. `promote` with the file of a
+  later timeline waits for its timeout, and then advises a repetition that cannot help (seen once).
 - **Standbys:** `ExpiryEstimate.estimateFloor` is quadratic, and took 90% of the leader's event loop with 256 holds. `LossDetector` intersects cuts, so
   three differently damaged copies show as lost until one is repaired. `verify` may wait for ever on a node whose reads hang. Nobody has crossed epoch 65,536
   on real processes. `Compactor.MIN_BACKLOG_DELTA_COUNT` is a special case.
 - **Sources and clients:** `fingerprints/` may be stale after `--discard-log-from`. `SessionOutcomes` never shrinks. `ConfigWatcher` and `ProofRefresher` can end
-  silently. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
+  silently. A start on a full disk deletes blobs that only the unflushed log replaces, which a later `--discard-log-from` could make live again.
+  One such start failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Tests:** the statistical P5 checks of `BenchTest` fail at load averages of about 80 and above ([write-stall.md](write-stall.md)). Emulated power loss never
   reaches a [reused log segment](segment-reuse.md).
 
