@@ -75,6 +75,23 @@ final class StandinClientTest {
   }
 
   @Test
+  void sendsNoRequestToAServerWithoutImportChecks() throws Exception {
+    try (StandinClient client = new StandinClient(directory)) {
+      CompletableFuture<WriteResult> write = client.getDatabase().put(0, "a", new byte[1]);
+      try (FrameSocket connection = acceptConnection()) {
+        assertThat(Handshake.decode(connection.readFrame()).requestsProofs()).isTrue();
+        connection.sendFrames(
+            List.of(
+                Reply.finishFrame(
+                    Reply.startSuccess(0).writeLong(LOG_POSITION), HybridTimestamp.ZERO)));
+
+        assertThatThrownBy(connection::readFrame).isInstanceOf(IOException.class);
+        assertThatThrownBy(write::join).hasMessageContaining("upgrade all standbys and stand-ins");
+      }
+    }
+  }
+
+  @Test
   void resendsUnansweredWritesWithSameIdentityAndAttachesObservedToken() throws Exception {
     HybridTimestamp clock = new HybridTimestamp(4, 5, 6);
     try (StandinClient client = new StandinClient(directory)) {
@@ -246,7 +263,8 @@ final class StandinClientTest {
     connection.sendFrames(
         List.of(
             Reply.finishFrame(
-                Reply.startSuccess(0).writeLong(LOG_POSITION), HybridTimestamp.ZERO)));
+                Reply.startSuccess(0).writeLong(LOG_POSITION).writeBoolean(true),
+                HybridTimestamp.ZERO)));
     return handshake;
   }
 }

@@ -51,7 +51,8 @@ public record Handshake(
 
   /**
    * Sends this handshake, and returns the server's log position. Throws the {@link
-   * StandinException} of a server that refuses it.
+   * StandinException} of a server that refuses it, or, with {@link #requestsProofs}, that does not
+   * support {@link ImportCheck}.
    */
   public long performOn(FrameSocket socket) throws IOException {
     socket.sendFrames(List.of(encode()));
@@ -60,7 +61,16 @@ public record Handshake(
     if (refusal != null) {
       throw refusal;
     }
-    return reply.fields().readLong();
+    long position = reply.fields().readLong();
+    boolean checksImports = reply.fields().hasRemaining() && reply.fields().readBoolean();
+    if (requestsProofs && !checksImports) {
+      throw new StandinException(
+          StandinException.Code.INVALID_REQUEST,
+          "the stand-in runs an earlier release, which cannot order writes after the imports of"
+              + " other scopes; upgrade all standbys and stand-ins, or use the client library of"
+              + " their release");
+    }
+    return position;
   }
 
   public static Handshake decode(FrameReader frame) {

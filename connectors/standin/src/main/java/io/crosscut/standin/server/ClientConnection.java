@@ -92,6 +92,8 @@ final class ClientConnection {
       try {
         FrameWriter acceptance =
             Reply.startSuccess(0).writeLong(server.log().getCheckpoint().position());
+        // Announces support for ImportCheck.
+        acceptance.writeBoolean(true);
         socket.queueFrame(Reply.finishFrame(acceptance, server.log().readClock()));
         socket.flushFrames();
         while (true) {
