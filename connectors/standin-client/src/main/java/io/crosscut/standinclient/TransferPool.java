@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadPoolExecutor;
  * is done, because the thread of a cancelled one can stay blocked in the application's stream. That
  * thread is not interrupted, which would close the application's channel. Thread-safe.
  */
+@SuppressWarnings("UndefinedEquals") // Each future is tracked by its identity.
 final class TransferPool {
   /** A blocking transfer that stops when {@code result} is done. */
   @FunctionalInterface
