@@ -1,5 +1,6 @@
 package io.crosscut.agent;
 
+import io.crosscut.agent.SourceInspection.ComparedClaim;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Message;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Ballot implements Dialer.Listener {
   private final SequencedSet<Proof> absentProofs = new LinkedHashSet<>();
   private Runnable listener = () -> {};
+  private List<CompetingClaim> containedClaims = List.of();
   private long round;
   private @Nullable WriterVote vote;
   private @Nullable WriterVote checkedVote;
@@ -39,6 +41,15 @@ final class Ballot implements Dialer.Listener {
 
   boolean isChecked() {
     return vote == null || vote.equals(checkedVote);
+  }
+
+  /** Takes the results for the competitors of this and other votes. */
+  void recordComparisons(List<ComparedClaim> comparisons) {
+    containedClaims =
+        comparisons.stream()
+            .filter(ComparedClaim::containsTail)
+            .map(ComparedClaim::competitor)
+            .toList();
   }
 
   /** Records that the source has been compared with {@code compared}. */
@@ -86,17 +97,30 @@ final class Ballot implements Dialer.Listener {
   }
 
   private List<ComparedTail> listComparedTails(Candidate candidate) {
-    return checkedVote == null
-            || candidate.priority() != Priority.WRITER
-            || candidate.tail() == null
-            || candidate.unreportedBreak() != null
+    return checkedVote == null || candidate.tail() == null || candidate.unreportedBreak() != null
         ? List.of()
         : checkedVote.competitors().stream()
-            .filter(competitor -> competitor.candidate().unreportedBreak() != null)
+            .filter(competitor -> supersedesClaim(candidate, competitor))
             .map(
                 competitor ->
                     new ComparedTail(competitor.id(), competitor.candidate().listTailPositions()))
             .toList();
+  }
+
+  /**
+   * Returns whether the witness can delete {@code competitor} once it has the claim of {@code
+   * candidate}. A link outage has no writer, and each restart of an agent would otherwise add a
+   * stored claim and evict another.
+   */
+  private boolean supersedesClaim(Candidate candidate, CompetingClaim competitor) {
+    boolean isWriter = candidate.priority() == Priority.WRITER;
+    if (competitor.candidate().unreportedBreak() != null) {
+      return isWriter;
+    }
+    return !competitor.running()
+        && (isWriter
+            || (containedClaims.contains(competitor)
+                && competitor.candidate().sequence().equals(candidate.sequence())));
   }
 
   @Override

@@ -18,18 +18,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The last writer and the unreported breaks of each agent whose claim a witness has received,
- * stored once a second. Every other witness has the same evidence, so a failure to read or write
- * the file stops nothing.
+ * The last writer, the unreported breaks and the uncompared claims of each agent whose claim a
+ * witness has received, stored once a second. Every other witness has the same evidence, so a
+ * failure to read or write the file stops nothing.
  */
 final class WriterFile {
   /** Each key is a timeline, a slash and the name of an agent. */
-  record Content(Map<String, LastWriter> writers, Map<String, List<CompetingClaim>> reporters) {}
+  record Content(
+      Map<String, LastWriter> writers,
+      Map<String, List<CompetingClaim>> reporters,
+      Map<String, List<CompetingClaim>> uncomparedClaims) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterFile.class);
   private static final FileFormat FORMAT = new FileFormat("XWRT", 1);
@@ -40,6 +44,7 @@ final class WriterFile {
   private final Worker worker;
   private final Map<String, LastWriter> writers = new TreeMap<>();
   private final Map<String, List<CompetingClaim>> reporters = new TreeMap<>();
+  private final Map<String, List<CompetingClaim>> uncomparedClaims = new TreeMap<>();
   private boolean changed;
   private boolean storing;
 
@@ -53,6 +58,7 @@ final class WriterFile {
               content -> {
                 writers.putAll(content.writers());
                 reporters.putAll(content.reporters());
+                uncomparedClaims.putAll(content.uncomparedClaims());
               });
     } catch (IOException e) {
       LOGGER.warn("{}; the agents' next claims rebuild it", e.getMessage());
@@ -75,40 +81,67 @@ final class WriterFile {
     return reporters.getOrDefault(formatKey(timeline, agent), List.of());
   }
 
-  /** Replaces the entry of {@code reporter.id()}, or else the oldest one beyond the limit. */
   void putReporter(Hello agent, CompetingClaim reporter) {
-    List<CompetingClaim> previous = listReporters(agent.timeline(), agent.name());
-    List<CompetingClaim> updated = new ArrayList<>(previous);
-    updated.removeIf(other -> other.id() == reporter.id());
-    if (updated.size() == WriterRegistry.MAX_COMPETING_CLAIMS) {
-      updated.removeFirst();
-    }
-    updated.add(reporter);
-    reporters.put(formatKey(agent), List.copyOf(updated));
-    changed = true;
+    putClaim(reporters, agent, reporter);
   }
 
   void removeReporters(Hello agent, Predicate<CompetingClaim> filter) {
-    List<CompetingClaim> previous = listReporters(agent.timeline(), agent.name());
-    if (previous.stream().anyMatch(filter)) {
-      reporters.put(formatKey(agent), previous.stream().filter(filter.negate()).toList());
-      changed = true;
+    removeClaims(reporters, agent, filter);
+  }
+
+  /** Returns the last claim of each connection whose tail the last writer may lack. */
+  List<CompetingClaim> listUncomparedClaims(Hello agent) {
+    return uncomparedClaims.getOrDefault(formatKey(agent), List.of());
+  }
+
+  void putUncomparedClaim(Hello agent, CompetingClaim claim) {
+    if (!listUncomparedClaims(agent).contains(claim)) {
+      putClaim(uncomparedClaims, agent, claim);
     }
   }
 
-  long findGreatestReporterId() {
-    return reporters.values().stream()
+  void removeUncomparedClaims(Hello agent, Predicate<CompetingClaim> filter) {
+    removeClaims(uncomparedClaims, agent, filter);
+  }
+
+  long findGreatestClaimId() {
+    return Stream.concat(reporters.values().stream(), uncomparedClaims.values().stream())
         .flatMap(List::stream)
         .mapToLong(CompetingClaim::id)
         .max()
         .orElse(0);
   }
 
+  /** Replaces the entry of {@code claim.id()}, or else the oldest one beyond the limit. */
+  private void putClaim(
+      Map<String, List<CompetingClaim>> claims, Hello agent, CompetingClaim claim) {
+    List<CompetingClaim> updated =
+        new ArrayList<>(claims.getOrDefault(formatKey(agent), List.of()));
+    updated.removeIf(other -> other.id() == claim.id());
+    if (updated.size() == WriterRegistry.MAX_COMPETING_CLAIMS) {
+      updated.removeFirst();
+    }
+    updated.add(claim);
+    claims.put(formatKey(agent), List.copyOf(updated));
+    changed = true;
+  }
+
+  private void removeClaims(
+      Map<String, List<CompetingClaim>> claims, Hello agent, Predicate<CompetingClaim> filter) {
+    List<CompetingClaim> previous = claims.getOrDefault(formatKey(agent), List.of());
+    if (previous.stream().anyMatch(filter)) {
+      claims.put(formatKey(agent), previous.stream().filter(filter.negate()).toList());
+      changed = true;
+    }
+  }
+
   private void storeChanges() {
     if (changed && !storing) {
       changed = false;
       storing = true;
-      Content content = new Content(new TreeMap<>(writers), new TreeMap<>(reporters));
+      Content content =
+          new Content(
+              new TreeMap<>(writers), new TreeMap<>(reporters), new TreeMap<>(uncomparedClaims));
       worker.submit(
           () -> tryWriteContent(content),
           written -> {

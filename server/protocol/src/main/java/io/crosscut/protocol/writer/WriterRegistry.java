@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +75,7 @@ public final class WriterRegistry {
     clock = platform.clock();
     file = new WriterFile(platform, dataDirectory);
     this.witness = witness;
-    lastId = file.findGreatestReporterId();
+    lastId = file.findGreatestClaimId();
   }
 
   /** Returns the processes of {@code agent} whose {@link Candidate#unreportedBreak} is open. */
@@ -210,6 +211,11 @@ public final class WriterRegistry {
         file.putWriter(
             election.agent, LastWriter.fromCandidate(candidate, file.findWriter(election.agent)));
       }
+      if (isPredecessor) {
+        file.removeUncomparedClaims(election.agent, stored -> stored.id() == id);
+      } else if (candidate.tail() != null) {
+        file.putUncomparedClaim(election.agent, new CompetingClaim(id, candidate, false));
+      }
       updateReporters(received);
       election.grantFreeVote();
       sendVote();
@@ -231,21 +237,18 @@ public final class WriterRegistry {
               .filter(member -> member.id == compared.competitorId())
               .forEach(member -> member.comparedTail = compared);
         }
-        file.removeReporters(
-            agent,
-            reporter ->
-                reporter.id() == id
-                    || received
-                        .comparedTails()
-                        .contains(
-                            new ComparedTail(
-                                reporter.id(), reporter.candidate().listTailPositions())));
+        Predicate<CompetingClaim> isCompared =
+            stored ->
+                received
+                    .comparedTails()
+                    .contains(
+                        new ComparedTail(stored.id(), stored.candidate().listTailPositions()));
+        file.removeReporters(agent, isCompared.or(reporter -> reporter.id() == id));
+        file.removeUncomparedClaims(agent, isCompared);
       }
     }
 
-    /**
-     * Includes the reporters from before a restart of this node, so that a writer compares them.
-     */
+    /** Includes the claims from before a restart of this node, so that a writer compares them. */
     private List<CompetingClaim> listCompetitors() {
       Map<Long, CompetingClaim> claimsById = new LinkedHashMap<>();
       election.claimants.stream()
@@ -259,6 +262,8 @@ public final class WriterRegistry {
           file.listReporters(election.agent.timeline(), election.agent.name())) {
         claimsById.merge(reporter.id(), reporter, (last, stored) -> last.running() ? last : stored);
       }
+      file.listUncomparedClaims(election.agent)
+          .forEach(stored -> claimsById.putIfAbsent(stored.id(), stored));
       claimsById.remove(id);
       return List.copyOf(claimsById.values());
     }

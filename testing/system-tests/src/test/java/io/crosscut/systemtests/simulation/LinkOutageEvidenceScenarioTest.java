@@ -1,6 +1,5 @@
 package io.crosscut.systemtests.simulation;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.simulation.SimulatedClusters;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,7 +24,6 @@ final class LinkOutageEvidenceScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB122", failure = UNCLOSED_CUTS)
   void writesOfACloneAreFlaggedAfterARollingRestartOfTheCoordinators() {
     writePaymentToStoppedClone();
     restartInTurn(region.coordinatorHosts);
@@ -42,7 +40,6 @@ final class LinkOutageEvidenceScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB122", failure = UNCLOSED_CUTS)
   void rollbackAfterARestartOfTheAgentIsDetected() {
     restartInTurn(List.of(databaseAgent.name));
     loseRowAndRestartCoordinators();
