@@ -227,10 +227,8 @@ final class MarkerPlacer {
         journal.getLastEpoch() + 1,
         lastEpoch);
     journal.append(entries);
-    if (previous == null) {
-      // The empty range records at the source that the journal is no longer empty.
-      source.placeMarkers(lastEpoch + 1, lastEpoch, entries.getLast().marker());
-    }
+    // The empty range records at the source that the journal has reached lastEpoch.
+    source.placeMarkers(lastEpoch + 1, lastEpoch, entries.getLast().marker());
     return lastEpoch;
   }
 
