@@ -1,6 +1,7 @@
 package io.crosscut.agent;
 
 import static io.crosscut.platform.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.connector.source.Marker;
@@ -228,7 +229,7 @@ final class MarkerPlacer {
         lastEpoch);
     journal.append(entries);
     // The empty range records at the source that the journal has reached lastEpoch.
-    source.placeMarkers(lastEpoch + 1, lastEpoch, entries.getLast().marker());
+    source.placeMarkers(lastEpoch + 1, lastEpoch, requireNonNull(journal.getLastEntry()).marker());
     return lastEpoch;
   }
 
