@@ -1,5 +1,6 @@
 package io.crosscut.client;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -28,6 +29,12 @@ public final class CausalContext {
 
   /** Guarded by itself. */
   private final ProofSet proofs = new ProofSet();
+
+  /**
+   * In a process's context, the proofs of its replies, which no import can displace. Guarded by
+   * {@link #proofs}.
+   */
+  private final ProofSet replyProofs = new ProofSet();
 
   /** Guarded by {@link #proofs}. */
   private boolean hasExportedToken;
@@ -81,6 +88,7 @@ public final class CausalContext {
     greatest.addReply(timestamp);
     if (!proof.equals(lastProof)) {
       addProofs(List.of(proof), /* isComplete= */ true);
+      addReplyProof(proof);
       lastProof = proof;
     }
   }
@@ -94,7 +102,9 @@ public final class CausalContext {
   /** Returns the proofs of this context, for a service client to present to their sources. */
   public List<WriteProof> listProofs() {
     synchronized (proofs) {
-      return proofs.listProofs();
+      Set<WriteProof> listed = new LinkedHashSet<>(proofs.listProofs());
+      listed.addAll(replyProofs.listProofs());
+      return List.copyOf(listed);
     }
   }
 
@@ -114,6 +124,8 @@ public final class CausalContext {
       synchronized (proofs) {
         proofs.removeProofs(successor.source(), contained::contains);
         proofs.addProof(successor);
+        replyProofs.removeProofs(successor.source(), contained::contains);
+        replyProofs.addProof(successor);
       }
     }
   }
@@ -231,6 +243,16 @@ public final class CausalContext {
 
   private int getMaxProofCount() {
     return parent == null ? MAX_PROCESS_PROOF_COUNT : CausalToken.MAX_PROOF_COUNT;
+  }
+
+  private void addReplyProof(WriteProof proof) {
+    if (parent != null) {
+      parent.addReplyProof(proof);
+    } else {
+      synchronized (proofs) {
+        replyProofs.addProof(proof);
+      }
+    }
   }
 
   private void addProofs(List<WriteProof> added, boolean isComplete) {

@@ -14,6 +14,12 @@ final class ProofSet {
   /** Exceeds what a token holds, because services can still replace the surplus. */
   static final int MAX_PROOF_COUNT = 2 * CausalToken.MAX_PROOF_COUNT;
 
+  /** A source with fewer proofs may exceed {@link #MAX_PROOF_COUNT}, which others have used up. */
+  private static final int RESERVED_COUNT_PER_SOURCE = 128;
+
+  /** Bounds the reserves, because an imported token can name any source. */
+  private static final int MAX_COUNT_WITH_RESERVES = 4 * MAX_PROOF_COUNT;
+
   private final Map<String, List<WriteProof>> proofsBySource = new TreeMap<>();
   private boolean isComplete = true;
   private int proofCount;
@@ -45,7 +51,10 @@ final class ProofSet {
       }
     }
     removeProofs(added.source(), added::implies);
-    if (proofCount == MAX_PROOF_COUNT) {
+    if (proofCount
+        >= (proofs.size() < RESERVED_COUNT_PER_SOURCE
+            ? MAX_COUNT_WITH_RESERVES
+            : MAX_PROOF_COUNT)) {
       markIncomplete();
     } else {
       proofsBySource.computeIfAbsent(added.source(), source -> new ArrayList<>()).add(added);

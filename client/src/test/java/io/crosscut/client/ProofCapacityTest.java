@@ -2,7 +2,6 @@ package io.crosscut.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -11,12 +10,9 @@ final class ProofCapacityTest {
   private final CausalContext process = new CausalContext(new UUID(1, 1), 1);
 
   @Test
-  @KnownBug(ids = "KB165", failure = "proofs that the process presents")
   void importsOfOneSourceDoNotDisplaceTheEvidenceOfAnother() {
     for (int index = 1; index <= ProofSet.MAX_PROOF_COUNT; index++) {
-      CausalContext sender = new CausalContext(new UUID(1, 1), 1);
-      sender.observeReply(HybridTimestamp.ZERO, createProof("objects", index));
-      process.createScope().importToken(sender.exportToken());
+      importProof(createProof("objects", index));
     }
     WriteProof rowProof = createProof("database", 1);
 
@@ -25,6 +21,47 @@ final class ProofCapacityTest {
     assertThat(process.listProofs().stream().filter(proof -> proof.source().equals("database")))
         .as("proofs that the process presents to the database")
         .containsExactly(rowProof);
+  }
+
+  @Test
+  void importsOfTheSameSourceDoNotDisplaceTheProofOfAReply() {
+    for (int index = 2; index <= 2 * ProofSet.MAX_PROOF_COUNT; index++) {
+      importProof(createProof("database", index));
+    }
+    WriteProof rowProof = createProof("database", 1);
+
+    process.createScope().observeReply(HybridTimestamp.ZERO, rowProof);
+
+    assertThat(process.listProofs()).contains(rowProof);
+  }
+
+  @Test
+  void forgedImportWithTheSameConnectionIdDoesNotDisplaceTheProofOfAReply() {
+    WriteProof rowProof = createProof("database", 1);
+    process.createScope().observeReply(HybridTimestamp.ZERO, rowProof);
+
+    importProof(new WriteProof("database", 1L << 40, 7, 0, 0, 0, rowProof.connectionId()));
+
+    assertThat(process.listProofs()).contains(rowProof);
+  }
+
+  @Test
+  void importsOfOneSourceDoNotDisplaceAnImportOfAnother() {
+    for (int index = 1; index <= 5 * ProofSet.MAX_PROOF_COUNT; index++) {
+      importProof(createProof("objects", index));
+    }
+
+    importProof(createProof("database", 1));
+
+    assertThat(process.listProofs())
+        .contains(createProof("database", 1))
+        .hasSize(ProofSet.MAX_PROOF_COUNT + 1);
+  }
+
+  private void importProof(WriteProof proof) {
+    CausalContext sender = new CausalContext(new UUID(1, 1), 1);
+    sender.observeReply(HybridTimestamp.ZERO, proof);
+    process.createScope().importToken(sender.exportToken());
   }
 
   private static WriteProof createProof(String source, long connectionId) {
