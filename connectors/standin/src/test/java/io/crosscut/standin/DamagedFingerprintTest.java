@@ -7,7 +7,6 @@ import io.crosscut.client.CausalToken;
 import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.LostWrites;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.storage.LogReader;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standinclient.StandinClient;
@@ -52,7 +51,6 @@ final class DamagedFingerprintTest {
   }
 
   @Test
-  @KnownBug(ids = "KB23", failure = "losses of a service that has every row")
   void damagedFingerprintInTheLogReportsNoLoss() throws Exception {
     cluster.updateConfig(TestCluster.limitBacklog(cluster.config, 1 << 30));
     String token = writeRow(1);
@@ -72,16 +70,20 @@ final class DamagedFingerprintTest {
       channel.write(ByteBuffer.wrap(new byte[] {(byte) (checksum[0] ^ 1)}), offset);
     }
 
-    assertThat(presentToken(token)).as("losses of a service that has every row").isEmpty();
+    assertThat(presentToken(token))
+        .as("losses of a service that has every row")
+        .singleElement()
+        .matches(LostWrites::isUnconfirmed);
   }
 
   @Test
   void archivedFingerprintRevealsALoss() throws Exception {
-    assertThat(presentToken(loseRowAndTrimLog())).hasSize(1);
+    assertThat(presentToken(loseRowAndTrimLog()))
+        .singleElement()
+        .matches(loss -> !loss.isUnconfirmed());
   }
 
   @Test
-  @KnownBug(ids = "KB14", failure = "losses of a service that lacks the row")
   void damagedFingerprintArchiveConcealsNoLoss() throws Exception {
     String token = loseRowAndTrimLog();
     cluster.stopServer(NAME);

@@ -27,7 +27,10 @@ final class LostWritesReports {
     return losses.stream()
         // An earlier proof precedes the source's first cut on this timeline.
         .filter(loss -> loss.proofEpoch() >= history.getFirstEpoch())
-        .filter(loss -> earlierLosses.contains(loss) || findLaterBreak(loss, history).isEmpty())
+        .filter(
+            loss ->
+                earlierLosses.contains(loss)
+                    || (!loss.isUnconfirmed() && findLaterBreak(loss, history).isEmpty()))
         .filter(loss -> findCopyBreak(loss, loss.detectionEpoch(), history).isEmpty())
         .min(Comparator.comparingLong(LostWrites::lastClosedEpoch))
         .map(loss -> createReport(loss, history));

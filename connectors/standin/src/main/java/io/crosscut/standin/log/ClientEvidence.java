@@ -10,6 +10,7 @@ import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.platform.storage.LogReader;
+import io.crosscut.platform.storage.MirroredFile;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.ControlBlock.Field;
@@ -45,14 +46,16 @@ public final class ClientEvidence {
   private final CommitLog log;
   private final ControlBlock control;
   private final ProofSigner signer;
+  private final MirroredFile<LostWritesFile> lostWritesFile;
 
   private volatile @Nullable WriteProof lastSignedProof;
   private volatile long storedSavedEpoch;
   private long nextStoreAtNanos;
   private ForwardedProofsFile checkedProofs = ForwardedProofsFile.EMPTY;
 
-  /** Guarded by this. */
+  // Guarded by this.
   private LostWritesFile lostWrites;
+  private LostWritesFile unconfirmedLosses;
 
   public ClientEvidence(ClusterConfig config, String name, Clock clock, Disk disk, CommitLog log)
       throws IOException {
@@ -66,8 +69,10 @@ public final class ClientEvidence {
     signer = new ProofSigner(config.clusterId(), config.getTimeline(), name);
     storedSavedEpoch = readSavedEpoch();
     nextStoreAtNanos = clock.getMonotonicNanos();
-    lostWrites = LostWritesFile.read(disk, dataDirectory);
-    control.store(Field.LOST_WRITES_HASH, lostWrites.computeHash());
+    lostWritesFile = LostWritesFile.getFile(disk, dataDirectory, /* isUnconfirmed= */ false);
+    lostWrites = readLostWrites();
+    unconfirmedLosses = LostWritesFile.readUnconfirmed(disk, dataDirectory);
+    publishHash();
     // Links the code of the MAC, for which no reply should wait.
     var _ = signer.signProof(new EpochKey(0, 0, 0), log.readProof(), 0, 0);
   }
@@ -93,25 +98,37 @@ public final class ClientEvidence {
   public List<Boolean> checkProofs(List<WriteProof> proofs) throws IOException {
     List<Boolean> results = new ArrayList<>();
     List<WriteProof> lostProofs = new ArrayList<>();
+    List<WriteProof> unconfirmedProofs = new ArrayList<>();
     EpochKey key = EpochKeyStore.findKey(control);
     try (LogReader reader = new LogReader(disk, CommitLog.getLogDirectory(dataDirectory))) {
       for (WriteProof proof : proofs) {
         Optional<Boolean> isContained =
             proof.source().equals(name) ? log.findProof(proof, reader) : Optional.empty();
         results.add(isContained.orElse(false));
-        if (!isContained.orElse(true) && key != null && signer.verifyProof(key, proof)) {
-          lostProofs.add(proof);
+        if (!isContained.orElse(false)
+            && proof.source().equals(name)
+            && key != null
+            && signer.verifyProof(key, proof)
+            && !isRecorded(proof)) {
+          (isContained.isPresent() && log.confirmAbsence(proof, reader)
+                  ? lostProofs
+                  : unconfirmedProofs)
+              .add(proof);
         }
       }
     }
     if (!lostProofs.isEmpty()) {
       recordLostProofs(lostProofs);
     }
+    if (!unconfirmedProofs.isEmpty()) {
+      recordUnconfirmedProofs(unconfirmedProofs);
+    }
     return results;
   }
 
   /** Checks the proofs that the agent has forwarded from waits. Can be repeated after a failure. */
   public void checkForwardedProofs() throws IOException {
+    repairLostWritesFile();
     ForwardedProofsFile file = ForwardedProofsFile.read(disk, dataDirectory);
     if (!file.equals(checkedProofs) && EpochKeyStore.findKey(control) != null) {
       var _ =
@@ -134,15 +151,54 @@ public final class ClientEvidence {
     }
   }
 
-  private synchronized void recordLostProofs(List<WriteProof> proofs) throws IOException {
-    LostWritesFile extended = lostWrites;
-    for (WriteProof proof : proofs) {
-      extended = extended.addProof(proof, control.load(Field.OPEN_EPOCH));
+  private LostWritesFile readLostWrites() throws IOException {
+    try {
+      return lostWritesFile.readValue().orElse(LostWritesFile.EMPTY);
+    } catch (CorruptDataException e) {
+      LOGGER.error("{}; it recorded lost writes, so every cut is flagged", e.getMessage());
+      return LostWritesFile.createUnboundedLoss(Math.max(log.readClock().epoch(), getSavedEpoch()));
     }
+  }
+
+  private synchronized boolean isRecorded(WriteProof proof) {
+    return lostWrites.coversProof(proof);
+  }
+
+  private synchronized void repairLostWritesFile() throws IOException {
+    if (!lostWrites.equals(LostWritesFile.EMPTY)) {
+      lostWritesFile.repairFiles(lostWrites);
+    }
+  }
+
+  private void publishHash() {
+    control.store(
+        Field.LOST_WRITES_HASH, lostWrites.appendBranches(unconfirmedLosses).computeHash());
+  }
+
+  private LostWritesFile addProofs(
+      LostWritesFile file, List<WriteProof> proofs, boolean isUnconfirmed) {
+    LostWritesFile extended = file;
+    for (WriteProof proof : proofs) {
+      extended = extended.addProof(proof, control.load(Field.OPEN_EPOCH), isUnconfirmed);
+    }
+    return extended;
+  }
+
+  private synchronized void recordUnconfirmedProofs(List<WriteProof> proofs) throws IOException {
+    LostWritesFile extended = addProofs(unconfirmedLosses, proofs, /* isUnconfirmed= */ true);
+    if (!extended.equals(unconfirmedLosses)) {
+      LostWritesFile.getFile(disk, dataDirectory, /* isUnconfirmed= */ true).writeValue(extended);
+      unconfirmedLosses = extended;
+      publishHash();
+    }
+  }
+
+  private synchronized void recordLostProofs(List<WriteProof> proofs) throws IOException {
+    LostWritesFile extended = addProofs(lostWrites, proofs, /* isUnconfirmed= */ false);
     if (!extended.equals(lostWrites)) {
-      extended.write(disk, dataDirectory);
+      lostWritesFile.writeValue(extended);
       lostWrites = extended;
-      control.store(Field.LOST_WRITES_HASH, extended.computeHash());
+      publishHash();
       LOGGER.error(
           "a client has seen writes that {} lacks, so it was rolled back or cloned; see 'crosscut"
               + " status'",

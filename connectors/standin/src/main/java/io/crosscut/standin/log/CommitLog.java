@@ -348,8 +348,7 @@ public final class CommitLog implements Closeable {
    */
   Optional<Boolean> findProof(WriteProof proof, LogReader reader) throws IOException {
     long position = proof.position();
-    if (position > publishedProof.position()
-        || !history.matchesRun(position, proof.fingerprint())) {
+    if (isOutsideOfRuns(proof)) {
       return Optional.of(false);
     }
     try {
@@ -357,14 +356,42 @@ public final class CommitLog implements Closeable {
           history.computeMarkerFingerprint(position, reader.readFingerprint(position))
               == proof.fingerprint());
     } catch (CorruptDataException absent) {
-      return position >= history.trimPosition()
-          ? Optional.of(false)
-          : archive
-              .findIndex(position)
-              .map(
-                  index ->
-                      index.findFingerprint(position).equals(OptionalLong.of(proof.fingerprint())));
+      return position >= history.trimPosition() ? Optional.of(false) : findArchivedProof(proof);
     }
+  }
+
+  /**
+   * Repeats a negative {@link #findProof} with the block's checksum, which can take a pass over one
+   * segment. Returns false if the block is damaged.
+   */
+  boolean confirmAbsence(WriteProof proof, LogReader reader) throws IOException {
+    long position = proof.position();
+    if (isOutsideOfRuns(proof)) {
+      return true;
+    }
+    try {
+      OptionalLong fingerprint = reader.readVerifiedFingerprint(position);
+      return fingerprint.isEmpty()
+          || history.computeMarkerFingerprint(position, fingerprint.getAsLong())
+              != proof.fingerprint();
+    } catch (CorruptDataException _) {
+      return !findArchivedProof(proof).orElse(true);
+    }
+  }
+
+  private boolean isOutsideOfRuns(WriteProof proof) {
+    return proof.position() > publishedProof.position()
+        || !history.matchesRun(proof.position(), proof.fingerprint());
+  }
+
+  private Optional<Boolean> findArchivedProof(WriteProof proof) throws IOException {
+    return archive
+        .findIndex(proof.position())
+        .map(
+            index ->
+                index
+                    .findFingerprint(proof.position())
+                    .equals(OptionalLong.of(proof.fingerprint())));
   }
 
   ControlBlock getControlBlock() {

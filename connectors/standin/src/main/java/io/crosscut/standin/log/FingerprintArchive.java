@@ -7,7 +7,6 @@ import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.platform.storage.LogReader;
 import io.crosscut.protocol.frame.CommitIndex;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -65,11 +64,18 @@ final class FingerprintArchive {
     }
     try (LogReader reader = new LogReader(disk, logDirectory)) {
       if (entryCount == 0) {
-        addEntry(history, reader, position);
+        addEntry(
+            history,
+            position,
+            reader
+                .readVerifiedFingerprint(position)
+                .orElseThrow(
+                    () -> new CorruptDataException("no block ends at position " + storedPosition)));
       }
       for (int count = 0; position < endPosition && count < MAX_BLOCKS_PER_CALL; count++) {
-        position = reader.readEntryPrefix(position, ByteBuffer.allocate(1));
-        addEntry(history, reader, position);
+        LogReader.Entry block = reader.readEntry(position);
+        position = block.endPosition();
+        addEntry(history, position, block.fingerprint());
       }
       if (storedPosition < history.trimPosition()) {
         writeFile();
@@ -96,7 +102,7 @@ final class FingerprintArchive {
     }
   }
 
-  private void addEntry(LogHistory history, LogReader reader, long position) throws IOException {
+  private void addEntry(LogHistory history, long position, long logFingerprint) throws IOException {
     if (entryCount == positions.length) {
       writeFile();
       positions[0] = positions[BLOCKS_PER_FILE];
@@ -104,8 +110,7 @@ final class FingerprintArchive {
       entryCount = 1;
     }
     positions[entryCount] = position;
-    fingerprints[entryCount++] =
-        history.computeMarkerFingerprint(position, reader.readFingerprint(position));
+    fingerprints[entryCount++] = history.computeMarkerFingerprint(position, logFingerprint);
   }
 
   private void writeFile() throws IOException {

@@ -4,8 +4,8 @@ import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
-import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
+import io.crosscut.platform.storage.MirroredFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,19 +17,22 @@ record ForwardedProofsFile(List<Proof> proofs) {
   private static final FileFormat FORMAT = new FileFormat("XFWD", 1);
   private static final String FILE_NAME = "forwarded-proofs";
 
-  /** Treats a damaged file as empty, because the standbys have a copy. */
+  /** Treats two damaged copies as empty, because the standbys store the losses that they prove. */
   static ForwardedProofsFile read(Disk disk, Path dataDirectory) throws IOException {
     try {
-      return AtomicFiles.readUndamagedValue(
-              disk, dataDirectory.resolve(FILE_NAME), FORMAT, ForwardedProofsFile.class)
-          .orElse(EMPTY);
+      return getFile(disk, dataDirectory).readValue().orElse(EMPTY);
     } catch (CorruptDataException _) {
       return EMPTY;
     }
   }
 
   void write(Disk disk, Path dataDirectory) throws IOException {
-    AtomicFiles.writeValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, this);
+    getFile(disk, dataDirectory).writeValue(this);
+  }
+
+  private static MirroredFile<ForwardedProofsFile> getFile(Disk disk, Path dataDirectory) {
+    return new MirroredFile<>(
+        disk, dataDirectory.resolve(FILE_NAME), FORMAT, ForwardedProofsFile.class);
   }
 
   static WriteProof convertProof(String source, Proof proof) {

@@ -5,14 +5,12 @@ import io.crosscut.connector.source.LostWrites;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.codec.Hashes;
-import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
+import io.crosscut.platform.storage.MirroredFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The proofs that a service's log lacks. The service writes the file, and its agent reads it.
@@ -34,31 +32,59 @@ record LostWritesFile(List<Branch> branches) {
   static final LostWritesFile EMPTY = new LostWritesFile(List.of());
   static final int MAX_BRANCH_COUNT = 256;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(LostWritesFile.class);
   private static final FileFormat FORMAT = new FileFormat("XLOS", 1);
-  private static final String FILE_NAME = "lost-writes";
 
-  /** Treats a damaged file as empty, because it must stop neither the service nor the agent. */
-  static LostWritesFile read(Disk disk, Path dataDirectory) throws IOException {
+  /** The unconfirmed losses have their own file, which agents of earlier releases do not read. */
+  static MirroredFile<LostWritesFile> getFile(
+      Disk disk, Path dataDirectory, boolean isUnconfirmed) {
+    return new MirroredFile<>(
+        disk,
+        dataDirectory.resolve(isUnconfirmed ? "unconfirmed-losses" : "lost-writes"),
+        FORMAT,
+        LostWritesFile.class);
+  }
+
+  /** Returns the replacement of an unreadable file, whose losses can have started at any time. */
+  static LostWritesFile createUnboundedLoss(long openEpoch) {
+    return new LostWritesFile(
+        List.of(new Branch(new LostWrites(0, openEpoch, openEpoch, Long.MAX_VALUE, 0))));
+  }
+
+  /** Treats two damaged copies as empty, because nearly all of these proofs name saved writes. */
+  static LostWritesFile readUnconfirmed(Disk disk, Path dataDirectory) throws IOException {
     try {
-      return AtomicFiles.readValue(
-              disk, dataDirectory.resolve(FILE_NAME), FORMAT, LostWritesFile.class)
-          .orElse(EMPTY);
-    } catch (CorruptDataException e) {
-      LOGGER.error("ignoring {} in {}: {}", FILE_NAME, dataDirectory, e.getMessage());
+      return getFile(disk, dataDirectory, /* isUnconfirmed= */ true).readValue().orElse(EMPTY);
+    } catch (CorruptDataException _) {
       return EMPTY;
     }
   }
 
-  void write(Disk disk, Path dataDirectory) throws IOException {
-    AtomicFiles.writeValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, this);
+  /** Returns the losses of both files. Fails until the service has replaced two damaged copies. */
+  static LostWritesFile read(Disk disk, Path dataDirectory) throws IOException {
+    try {
+      return getFile(disk, dataDirectory, /* isUnconfirmed= */ false)
+          .readValue()
+          .orElse(EMPTY)
+          .appendBranches(readUnconfirmed(disk, dataDirectory));
+    } catch (CorruptDataException e) {
+      throw new IOException(e.getMessage() + "; start the stand-in, which rewrites it", e);
+    }
+  }
+
+  boolean coversProof(WriteProof proof) {
+    return branches.stream()
+        .anyMatch(
+            known -> known.hasIdentityOf(proof) && known.writes().position() >= proof.position());
+  }
+
+  /** Returns the content that {@link ControlBlock.Field#LOST_WRITES_HASH} describes. */
+  LostWritesFile appendBranches(LostWritesFile other) {
+    return new LostWritesFile(Stream.concat(branches.stream(), other.branches.stream()).toList());
   }
 
   /** Returns an equal value if {@code proof} shows no further lost write. */
-  LostWritesFile addProof(WriteProof proof, long detectionEpoch) {
-    if (branches.stream()
-        .anyMatch(
-            known -> known.hasIdentityOf(proof) && known.writes().position() >= proof.position())) {
+  LostWritesFile addProof(WriteProof proof, long detectionEpoch, boolean isUnconfirmed) {
+    if (coversProof(proof)) {
       return this;
     }
     List<Branch> others = branches.stream().filter(known -> !known.hasIdentityOf(proof)).toList();
@@ -69,7 +95,8 @@ record LostWritesFile(List<Branch> branches) {
                 proof.epoch(),
                 detectionEpoch,
                 proof.position(),
-                proof.fingerprint()));
+                proof.fingerprint(),
+                isUnconfirmed));
     return new LostWritesFile(
         Stream.concat(others.stream(), Stream.of(added))
             .skip(Math.max(0, others.size() + 1 - MAX_BRANCH_COUNT))

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 
@@ -141,6 +142,31 @@ public final class LogReader implements Closeable {
     ByteBuffer fingerprint = ByteBuffer.allocate(Long.BYTES);
     readUnverifiedBytes(endPosition - LogFormat.ENTRY_TRAILER_BYTES, fingerprint);
     return fingerprint.getLong(0);
+  }
+
+  /**
+   * Acts like {@link #readFingerprint}, but verifies the entry's checksum, for which it reads the
+   * headers of the segment's earlier entries. Returns empty if no entry ends at {@code
+   * endPosition}.
+   */
+  public synchronized OptionalLong readVerifiedFingerprint(long endPosition) throws IOException {
+    if (endPosition == 0) {
+      return OptionalLong.of(0);
+    }
+    Long basePosition = LogFormat.listBasePositions(disk, directory).lower(endPosition);
+    if (basePosition == null) {
+      throw createCorruptionError(endPosition, "its segment was trimmed");
+    }
+    long position = basePosition;
+    for (long next = position;
+        next < endPosition;
+        next += LogFormat.getEntryBytes(readBodyLength(next))) {
+      position = next;
+    }
+    Entry entry = readEntry(position);
+    return entry.endPosition() == endPosition
+        ? OptionalLong.of(entry.fingerprint())
+        : OptionalLong.empty();
   }
 
   /**

@@ -47,7 +47,6 @@ final class LossEvidenceScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB24", failure = UNCLOSED_CUTS)
   void proofSurvivesDamageOfItsFile() throws IOException {
     databaseAgent.getProcess().kill();
     presentProof();
