@@ -1,0 +1,13 @@
+# KB122: evidence from a link outage was never stored
+
+**Found by** an independent test of the agents.
+
+**Symptom.** After a rolling restart of the coordinators, a rollback or a clone flagged no cut.
+
+**Cause.** A witness stored only a writer's tail, and no process becomes the writer without the link.
+
+**Fix.** Witnesses store every claim until the writer has compared it, or a later claim's log contains it. Letting a restarted agent replace the last writer would not cover a clone.
+
+**Test.** Two cases of `LinkOutageEvidenceScenarioTest` were expected failures before.
+
+**Cost.** A new field in `writers`. A witness keeps eight such claims of an agent.
