@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.FlaggedCutPolicy;
 import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.admin.process.Signal;
@@ -452,7 +453,8 @@ class AuditTest {
               config,
               catalog,
               new FaultyCopyWriter(config, catalog, faultBefore, faultAfter),
-              new DrillOptions(inDoubtEpoch, scratch, limit, limit, null, "test"),
+              new DrillOptions(
+                  inDoubtEpoch, scratch, limit, limit, null, FlaggedCutPolicy.REFUSE, "test"),
               _ -> {});
       assertThat(report.passed()).isFalse();
       return report.checks().stream()

@@ -212,7 +212,7 @@ class LifeCycleTest extends ClusterTestBase {
 
     runCommand("reseed", "--source", objectStore.name()).requireSuccess();
     awaitEarlierWrites();
-    JsonNode breaks = restoreAndVerify("latest").required("breaks");
+    JsonNode breaks = restoreAndVerify("latest", "--accept-flagged").required("breaks");
     assertThat(breaks).hasSize(1);
     assertDrillReportsBreak(breaks.get(0));
   }
@@ -251,7 +251,13 @@ class LifeCycleTest extends ClusterTestBase {
 
     assertNoIntactCopy(runRestore(heldEpoch));
     assertThat(runCommand("verify").exitCode()).isEqualTo(1);
-    runRestore("latest").requireSuccess();
+    runCommand(
+            "restore",
+            "--output",
+            workspace.createRestoreDirectory(),
+            "--cut=latest",
+            "--accept-flagged")
+        .requireSuccess();
   }
 
   private void assertNoIntactCopy(Result restore) {
@@ -260,7 +266,12 @@ class LifeCycleTest extends ClusterTestBase {
   }
 
   private void assertDrillReportsBreak(JsonNode expectedBreak) throws Exception {
-    JsonNode report = runCommand("drill", "--scratch", directory, "--max-age", "3m").parseJson();
+    Result refusal = runCommand("drill", "--scratch", directory, "--max-age", "3m");
+    assertThat(refusal.exitCode()).as("exit code of a drill of a flagged cut").isEqualTo(1);
+    assertThat(refusal.output()).contains("--accept-flagged", "The last closed cut is");
+    JsonNode report =
+        runCommand("drill", "--scratch", directory, "--max-age", "3m", "--accept-flagged")
+            .parseJson();
     assertThat(report.required("breaks")).containsExactly(expectedBreak);
     assertThat(Json.MAPPER.treeToValue(report, DrillReport.class).formatMarkdown())
         .contains(
@@ -332,9 +343,15 @@ class LifeCycleTest extends ClusterTestBase {
                 file.getName().endsWith(".log") ? Stream.of(file) : listSegments(file.toPath()));
   }
 
-  private JsonNode restoreAndVerify(Object cut) throws Exception {
+  private JsonNode restoreAndVerify(Object cut, String... options) throws Exception {
     Path outputDirectory = workspace.createRestoreDirectory();
-    JsonNode result = runCommand("restore", "--output", outputDirectory, "--cut", cut).parseJson();
+    JsonNode result =
+        runCommand(
+                Stream.concat(
+                        Stream.of("restore", "--output", outputDirectory, "--cut", cut),
+                        Stream.of(options))
+                    .toArray())
+            .parseJson();
     verifyRestoredServices(outputDirectory, data);
     return result;
   }

@@ -245,7 +245,15 @@ class OneWriterTest extends ClusterTestBase {
     awaitEarlierWrites();
     Path outputDirectory = workspace.createRestoreDirectory();
     JsonNode result =
-        runCommand("restore", "--output", outputDirectory, "--cut", "latest", "--json").parseJson();
+        runCommand(
+                "restore",
+                "--output",
+                outputDirectory,
+                "--cut",
+                "latest",
+                "--accept-flagged",
+                "--json")
+            .parseJson();
     verifyRestoredServices(outputDirectory, data);
     return result;
   }

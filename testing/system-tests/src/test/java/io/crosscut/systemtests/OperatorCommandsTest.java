@@ -169,8 +169,20 @@ class OperatorCommandsTest extends ClusterTestBase {
   void promoteAndStrandedReportAFlaggedCut() throws Exception {
     long lastClosedEpoch = breakSource();
     reseedSource();
+    Path outputDirectory = directory.resolve("promoted");
+    for (Result refusal :
+        List.of(
+            runCommand("restore", "--cut=latest", "--output", outputDirectory),
+            runCommand("promote", "--no-start", "--output", outputDirectory))) {
+      assertThat(refusal.exitCode()).as("exit code for a flagged cut").isEqualTo(1);
+      assertThat(refusal.errorOutput())
+          .contains("--accept-flagged", "The last closed cut is " + lastClosedEpoch);
+    }
+    assertThat(outputDirectory).doesNotExist();
+    // Production is not fenced.
+    awaitEarlierWrites();
     List<Object> promote =
-        List.of("promote", "--no-start", "--output", directory.resolve("promoted"));
+        List.of("promote", "--no-start", "--accept-flagged", "--output", outputDirectory);
 
     JsonNode result = runCommand(promote.toArray()).parseJson();
 
@@ -227,7 +239,13 @@ class OperatorCommandsTest extends ClusterTestBase {
 
   private JsonNode planRestore(long epoch) {
     return runCommand(
-            "restore", "--dry-run", "--cut", epoch, "--output", directory.resolve("unused"))
+            "restore",
+            "--dry-run",
+            "--accept-flagged",
+            "--cut",
+            epoch,
+            "--output",
+            directory.resolve("unused"))
         .parseJson();
   }
 

@@ -140,9 +140,9 @@ final class PaymentsExampleTest extends ClusterTestBase {
     CrosscutProcess.awaitSavedCut(
         catalog, getHistory(database).generations().getLast().firstEpoch());
 
-    HttpResponse<String> response = postUntilDecided(checkout, formatPayment("after-break", "100"));
+    HttpResponse<String> response = postPayment(checkout, formatPayment("after-break", "100"));
 
-    assertThat(response.statusCode()).isEqualTo(410);
+    assertThat(response.statusCode()).isEqualTo(503);
     assertThat(response.body()).contains("is flagged");
     assertThat(payout.readOutput()).doesNotContain("after-break");
   }

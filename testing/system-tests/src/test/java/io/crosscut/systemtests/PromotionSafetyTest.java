@@ -111,7 +111,12 @@ class PromotionSafetyTest {
     waitUntil("the source is diverged", () -> readState().equals("diverged"));
     runCommand("reseed", "--source", SOURCE).requireSuccess();
     saveObject("after-the-loss");
-    assertThat(promoteTo(warmDirectory).parseJson().required("flagged").asBoolean()).isTrue();
+    assertThat(
+            promoteTo(warmDirectory, "--accept-flagged")
+                .parseJson()
+                .required("flagged")
+                .asBoolean())
+        .isTrue();
 
     backUpToEmptyStandbys();
 
@@ -287,7 +292,13 @@ class PromotionSafetyTest {
   }
 
   private boolean isNewestCutFlagged() {
-    return runCommand("restore", "--cut=latest", "--dry-run", "--output", directory.resolve("new"))
+    return runCommand(
+            "restore",
+            "--cut=latest",
+            "--dry-run",
+            "--accept-flagged",
+            "--output",
+            directory.resolve("new"))
         .parseJson()
         .required("flagged")
         .asBoolean();

@@ -144,7 +144,24 @@ class WaitTest {
           .isPositive()
           .isLessThan(CausalToken.parse(lostToken).timestamp().epoch());
       assertThat(catalog.readCaveats(dependentEpoch, List.of()).breaks()).containsExactly(loss);
-      assertThat(saveNewRow(witness).flagged()).isTrue();
+      String flaggedToken = writeRow(witness.createScope(), "new", 1);
+      waitUntil(
+          "a wait names the flag",
+          () ->
+              CrosscutProcess.runInProcess(
+                      Stream.of(
+                          "wait",
+                          "--config",
+                          cluster.getConfigFile(),
+                          "--token",
+                          flaggedToken,
+                          "--timeout=0s"))
+                  .output()
+                  .contains("Not saved: cut"));
+      assertThatThrownBy(() -> backup.awaitSaved(flaggedToken, Duration.ofSeconds(1)))
+          .isInstanceOfSatisfying(
+              NotSavedException.class,
+              failure -> assertThat(failure.getReason()).isEqualTo(Reason.TIMEOUT));
       waitUntil(
           "the last closed cut is held",
           () -> catalog.getStatus().restorable().heldEpochs().contains(loss.lastClosedEpoch()));

@@ -1,5 +1,7 @@
 package io.crosscut.admin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.frame.IntervalSet;
@@ -47,6 +49,19 @@ public record RestorableCuts(
    */
   public IntervalSet getRestorableEpochs() {
     return retention.selectRestorable(savedEpochs).subtract(lost.getEpochs());
+  }
+
+  /** Returns the newest restorable, unflagged cut up to {@code maxEpoch}, or 0 without one. */
+  long findLastClosedEpoch(long maxEpoch) {
+    IntervalSet epochs = getRestorableEpochs().intersect(IntervalSet.ofRange(1, maxEpoch));
+    for (CutFlags.Flag flag : flags.flags()) {
+      epochs =
+          epochs.subtract(
+              IntervalSet.ofRange(
+                  flag.historyBreak().lastClosedEpoch() + 1,
+                  requireNonNullElse(flag.lastFlaggedEpoch(), maxEpoch)));
+    }
+    return epochs.getLast();
   }
 
   /** Returns the ranges of epochs from the floor on that lie between saved cuts. */

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut drill}. */
@@ -59,6 +60,8 @@ final class DrillCommand extends ClusterCommand implements Callable<Integer> {
       description = "Requires the digest that an earlier restore or drill of --cut reported.")
   @Nullable String expectedDigest;
 
+  @Mixin FlaggedCutOption flaggedCutOption;
+
   @Override
   public Integer call() throws IOException {
     if (expectedDigest != null
@@ -74,6 +77,7 @@ final class DrillCommand extends ClusterCommand implements Callable<Integer> {
             maxAge,
             maxRestoreTime,
             expectedDigest,
+            flaggedCutOption.getPolicy(),
             new VersionOption().getVersion()[0]);
     try (CatalogClient catalog = new CatalogClient(config)) {
       DrillReport report =

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut promote}. */
@@ -68,6 +69,8 @@ final class PromoteCommand extends ClusterCommand implements Callable<Integer> {
           "Ends a timeline of which these standbys have no cut, and so drops all its writes.")
   boolean acceptsTimelineLoss;
 
+  @Mixin FlaggedCutOption flaggedCutOption;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     long startedAtNanos = System.nanoTime();
@@ -85,7 +88,13 @@ final class PromoteCommand extends ClusterCommand implements Callable<Integer> {
       throw new UsageException("--timeout is out of range; use at least 1s and less than 24h");
     }
     Result result =
-        new Promoter(config, outputDirectory, timeout, acceptsTimelineLoss, reportOption)
+        new Promoter(
+                config,
+                outputDirectory,
+                timeout,
+                acceptsTimelineLoss,
+                flaggedCutOption.getPolicy(),
+                reportOption)
             .promoteTimeline(timeline, planned, !noStart, startedAtNanos);
     reportOption.printReport(
         result,

@@ -11,6 +11,7 @@ import io.crosscut.platform.OutputPaths;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.restore.directory.AppliedCut;
 import io.crosscut.restore.directory.ColdRestore;
 import io.crosscut.restore.directory.CutSelection;
@@ -27,6 +28,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut restore}. */
@@ -71,6 +73,8 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
       boolean resumed,
       @JsonUnwrapped CutCaveats caveats) {}
 
+  private static final String NOTHING_WRITTEN = "Nothing was written";
+
   @ArgGroup(multiplicity = "1")
   Selection selection;
 
@@ -98,6 +102,8 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
               + " digest.")
   boolean readsBack;
 
+  @Mixin FlaggedCutOption flaggedCutOption;
+
   @Override
   public Integer call() throws IOException {
     ClusterConfig config = configOption.readConfig();
@@ -124,9 +130,17 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
           printPlan(catalog, epoch);
           return Main.EXIT_SUCCESS;
         }
+        if (!isResumed) {
+          var _ = readAcceptedCaveats(catalog, epoch, List.of(), NOTHING_WRITTEN);
+        }
         endedAt = findEndTime(catalog, epoch);
         applyCut(restore, epoch);
-        caveats = catalog.readCaveats(epoch, directory.readAppliedCut().orElseThrow().breaks());
+        caveats =
+            readAcceptedCaveats(
+                catalog,
+                epoch,
+                directory.readAppliedCut().orElseThrow().breaks(),
+                "The data is written, but no service can start from it yet");
       }
       var _ = directory.completeServices(config, UnaryOperator.identity());
       printResult(
@@ -139,6 +153,14 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
       directory.deleteControlFiles();
     }
     return Main.EXIT_SUCCESS;
+  }
+
+  private CutCaveats readAcceptedCaveats(
+      CatalogClient catalog, long epoch, List<HistoryBreak> knownBreaks, String progress)
+      throws IOException {
+    CutCaveats caveats = catalog.readCaveats(epoch, knownBreaks);
+    flaggedCutOption.getPolicy().requireAcceptedCut(catalog, epoch, caveats.breaks(), progress);
+    return caveats;
   }
 
   private void applyCut(ColdRestore restore, long epoch) throws IOException {
@@ -167,7 +189,8 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
   }
 
   private void printPlan(CatalogClient catalog, long epoch) throws IOException {
-    CutCaveats caveats = catalog.readCaveats(epoch, catalog.planRestore(epoch).breaks());
+    CutCaveats caveats =
+        readAcceptedCaveats(catalog, epoch, catalog.planRestore(epoch).breaks(), NOTHING_WRITTEN);
     caveats.listWarnings(epoch).forEach(reportOption::printWarningOnce);
     reportOption.printReport(
         new Plan(epoch, catalog.readCut(epoch).endedAt(), caveats, true),

@@ -40,7 +40,7 @@ final class PayoutService implements PaymentService {
       // The token names the message and, through the imported token, the receipt and the rows.
       SavedCut cut = backup.awaitSaved(services.getCausalContext().exportToken(), SAVE_TIMEOUT);
       if (cut.flagged()) {
-        // The token's writes are saved, but they can depend on a write that a service has lost.
+        // Only a standby of an earlier release confirms writes that can depend on a lost one.
         return new Response(
             HTTP_GONE,
             "this request paid nothing out: cut "

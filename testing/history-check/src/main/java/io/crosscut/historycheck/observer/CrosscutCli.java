@@ -98,6 +98,7 @@ final class CrosscutCli {
         timeoutSeconds,
         "restore",
         "--cut=" + epoch,
+        "--accept-flagged",
         "--from=" + standbys,
         "--output=" + outputDirectory);
   }

@@ -144,7 +144,18 @@ final class TokenRules {
                     + REMEDY);
       }
     }
-    return result;
+    return result.state() == State.SAVED && result.flagged() ? createFlaggedResult() : result;
+  }
+
+  /** The token's writes can depend on a lost write that the token does not name. */
+  private WaitResult createFlaggedResult() {
+    String cause =
+        "cut "
+            + savedEpoch
+            + " has the token's writes, but is flagged and may lack their dependencies; ";
+    return history.hasEnded(token.timeline())
+        ? createResult(State.UNPROVEN, cause + REMEDY)
+        : createPendingResult(cause + "repair production, and run 'crosscut acknowledge'");
   }
 
   WaitResult createPendingResult(String cause) {

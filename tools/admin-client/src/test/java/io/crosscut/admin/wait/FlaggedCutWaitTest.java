@@ -8,7 +8,6 @@ import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
 import io.crosscut.client.wait.WaitResult;
 import io.crosscut.connector.source.SourceTopology;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import io.crosscut.protocol.message.CutFlags;
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.Test;
 final class FlaggedCutWaitTest {
   /** The token's message can depend on a row that only the database's clone has. */
   @Test
-  @KnownBug(ids = "KB62", failure = "state of a wait for a flagged cut")
   void cutThatMayLackADependencyConfirmsNoWait() {
     Topology topology =
         Topology.NONE
@@ -67,6 +65,7 @@ final class FlaggedCutWaitTest {
 
     assertThat(result.state())
         .as("state of a wait for a flagged cut")
-        .isNotEqualTo(WaitResult.State.SAVED);
+        .isEqualTo(WaitResult.State.PENDING);
+    assertThat(result.detail()).contains("crosscut acknowledge");
   }
 }

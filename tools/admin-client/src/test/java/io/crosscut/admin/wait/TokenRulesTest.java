@@ -184,8 +184,8 @@ class TokenRulesTest {
     assertThat(listStates(1, 5)).containsOnly(State.HISTORY_BREAK);
     assertThat(listStates(2, 21, 30)).containsOnly(State.HISTORY_BREAK);
     assertThat(listStates(2, 49, 50, 61))
-        .containsExactly(State.HISTORY_BREAK, State.SAVED, State.PENDING);
-    assertThat(evaluateToken(2, 50).flagged()).isTrue();
+        .containsExactly(State.HISTORY_BREAK, State.PENDING, State.PENDING);
+    assertThat(evaluateToken(2, 50).detail()).contains("has the token's writes, but is flagged");
 
     addTimeline(3, List.of(70L), List.of());
     saveCuts(3, 70, 70);
@@ -231,8 +231,9 @@ class TokenRulesTest {
 
     overdueBreaks = pendingBreaks;
     assertThat(evaluateToken(1, 5))
-        .returns(State.SAVED, WaitResult::state)
+        .returns(State.PENDING, WaitResult::state)
         .returns(true, WaitResult::flagged);
+    assertThat(evaluateToken(1, 5).detail()).contains("crosscut acknowledge");
   }
 
   @Test

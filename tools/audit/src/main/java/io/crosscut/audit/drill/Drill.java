@@ -15,6 +15,7 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.restore.directory.AppliedCut;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -104,6 +105,9 @@ public final class Drill {
         verifyCopy(startNanos, inspection);
       }
     }
+    // Last, because a break can be reported while the drill runs.
+    List<HistoryBreak> breaks = catalog.readCaveats(epoch, plan.breaks()).breaks();
+    failRestoreOfRefusedCut(catalog, epoch, breaks);
     List<CheckResult> checks =
         Stream.of(Check.values())
             .map(
@@ -127,8 +131,23 @@ public final class Drill {
         restoreTimeS,
         writtenCut == null ? null : writtenCut.digest(),
         writtenCut == null ? null : writtenCut.byteCount(),
-        plan.breaks(),
+        breaks,
         checks);
+  }
+
+  private void failRestoreOfRefusedCut(CatalogClient catalog, long epoch, List<HistoryBreak> breaks)
+      throws IOException {
+    CheckResult restore = requireNonNull(results.get(Check.RESTORE));
+    if (restore.result() == Result.PASSED && !breaks.isEmpty()) {
+      runCheck(
+          Check.RESTORE,
+          () -> {
+            options
+                .flaggedCutPolicy()
+                .requireAcceptedCut(catalog, epoch, breaks, "The drill " + restore.detail());
+            return restore.detail();
+          });
+    }
   }
 
   private String verifyAge(ClusterStatus status) throws IOException {

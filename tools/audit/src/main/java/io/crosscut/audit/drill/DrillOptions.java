@@ -1,5 +1,6 @@
 package io.crosscut.audit.drill;
 
+import io.crosscut.admin.FlaggedCutPolicy;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -18,4 +19,5 @@ public record DrillOptions(
     Duration maxAge,
     @Nullable Duration maxRestoreTime,
     @Nullable String expectedDigest,
+    FlaggedCutPolicy flaggedCutPolicy,
     String version) {}

@@ -2,6 +2,7 @@ package io.crosscut.restore.directory;
 
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.DataUnavailableException;
+import io.crosscut.admin.FlaggedCutPolicy;
 import io.crosscut.admin.decision.CatalogUnavailableException;
 import io.crosscut.admin.decision.DecisionClient;
 import io.crosscut.admin.decision.DecisionSession.PromotionRequest;
@@ -38,6 +39,7 @@ public record Promoter(
     Path outputDirectory,
     Duration timeout,
     boolean acceptsTimelineLoss,
+    FlaggedCutPolicy flaggedCutPolicy,
     RecoveryListener listener) {
   /**
    * The result.
@@ -96,6 +98,15 @@ public record Promoter(
         boolean promoted =
             promotion.ownerId().equals(request.ownerId())
                 && (directory.isFinished() || promotion.location().equals(request.location()));
+        if (promoted) {
+          // Evidence of a loss can arrive after the check that precedes the fence.
+          flaggedCutPolicy.requireAcceptedCut(
+              catalog,
+              promotion.finalWatermark().epoch(),
+              breaks,
+              "The standbys already refuse the primary region, and this command has started no"
+                  + " service");
+        }
         String configFile =
             promoted ? directory.finishPromotion(catalog, promotion, breaks).toString() : null;
         if (promoted && startsServices) {
@@ -188,6 +199,15 @@ public record Promoter(
                   + " cut %d")
               .formatted(timeline - 1, previous.get().location(), watermark.epoch()));
     }
+    requireAcceptedCut(catalog, watermark.epoch());
+  }
+
+  private void requireAcceptedCut(CatalogClient catalog, long epoch) throws IOException {
+    flaggedCutPolicy.requireAcceptedCut(
+        catalog,
+        epoch,
+        catalog.readRestorableCuts().flags().listBreaks(epoch),
+        "This command has fenced nothing");
   }
 
   /** Fails unless the directory and two standbys of each group can finish with the newest cut. */
@@ -199,8 +219,9 @@ public record Promoter(
       boolean checksStart)
       throws IOException {
     try {
-      decisions.awaitStoredCut(
-          directory.preparePromotion(catalog, decisions, timeline, checksStart), timeout);
+      long epoch = directory.preparePromotion(catalog, decisions, timeline, checksStart);
+      decisions.awaitStoredCut(epoch, timeout);
+      requireAcceptedCut(catalog, epoch);
     } catch (DataUnavailableException e) {
       throw new IOException(e.getMessage() + ". This command has fenced nothing", e);
     } catch (CatalogUnavailableException e) {
