@@ -19,7 +19,7 @@ class ListingCommandsTest extends OperatorTestBase {
 
   /** Each hold adds a read to the listing, and so time in which the floor can move. */
   @Test
-  @KnownBug(ids = "KB153", failure = "listing while the floor moves")
+  
   void listsEveryCutThatItCallsRestorable() throws Exception {
     startCluster();
     waitUntil(

@@ -1,5 +1,6 @@
 package io.crosscut.admin;
 
+import io.crosscut.admin.TaskScope;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.admin.WatermarkReader.Reading;
@@ -51,6 +52,7 @@ public final class CatalogClient implements Closeable {
   private static final Duration PENDING_BREAK_TIMEOUT = Duration.ofSeconds(4);
 
   private static final Duration PENDING_BREAK_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_EXPIRY_ATTEMPT_COUNT = 20;
 
   private final Credentials credentials;
   private final SystemEventLoop loop;
@@ -282,22 +284,37 @@ public final class CatalogClient implements Closeable {
    * Returns the restorable cuts from {@code firstEpoch} to {@code lastEpoch}, which must be one.
    */
   public List<Cut> listCuts(long firstEpoch, long lastEpoch) throws IOException {
+    RestorableCuts cuts = readRestorableCuts();
+    cuts.requireRestorable(lastEpoch);
+    return listCuts(cuts.getRestorableEpochs().intersect(IntervalSet.ofRange(firstEpoch, lastEpoch)));
+  }
+
+  /** Returns the cuts {@code epochs}, which {@link #readRestorableCuts} has shown as restorable. */
+  public List<Cut> listCuts(IntervalSet epochs) throws IOException {
     List<Cut> cuts = new ArrayList<>();
-    visitCuts(firstEpoch, lastEpoch, cuts::add);
+    visitCuts(epochs, cuts::add);
     return cuts;
   }
 
-  /**
-   * Passes the cuts of {@link #listCuts} to {@code cutConsumer}, without keeping them in memory.
-   */
-  public void visitCuts(long firstEpoch, long lastEpoch, Consumer<Cut> cutConsumer)
-      throws IOException {
+  /** Acts like {@link #listCuts(IntervalSet)} without keeping the cuts in memory. */
+  public void visitCuts(IntervalSet epochs, Consumer<Cut> cutConsumer) throws IOException {
+    new CutReader(this, router, topology).readCuts(epochs, cutConsumer);
+  }
+
+  /** Applies {@code reader} to the restorable cuts, and again if it fails while some expire. */
+  public <T> T readUnexpiredCuts(TaskScope.IoFunction<RestorableCuts, T> reader) throws IOException {
     RestorableCuts cuts = readRestorableCuts();
-    cuts.requireRestorable(lastEpoch);
-    new CutReader(this, router, topology)
-        .readCuts(
-            cuts.getRestorableEpochs().intersect(IntervalSet.ofRange(firstEpoch, lastEpoch)),
-            cutConsumer);
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return reader.apply(cuts);
+      } catch (DataUnavailableException e) {
+        IntervalSet epochs = cuts.getRestorableEpochs();
+        cuts = readRestorableCuts();
+        if (attemptCount == MAX_EXPIRY_ATTEMPT_COUNT || epochs.subtract(cuts.getRestorableEpochs()).isEmpty()) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Returns a cut, or throws a {@link UsageException} if it is not restorable. */

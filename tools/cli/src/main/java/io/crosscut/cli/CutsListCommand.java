@@ -83,23 +83,19 @@ final class CutsListCommand extends ClusterCommand implements Callable<Integer> 
           "--limit is " + limit + "; use 1 to " + MAX_LIMIT + ", and --from for further pages");
     }
     try (CatalogClient catalog = new CatalogClient(configOption.readConfig()).acceptLastStandby()) {
-      reportOption.printReport(createListing(catalog), CutsListCommand::formatListing);
+      reportOption.printReport(catalog.readUnexpiredCuts(cuts -> createListing(catalog, cuts)), CutsListCommand::formatListing);
     }
     return Main.EXIT_SUCCESS;
   }
 
-  private Listing createListing(CatalogClient catalog) throws IOException {
-    RestorableCuts restorable = catalog.readRestorableCuts();
+  private Listing createListing(CatalogClient catalog, RestorableCuts restorable) throws IOException {
     if (firstEpoch != null) {
       restorable.requireRestorable(firstEpoch);
     }
     Retention retention = restorable.retention();
     IntervalSet epochs = restorable.getRestorableEpochs();
     List<Summary> summaries = new ArrayList<>();
-    for (Range range : selectPage(epochs, firstEpoch, limit).listRanges()) {
-      catalog.visitCuts(
-          range.first(),
-          range.last(),
+    catalog.visitCuts(selectPage(epochs, firstEpoch, limit),
           cut -> {
             CutReport report = CutReport.create(cut, restorable);
             summaries.add(
@@ -111,9 +107,7 @@ final class CutsListCommand extends ClusterCommand implements Callable<Integer> 
                     report.held(),
                     report.caveats().flagged(),
                     includesMarkers ? cut.streams() : List.of()));
-          });
-    }
-    return new Listing(
+          }); return new Listing(
         Math.min(epochs.findFirstPresent(retention.floorEpoch()), epochs.getLast()),
         epochs.getLast(),
         !restorable.confirmed(),

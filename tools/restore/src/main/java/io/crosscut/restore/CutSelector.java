@@ -1,5 +1,6 @@
 package io.crosscut.restore;
 
+import java.util.List;
 import io.crosscut.admin.Cut;
 import io.crosscut.admin.TaskScope;
 import io.crosscut.platform.UsageException;
@@ -10,6 +11,17 @@ import java.time.Instant;
 
 /** Chooses the cut for a point in time. */
 public final class CutSelector {
+  /** Reads restorable cuts. */
+  @FunctionalInterface
+  public interface CutSource {
+    /** Returns the cuts {@code epochs} in ascending order. */
+    List<Cut> readCuts(IntervalSet epochs) throws IOException;
+
+    default Cut readCut(long epoch) throws IOException {
+      return readCuts(IntervalSet.ofRange(epoch, epoch)).getFirst();
+    }
+  }
+
   private CutSelector() {}
 
   /**
@@ -19,12 +31,12 @@ public final class CutSelector {
    * @throws UsageException if {@code time} lies outside the backup
    */
   public static long findCutAt(
-      TaskScope.IoFunction<Long, Cut> cutReader,
+      CutSource cutReader,
       IntervalSet epochs,
       Instant time,
-      Duration maxClockError)
+      Duration maxClockError, Duration epochInterval)
       throws IOException {
-    Cut newest = cutReader.apply(epochs.getLast());
+    Cut newest = cutReader.readCut(epochs.getLast());
     if (time.isAfter(newest.endedAt())) {
       throw new UsageException(
           "the backup does not reach "
@@ -35,13 +47,13 @@ public final class CutSelector {
               + newest.endedAt()
               + "; choose a time up to that, or use --cut latest");
     }
-    long epoch = findCutPlacedBefore(cutReader, epochs, time.minus(maxClockError));
+    long epoch = findCutPlacedBefore(cutReader, epochs, time.minus(maxClockError), epochInterval);
     if (epoch == 0) {
       throw new UsageException(
           "every restorable cut may contain writes issued after "
               + time
               + "; choose a time from "
-              + cutReader.apply(epochs.findFirstPresent(0)).endedAt().plus(maxClockError)
+              + cutReader.readCut(epochs.findFirstPresent(0)).endedAt().plus(maxClockError)
               + " on, or use --cut");
     }
     return epoch;
@@ -51,22 +63,7 @@ public final class CutSelector {
    * Returns the newest of the cuts {@code epochs} with no marker after {@code latestPlacement}, or
    * 0.
    */
-  public static long findCutPlacedBefore(
-      TaskScope.IoFunction<Long, Cut> cutReader, IntervalSet epochs, Instant latestPlacement)
-      throws IOException {
-    long certainEpoch = 0;
-    long candidateEpoch = epochs.getLast();
-    while (certainEpoch < candidateEpoch) {
-      long middleEpoch = Math.ceilDiv(certainEpoch + candidateEpoch, 2);
-      long epoch = epochs.findFirstPresent(middleEpoch);
-      if (epoch > candidateEpoch
-          || cutReader.apply(epoch).markersPlacedBefore().isAfter(latestPlacement)) {
-        candidateEpoch = middleEpoch - 1;
-      } else {
-        certainEpoch = epoch;
-      }
-    }
-
-    return certainEpoch;
+  public static long findCutPlacedBefore(CutSource cutReader, IntervalSet epochs, Instant latestPlacement, Duration epochInterval) throws IOException {
+    return new CutTimeScan(cutReader, latestPlacement, epochInterval).findCrossing(epochs);
   }
 }

@@ -48,12 +48,10 @@ class CutSelectorTest {
 
   private static long findCutAt(long second) throws IOException {
     return CutSelector.findCutAt(
-        epoch -> {
-          assertThat(EPOCHS.contains(epoch)).as("cut %d is restorable", epoch).isTrue();
-          return new Cut(epoch, null, Instant.ofEpochSecond(epoch), 0, 0, false, List.of());
-        },
+        epochs -> { assertThat(epochs.subtract(EPOCHS)).as("unrestorable cuts").isEqualTo(IntervalSet.EMPTY);
+ return SteppedClockSelectionTest.createCuts(epochs, epoch -> epoch, epoch -> epoch); },
         EPOCHS,
         Instant.ofEpochSecond(second),
-        Duration.ofSeconds(1));
+        Duration.ofSeconds(1), Duration.ofSeconds(1));
   }
 }

@@ -1,5 +1,8 @@
 package io.crosscut.restore;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.function.LongUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.Cut;
@@ -21,30 +24,57 @@ class SteppedClockSelectionTest {
   private static final IntervalSet STEPPED_EPOCHS = IntervalSet.ofRange(46, 60);
 
   @Test
-  @KnownBug(ids = "KB64", failure = SELECTED_CUT)
   void laterBackwardStepSelectsNoCutWithLaterWrites() throws IOException {
     assertThat(findCutAt(40, -30)).as(SELECTED_CUT).isEqualTo(39);
   }
 
   @Test
-  @KnownBug(ids = "KB64", failure = SELECTED_CUT)
   void correctedForwardStepSelectsTheNewestCertainCut() throws IOException {
     assertThat(findCutAt(80, 3600)).as(SELECTED_CUT).isEqualTo(79);
   }
 
+  @Test
+  void backwardStepOfAllClocksSelectsTheFirstCutOfThatTime() throws IOException {
+    LongUnaryOperator seconds = epoch -> epoch > 45 ? epoch - 10 : epoch;
+
+    assertThat(findCutAt(40, EPOCHS, seconds, seconds)).isEqualTo(39);
+  }
+
+  @Test
+  void sourceClockThatPassedTheTimeEarlyIsIgnored() throws IOException {
+    assertThat(findCutAt(80, 30)).isEqualTo(79);
+  }
+
+  @Test
+  void timeInAnOutageIsNotFoundInALaterBackwardStep() throws IOException {
+    LongUnaryOperator trueSeconds = epoch -> epoch > 5_000 ? epoch + 50_000 : epoch;
+    LongUnaryOperator seconds = epoch -> trueSeconds.applyAsLong(epoch) - (epoch > 20_000 && epoch < 90_000 ? 60_000 : 0);
+
+    assertThat(findCutAt(30_000, IntervalSet.ofRange(1, 100_000), seconds, seconds)).isEqualTo(5_000);
+  }
+
+  @Test
+  void readsFewCutsOfALongRegularHistory() throws IOException {
+    AtomicLong readCount = new AtomicLong();
+    LongUnaryOperator countedSeconds = epoch -> {
+      readCount.incrementAndGet();
+      return epoch;
+    };
+
+    assertThat(findCutAt(800_000, IntervalSet.ofRange(1, 864_000), countedSeconds, epoch -> epoch)).isEqualTo(799_999);
+    assertThat(readCount).hasValueLessThan(6_000);
+  }
+
   private static long findCutAt(long second, long stepSeconds) throws IOException {
-    return CutSelector.findCutAt(
-        epoch ->
-            new Cut(
-                epoch,
-                null,
-                Instant.ofEpochSecond(epoch + (STEPPED_EPOCHS.contains(epoch) ? stepSeconds : 0)),
-                0,
-                0,
-                false,
-                List.of()),
-        EPOCHS,
-        Instant.ofEpochSecond(second),
-        Duration.ofSeconds(1));
+    return findCutAt(second, EPOCHS, epoch -> epoch + (STEPPED_EPOCHS.contains(epoch) ? stepSeconds : 0), epoch -> epoch);
+  }
+
+  private static long findCutAt(long second, IntervalSet epochs, LongUnaryOperator sourceSeconds, LongUnaryOperator coordinatorSeconds) throws IOException {
+    return CutSelector.findCutAt(page -> createCuts(page, sourceSeconds, coordinatorSeconds), epochs, Instant.ofEpochSecond(second), Duration.ofSeconds(1), Duration.ofSeconds(1));
+  }
+
+  static List<Cut> createCuts(IntervalSet epochs, LongUnaryOperator sourceSeconds, LongUnaryOperator coordinatorSeconds) {
+    return epochs.listRanges().stream().flatMapToLong(range -> LongStream.rangeClosed(range.first(), range.last()))
+        .mapToObj(epoch -> new Cut(epoch, Instant.ofEpochSecond(coordinatorSeconds.applyAsLong(epoch)), Instant.ofEpochSecond(sourceSeconds.applyAsLong(epoch)), 0, 0, false, List.of())).toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.crosscut.restore.directory;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.admin.CatalogClient;
@@ -33,14 +34,13 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
     if (epoch == null && !cuts.confirmed()) {
       listener.printWarningOnce(CutCaveats.NEWER_CUTS_WARNING);
     }
-    return time == null ? resolvedEpoch : selectEpochAt(time, config, catalog, listener);
+    return time == null ? resolvedEpoch : catalog.readUnexpiredCuts(current -> selectEpochAt(requireNonNull(time), current.getRestorableEpochs(), config, catalog, listener));
   }
 
   private static long selectEpochAt(
-      Instant time, ClusterConfig config, CatalogClient catalog, RecoveryListener listener)
+      Instant time, IntervalSet epochs, ClusterConfig config, CatalogClient catalog, RecoveryListener listener)
       throws IOException {
-    IntervalSet epochs = catalog.readRestorableCuts().getRestorableEpochs();
-    long epoch = CutSelector.findCutAt(catalog::readCut, epochs, time, config.getMaxClockError());
+    long epoch = CutSelector.findCutAt(catalog::listCuts, epochs, time, config.getMaxClockError(), config.getEpochInterval());
     Instant endedAt = catalog.readCut(epoch).endedAt();
     Duration distance =
         Duration.between(endedAt, time)
