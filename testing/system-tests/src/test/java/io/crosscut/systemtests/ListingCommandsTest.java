@@ -19,7 +19,6 @@ class ListingCommandsTest extends OperatorTestBase {
 
   /** Each hold adds a read to the listing, and so time in which the floor can move. */
   @Test
-  
   void listsEveryCutThatItCallsRestorable() throws Exception {
     startCluster();
     waitUntil(

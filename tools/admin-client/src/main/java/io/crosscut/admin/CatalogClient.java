@@ -1,6 +1,5 @@
 package io.crosscut.admin;
 
-import io.crosscut.admin.TaskScope;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.admin.WatermarkReader.Reading;
@@ -286,7 +285,8 @@ public final class CatalogClient implements Closeable {
   public List<Cut> listCuts(long firstEpoch, long lastEpoch) throws IOException {
     RestorableCuts cuts = readRestorableCuts();
     cuts.requireRestorable(lastEpoch);
-    return listCuts(cuts.getRestorableEpochs().intersect(IntervalSet.ofRange(firstEpoch, lastEpoch)));
+    return listCuts(
+        cuts.getRestorableEpochs().intersect(IntervalSet.ofRange(firstEpoch, lastEpoch)));
   }
 
   /** Returns the cuts {@code epochs}, which {@link #readRestorableCuts} has shown as restorable. */
@@ -302,7 +302,8 @@ public final class CatalogClient implements Closeable {
   }
 
   /** Applies {@code reader} to the restorable cuts, and again if it fails while some expire. */
-  public <T> T readUnexpiredCuts(TaskScope.IoFunction<RestorableCuts, T> reader) throws IOException {
+  public <T> T readUnexpiredCuts(TaskScope.IoFunction<RestorableCuts, T> reader)
+      throws IOException {
     RestorableCuts cuts = readRestorableCuts();
     for (int attemptCount = 1; ; attemptCount++) {
       try {
@@ -310,7 +311,8 @@ public final class CatalogClient implements Closeable {
       } catch (DataUnavailableException e) {
         IntervalSet epochs = cuts.getRestorableEpochs();
         cuts = readRestorableCuts();
-        if (attemptCount == MAX_EXPIRY_ATTEMPT_COUNT || epochs.subtract(cuts.getRestorableEpochs()).isEmpty()) {
+        if (attemptCount == MAX_EXPIRY_ATTEMPT_COUNT
+            || epochs.subtract(cuts.getRestorableEpochs()).isEmpty()) {
           throw e;
         }
       }

@@ -83,31 +83,36 @@ final class CutsListCommand extends ClusterCommand implements Callable<Integer> 
           "--limit is " + limit + "; use 1 to " + MAX_LIMIT + ", and --from for further pages");
     }
     try (CatalogClient catalog = new CatalogClient(configOption.readConfig()).acceptLastStandby()) {
-      reportOption.printReport(catalog.readUnexpiredCuts(cuts -> createListing(catalog, cuts)), CutsListCommand::formatListing);
+      reportOption.printReport(
+          catalog.readUnexpiredCuts(cuts -> createListing(catalog, cuts)),
+          CutsListCommand::formatListing);
     }
     return Main.EXIT_SUCCESS;
   }
 
-  private Listing createListing(CatalogClient catalog, RestorableCuts restorable) throws IOException {
+  private Listing createListing(CatalogClient catalog, RestorableCuts restorable)
+      throws IOException {
     if (firstEpoch != null) {
       restorable.requireRestorable(firstEpoch);
     }
     Retention retention = restorable.retention();
     IntervalSet epochs = restorable.getRestorableEpochs();
     List<Summary> summaries = new ArrayList<>();
-    catalog.visitCuts(selectPage(epochs, firstEpoch, limit),
-          cut -> {
-            CutReport report = CutReport.create(cut, restorable);
-            summaries.add(
-                new Summary(
-                    cut.epoch(),
-                    cut.endedAt(),
-                    cut.recordCount(),
-                    cut.compressedBytes(),
-                    report.held(),
-                    report.caveats().flagged(),
-                    includesMarkers ? cut.streams() : List.of()));
-          }); return new Listing(
+    catalog.visitCuts(
+        selectPage(epochs, firstEpoch, limit),
+        cut -> {
+          CutReport report = CutReport.create(cut, restorable);
+          summaries.add(
+              new Summary(
+                  cut.epoch(),
+                  cut.endedAt(),
+                  cut.recordCount(),
+                  cut.compressedBytes(),
+                  report.held(),
+                  report.caveats().flagged(),
+                  includesMarkers ? cut.streams() : List.of()));
+        });
+    return new Listing(
         Math.min(epochs.findFirstPresent(retention.floorEpoch()), epochs.getLast()),
         epochs.getLast(),
         !restorable.confirmed(),

@@ -81,7 +81,9 @@ final class RetentionCommand {
                   + formatDuration(effectiveMs)
                   + "; to raise it, copy the edited file to every standby");
         }
-        Report report = createReport(catalog, effectiveMs);
+        Report report =
+            catalog.readUnexpiredCuts(
+                cuts -> createReport(catalog, cuts, effectiveMs, config.getEpochInterval()));
         if (!dryRun) {
           decisions.setRetention(retention);
         }
@@ -90,15 +92,17 @@ final class RetentionCommand {
       return Main.EXIT_SUCCESS;
     }
 
-    private Report createReport(CatalogClient catalog, long effectiveMs) throws IOException {
-      RestorableCuts cuts = catalog.readRestorableCuts();
+    private Report createReport(
+        CatalogClient catalog, RestorableCuts cuts, long effectiveMs, Duration epochInterval)
+        throws IOException {
+      CutSelector.CutSource cutSource = catalog::listCuts;
       IntervalSet restorable = cuts.getRestorableEpochs();
       Retention present = cuts.retention();
       long floorEpoch =
           Math.max(
               restorable.findFirstPresent(present.floorEpoch()),
               CutSelector.findCutPlacedBefore(
-                  catalog::readCut, restorable, Instant.now().minus(retention)));
+                  cutSource, restorable, Instant.now().minus(retention), epochInterval));
       IntervalSet expiring =
           restorable.subtract(
               new Retention(0, floorEpoch, present.heldEpochs(), present.leasedEpochs())
@@ -109,7 +113,7 @@ final class RetentionCommand {
           dryRun,
           expiring.listRanges().stream().mapToLong(range -> range.last() - range.first() + 1).sum(),
           expiring.listRanges(),
-          restorable.contains(floorEpoch) ? catalog.readCut(floorEpoch).endedAt() : null,
+          restorable.contains(floorEpoch) ? cutSource.readCut(floorEpoch).endedAt() : null,
           present.heldEpochs());
     }
 

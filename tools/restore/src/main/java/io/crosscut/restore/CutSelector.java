@@ -1,13 +1,12 @@
 package io.crosscut.restore;
 
-import java.util.List;
 import io.crosscut.admin.Cut;
-import io.crosscut.admin.TaskScope;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.frame.IntervalSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 
 /** Chooses the cut for a point in time. */
 public final class CutSelector {
@@ -34,7 +33,8 @@ public final class CutSelector {
       CutSource cutReader,
       IntervalSet epochs,
       Instant time,
-      Duration maxClockError, Duration epochInterval)
+      Duration maxClockError,
+      Duration epochInterval)
       throws IOException {
     Cut newest = cutReader.readCut(epochs.getLast());
     if (time.isAfter(newest.endedAt())) {
@@ -63,7 +63,9 @@ public final class CutSelector {
    * Returns the newest of the cuts {@code epochs} with no marker after {@code latestPlacement}, or
    * 0.
    */
-  public static long findCutPlacedBefore(CutSource cutReader, IntervalSet epochs, Instant latestPlacement, Duration epochInterval) throws IOException {
+  public static long findCutPlacedBefore(
+      CutSource cutReader, IntervalSet epochs, Instant latestPlacement, Duration epochInterval)
+      throws IOException {
     return new CutTimeScan(cutReader, latestPlacement, epochInterval).findCrossing(epochs);
   }
 }

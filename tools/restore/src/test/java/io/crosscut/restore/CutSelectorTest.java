@@ -3,13 +3,11 @@ package io.crosscut.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crosscut.admin.Cut;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.frame.IntervalSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -48,10 +46,13 @@ class CutSelectorTest {
 
   private static long findCutAt(long second) throws IOException {
     return CutSelector.findCutAt(
-        epochs -> { assertThat(epochs.subtract(EPOCHS)).as("unrestorable cuts").isEqualTo(IntervalSet.EMPTY);
- return SteppedClockSelectionTest.createCuts(epochs, epoch -> epoch, epoch -> epoch); },
+        epochs -> {
+          assertThat(epochs.subtract(EPOCHS)).as("unrestorable cuts").isEqualTo(IntervalSet.EMPTY);
+          return SteppedClockSelectionTest.createCuts(epochs, epoch -> epoch, epoch -> epoch);
+        },
         EPOCHS,
         Instant.ofEpochSecond(second),
-        Duration.ofSeconds(1), Duration.ofSeconds(1));
+        Duration.ofSeconds(1),
+        Duration.ofSeconds(1));
   }
 }

@@ -1,17 +1,16 @@
 package io.crosscut.restore;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
-import java.util.function.LongUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.Cut;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.frame.IntervalSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -48,33 +47,63 @@ class SteppedClockSelectionTest {
   @Test
   void timeInAnOutageIsNotFoundInALaterBackwardStep() throws IOException {
     LongUnaryOperator trueSeconds = epoch -> epoch > 5_000 ? epoch + 50_000 : epoch;
-    LongUnaryOperator seconds = epoch -> trueSeconds.applyAsLong(epoch) - (epoch > 20_000 && epoch < 90_000 ? 60_000 : 0);
+    LongUnaryOperator seconds =
+        epoch -> trueSeconds.applyAsLong(epoch) - (epoch > 20_000 && epoch < 90_000 ? 60_000 : 0);
 
-    assertThat(findCutAt(30_000, IntervalSet.ofRange(1, 100_000), seconds, seconds)).isEqualTo(5_000);
+    assertThat(findCutAt(30_000, IntervalSet.ofRange(1, 100_000), seconds, seconds))
+        .isEqualTo(5_000);
   }
 
   @Test
   void readsFewCutsOfALongRegularHistory() throws IOException {
     AtomicLong readCount = new AtomicLong();
-    LongUnaryOperator countedSeconds = epoch -> {
-      readCount.incrementAndGet();
-      return epoch;
-    };
+    LongUnaryOperator countedSeconds =
+        epoch -> {
+          readCount.incrementAndGet();
+          return epoch;
+        };
 
-    assertThat(findCutAt(800_000, IntervalSet.ofRange(1, 864_000), countedSeconds, epoch -> epoch)).isEqualTo(799_999);
+    assertThat(findCutAt(800_000, IntervalSet.ofRange(1, 864_000), countedSeconds, epoch -> epoch))
+        .isEqualTo(799_999);
     assertThat(readCount).hasValueLessThan(6_000);
   }
 
   private static long findCutAt(long second, long stepSeconds) throws IOException {
-    return findCutAt(second, EPOCHS, epoch -> epoch + (STEPPED_EPOCHS.contains(epoch) ? stepSeconds : 0), epoch -> epoch);
+    return findCutAt(
+        second,
+        EPOCHS,
+        epoch -> epoch + (STEPPED_EPOCHS.contains(epoch) ? stepSeconds : 0),
+        epoch -> epoch);
   }
 
-  private static long findCutAt(long second, IntervalSet epochs, LongUnaryOperator sourceSeconds, LongUnaryOperator coordinatorSeconds) throws IOException {
-    return CutSelector.findCutAt(page -> createCuts(page, sourceSeconds, coordinatorSeconds), epochs, Instant.ofEpochSecond(second), Duration.ofSeconds(1), Duration.ofSeconds(1));
+  private static long findCutAt(
+      long second,
+      IntervalSet epochs,
+      LongUnaryOperator sourceSeconds,
+      LongUnaryOperator coordinatorSeconds)
+      throws IOException {
+    return CutSelector.findCutAt(
+        page -> createCuts(page, sourceSeconds, coordinatorSeconds),
+        epochs,
+        Instant.ofEpochSecond(second),
+        Duration.ofSeconds(1),
+        Duration.ofSeconds(1));
   }
 
-  static List<Cut> createCuts(IntervalSet epochs, LongUnaryOperator sourceSeconds, LongUnaryOperator coordinatorSeconds) {
-    return epochs.listRanges().stream().flatMapToLong(range -> LongStream.rangeClosed(range.first(), range.last()))
-        .mapToObj(epoch -> new Cut(epoch, Instant.ofEpochSecond(coordinatorSeconds.applyAsLong(epoch)), Instant.ofEpochSecond(sourceSeconds.applyAsLong(epoch)), 0, 0, false, List.of())).toList();
+  static List<Cut> createCuts(
+      IntervalSet epochs, LongUnaryOperator sourceSeconds, LongUnaryOperator coordinatorSeconds) {
+    return epochs.listRanges().stream()
+        .flatMapToLong(range -> LongStream.rangeClosed(range.first(), range.last()))
+        .mapToObj(
+            epoch ->
+                new Cut(
+                    epoch,
+                    Instant.ofEpochSecond(coordinatorSeconds.applyAsLong(epoch)),
+                    Instant.ofEpochSecond(sourceSeconds.applyAsLong(epoch)),
+                    0,
+                    0,
+                    false,
+                    List.of()))
+        .toList();
   }
 }

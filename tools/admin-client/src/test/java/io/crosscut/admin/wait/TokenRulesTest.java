@@ -98,7 +98,18 @@ class TokenRulesTest {
   void refusedCopyAffectsNoWriteThatTheCutHas() {
     addTimeline(1, List.of(1L), List.of(HistoryBreak.createFromCopy("db", 30, 20, "clone")));
     saveCuts(1, 1, 60);
+    assertThat(listStates(1, 19, 25, 31)).containsOnly(State.PENDING);
+
+    acknowledgeCut(59);
     assertThat(listStates(1, 19, 25, 31)).containsOnly(State.SAVED);
+  }
+
+  @Test
+  void flaggedFinalCutProvesNoWait() {
+    addTimeline(1, List.of(1L), List.of(HistoryBreak.createFromCopy("db", 30, 20, "clone")));
+    saveCuts(2, 1, 60);
+
+    assertThat(listStates(1, 25)).containsOnly(State.UNPROVEN);
   }
 
   @Test
@@ -186,6 +197,8 @@ class TokenRulesTest {
     assertThat(listStates(2, 49, 50, 61))
         .containsExactly(State.HISTORY_BREAK, State.PENDING, State.PENDING);
     assertThat(evaluateToken(2, 50).detail()).contains("has the token's writes, but is flagged");
+    acknowledgeCut(59);
+    assertThat(listStates(2, 49, 50)).containsExactly(State.HISTORY_BREAK, State.SAVED);
 
     addTimeline(3, List.of(70L), List.of());
     saveCuts(3, 70, 70);
@@ -206,6 +219,7 @@ class TokenRulesTest {
 
     sources.clear();
     addTimeline(1, List.of(1L, 20L), List.of(first));
+    acknowledgeCut(29);
     assertThat(listStates(1, 19, 20))
         .as("the second break is withdrawn")
         .containsExactly(State.HISTORY_BREAK, State.SAVED);
@@ -268,6 +282,12 @@ class TokenRulesTest {
             timeline,
             watermark.savedEpochs().unite(IntervalSet.ofRange(firstEpoch, lastEpoch)),
             null);
+  }
+
+  private void acknowledgeCut(long epoch) {
+    retention =
+        new Retention(
+            1, 0, List.of(), List.of(), new Retention.Policy(0, 0, List.of(epoch), List.of()));
   }
 
   private List<State> listStates(int timeline, long... epochs) {

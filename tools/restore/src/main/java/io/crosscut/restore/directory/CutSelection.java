@@ -34,13 +34,28 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
     if (epoch == null && !cuts.confirmed()) {
       listener.printWarningOnce(CutCaveats.NEWER_CUTS_WARNING);
     }
-    return time == null ? resolvedEpoch : catalog.readUnexpiredCuts(current -> selectEpochAt(requireNonNull(time), current.getRestorableEpochs(), config, catalog, listener));
+    return time == null
+        ? resolvedEpoch
+        : catalog.readUnexpiredCuts(
+            current ->
+                selectEpochAt(
+                    requireNonNull(time),
+                    current.getRestorableEpochs(),
+                    config,
+                    catalog,
+                    listener));
   }
 
   private static long selectEpochAt(
-      Instant time, IntervalSet epochs, ClusterConfig config, CatalogClient catalog, RecoveryListener listener)
+      Instant time,
+      IntervalSet epochs,
+      ClusterConfig config,
+      CatalogClient catalog,
+      RecoveryListener listener)
       throws IOException {
-    long epoch = CutSelector.findCutAt(catalog::listCuts, epochs, time, config.getMaxClockError(), config.getEpochInterval());
+    long epoch =
+        CutSelector.findCutAt(
+            catalog::listCuts, epochs, time, config.getMaxClockError(), config.getEpochInterval());
     Instant endedAt = catalog.readCut(epoch).endedAt();
     Duration distance =
         Duration.between(endedAt, time)

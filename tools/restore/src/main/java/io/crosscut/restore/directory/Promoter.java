@@ -20,6 +20,7 @@ import io.crosscut.protocol.message.DecisionProtocol.CatalogView;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.SourceHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -73,7 +74,7 @@ public record Promoter(
     }
     try (CatalogClient catalog = new CatalogClient(config);
         DecisionClient decisions = new DecisionClient(config)) {
-      checkPreconditions(catalog, readCatalog(decisions), timeline);
+      checkPreconditions(catalog, readCatalog(decisions), timeline, planned);
       try (PromotedDirectory directory = new PromotedDirectory(outputDirectory, config, timeline)) {
         // Read with the directory's lock, which a concurrent promotion may have had.
         Promotion committed = readCatalog(decisions).findPromotion(timeline).orElse(null);
@@ -158,8 +159,8 @@ public record Promoter(
     }
   }
 
-  private void checkPreconditions(CatalogClient catalog, CatalogView view, int timeline)
-      throws IOException {
+  private void checkPreconditions(
+      CatalogClient catalog, CatalogView view, int timeline, boolean planned) throws IOException {
     if (!view.promotions().isEmpty() && view.promotions().getLast().timeline() > timeline) {
       Promotion newest = view.promotions().getLast();
       throw new UsageException(
@@ -199,7 +200,12 @@ public record Promoter(
                   + " cut %d")
               .formatted(timeline - 1, previous.get().location(), watermark.epoch()));
     }
-    requireAcceptedCut(catalog, watermark.epoch());
+    // A switchover refuses a diverged source in any case, and names the remedy for that.
+    if (!planned
+        || catalog.getTopology().listSourcesAt(watermark.epoch()).stream()
+            .noneMatch(SourceHistory::isCurrentGenerationBroken)) {
+      requireAcceptedCut(catalog, watermark.epoch());
+    }
   }
 
   private void requireAcceptedCut(CatalogClient catalog, long epoch) throws IOException {
