@@ -1,6 +1,5 @@
 package io.crosscut.standby;
 
-import io.crosscut.connector.source.Marker;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 

@@ -1,6 +1,5 @@
 package io.crosscut.protocol.writer;
 
-import io.crosscut.connector.source.Marker;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 

@@ -80,7 +80,10 @@ public record Promoter(
         Promotion committed = readCatalog(decisions).findPromotion(timeline).orElse(null);
         directory.requireNoOtherServices(timeline, committed);
         if (committed == null) {
-          prepareFence(catalog, decisions, directory, timeline, startsServices);
+          long epoch = prepareFence(catalog, decisions, directory, timeline, startsServices);
+          if (!planned) {
+            requireAcceptedCut(catalog, epoch);
+          }
         }
         PromotionRequest request =
             new PromotionRequest(
@@ -216,8 +219,11 @@ public record Promoter(
         "This command has fenced nothing");
   }
 
-  /** Fails unless the directory and two standbys of each group can finish with the newest cut. */
-  private void prepareFence(
+  /**
+   * Fails unless the directory and two standbys of each group can finish with the newest cut, and
+   * returns its epoch.
+   */
+  private long prepareFence(
       CatalogClient catalog,
       DecisionClient decisions,
       PromotedDirectory directory,
@@ -227,7 +233,7 @@ public record Promoter(
     try {
       long epoch = directory.preparePromotion(catalog, decisions, timeline, checksStart);
       decisions.awaitStoredCut(epoch, timeout);
-      requireAcceptedCut(catalog, epoch);
+      return epoch;
     } catch (DataUnavailableException e) {
       throw new IOException(e.getMessage() + ". This command has fenced nothing", e);
     } catch (CatalogUnavailableException e) {
@@ -275,7 +281,9 @@ public record Promoter(
                               + " status', and start 'crosscut follow' again"));
       // A verified seal is that of an earlier command, which has already fenced.
       if (!seal.verified()) {
-        prepareFence(catalog, decisions, directory, timeline, /* checksStart= */ false);
+        requireAcceptedCut(
+            catalog,
+            prepareFence(catalog, decisions, directory, timeline, /* checksStart= */ false));
       }
       return commitPromotion(
           decisions,
