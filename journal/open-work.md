@@ -6,7 +6,22 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 ## Open bugs
 
 The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
-file `kbNNN-*.md` here. The next free id is KB210. The poms still say 1.0.0; raise the version before a release.
+file `kbNNN-*.md` here. The next free id is KB212. The poms still say 1.0.0; raise the version before a release.
+
+## Fixes that are written but not applied
+
+Each patch in [unlanded/](unlanded) names its base commit. None has passed the full suite or had a second reader. Delete each once it is applied.
+
+| Patches | Bugs |
+|---|---|
+| `failover` | KB4, KB7, KB8, KB29, KB40, KB189, KB200 |
+| `proofs` | KB11, KB12, KB21: writes carry their dependencies' proofs. With it, standby traffic grows with the sources that each client uses (KB211) |
+| `evidence` | KB10, KB13 to KB15, KB24, KB50 |
+| `expiry` | Parts of expiry and leases, and the original assertion of the tight-disk test |
+| `identity`, if present | KB210 |
+
+No independent test has tried to break the fixes of KB17, KB19, KB20, KB22, KB23, KB32, KB62, KB64, KB122, KB142, KB144, KB151, KB153, KB165 and KB167,
+or read the tests that they changed.
 
 ## Checks that are weaker than they should be
 
@@ -33,6 +48,10 @@ None of these is reproduced on a quiet machine.
 - **Sources and clients:** `fingerprints/` may be stale after `--discard-log-from`. `SessionOutcomes` never shrinks. `ConfigWatcher` and `ProofRefresher` can end
   silently. A start on a full disk deletes blobs that only the unflushed log replaces, which a later `--discard-log-from` could make live again.
   One such start failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
+- **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps falsely. Pending waits may fill `StandbyPoller`'s 64 requests, and delay a saved token.
+  A server that crashes after each handshake may keep the outage timeout from firing. Cancelling `ObjectStoreClient.get` may not end its download.
+- **Others:** `RecoverRetention` may shorten a released hold's grace period to 60 s. A warm copy stores no backup id. `--from-timeline` on standbys with only part of that timeline.
+  The example may pay again after a `restore`, which changes `cluster_id`, and its payout service accepts an empty token.
 - **Tests:** the statistical P5 checks of `BenchTest` fail at load averages of about 80 and above ([write-stall.md](write-stall.md)). Emulated power loss never
   reaches a [reused log segment](segment-reuse.md).
 
