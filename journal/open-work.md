@@ -10,7 +10,7 @@ file `kbNNN-*.md` here. The next free id is KB212. The poms still say 1.0.0; rai
 
 ## Fixes that are written but not applied
 
-Each patch in [unlanded/](unlanded) names its base commit. None has passed the full suite or had a second reader. Delete each once it is applied.
+The patches are in [unlanded/](unlanded). Most are based on `reverted`. None has passed the full suite or had a second reader. Delete each once it is applied.
 
 | Patches | Bugs |
 |---|---|
@@ -18,9 +18,9 @@ Each patch in [unlanded/](unlanded) names its base commit. None has passed the f
 | `proofs` | KB11, KB12, KB21: writes carry their dependencies' proofs. With it, standby traffic grows with the sources that each client uses (KB211) |
 | `evidence` | KB10, KB13 to KB15, KB24, KB50 |
 | `expiry` | Parts of expiry and leases, and the original assertion of the tight-disk test |
-| `identity`, if present | KB210 |
+| `reverted` | KB17, KB19, KB20, KB22, KB32, KB142, KB144, KB151, KB167 and others. With it, seed 13 fails P1 for an unknown cause: cuts count as saved that only one disk of group 2 has. With `evidence`, seed 57 failed likewise |
 
-No independent test has tried to break the fixes of KB17, KB19, KB20, KB22, KB23, KB32, KB62, KB64, KB122, KB142, KB144, KB151, KB153, KB165 and KB167,
+No independent test has tried to break the fixes of KB62, KB64, KB153, KB23, KB122, KB165,
 or read the tests that they changed.
 
 ## Checks that are weaker than they should be

@@ -1,7 +1,6 @@
 package io.crosscut.agent;
 
 import static io.crosscut.platform.Invariants.checkInvariant;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.connector.source.Marker;
@@ -228,8 +227,10 @@ final class MarkerPlacer {
         journal.getLastEpoch() + 1,
         lastEpoch);
     journal.append(entries);
-    // The empty range records at the source that the journal has reached lastEpoch.
-    source.placeMarkers(lastEpoch + 1, lastEpoch, requireNonNull(journal.getLastEntry()).marker());
+    if (previous == null) {
+      // The empty range records at the source that the journal is no longer empty.
+      source.placeMarkers(lastEpoch + 1, lastEpoch, entries.getLast().marker());
+    }
     return lastEpoch;
   }
 

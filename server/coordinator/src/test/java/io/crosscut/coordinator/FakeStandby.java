@@ -13,7 +13,6 @@ import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.session.Acceptor;
 import io.crosscut.protocol.topology.Topology;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -57,11 +56,7 @@ final class FakeStandby {
                       connection ->
                           connection.send(
                               new StandbyBeacon(
-                                  reading,
-                                  highestEpoch,
-                                  topology.timeline(),
-                                  topology.epoch(),
-                                  List.of())));
+                                  reading, highestEpoch, topology.timeline(), topology.epoch())));
             });
   }
 }

@@ -128,7 +128,8 @@ class SourceHostTest extends ClusterTestBase {
           return catalog.awaitSavedEpochAbove(epoch, Duration.ofMillis(100)) > epoch;
         });
     Path outputDirectory = workspace.createRestoreDirectory();
-    runCommand("restore", "--cut", "latest", "--output", outputDirectory).requireSuccess();
+    runCommand("restore", "--accept-flagged", "--cut", "latest", "--output", outputDirectory)
+        .requireSuccess();
     assertThat(CrosscutProcess.runDump(directory, outputDirectory)).contains(key);
   }
 

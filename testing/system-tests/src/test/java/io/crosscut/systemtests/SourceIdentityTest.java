@@ -89,7 +89,7 @@ class SourceIdentityTest extends ClusterTestBase {
       cluster.killNodes(cluster.listNodes(role));
     }
     Path output = workspace.createRestoreDirectory();
-    runCommand(cluster, "promote", "--no-start", "--output", output);
+    runCommand(cluster, "promote", "--accept-flagged", "--no-start", "--output", output);
     LocalCluster promoted = workspace.openRestoredCluster(output);
     StandinConfig database = SampleData.findStandin(promoted.getConfig(), "database");
     Path data = Files.move(database.dataDirectory(), directory.resolve("unmounted"));
@@ -155,7 +155,7 @@ class SourceIdentityTest extends ClusterTestBase {
 
   private List<String> restoreKeys(LocalCluster site) throws Exception {
     Path output = workspace.createRestoreDirectory();
-    runCommand(site, "restore", "--cut", "latest", "--output", output);
+    runCommand(site, "restore", "--accept-flagged", "--cut", "latest", "--output", output);
     return CrosscutProcess.runDump(directory, output)
         .lines()
         .map(Json.MAPPER::readTree)

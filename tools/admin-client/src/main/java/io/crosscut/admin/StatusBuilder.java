@@ -358,8 +358,7 @@ final class StatusBuilder {
       return source.findRefusal();
     }
     Optional<String> groupProblem =
-        findGroupProblem(source.getHistory().placement().getGroupAt(nextEpoch))
-            .or(nodeBuilder::findCoordinatorObstacle);
+        findGroupProblem(source.getHistory().placement().getGroupAt(nextEpoch));
     if (groupProblem.isPresent()) {
       return groupProblem;
     }

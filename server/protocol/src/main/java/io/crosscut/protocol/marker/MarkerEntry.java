@@ -41,12 +41,11 @@ public record MarkerEntry(
     long marginNanos = 0;
     EpochRecord record = null;
     for (MarkerEntry entry : markers) {
-      if (entry.ageMarginNanos == null || entry.nextEpoch == null) {
+      if (entry.ageMarginNanos == null) {
         return Optional.empty();
       }
       marginNanos = Math.max(marginNanos, entry.ageMarginNanos);
-      // The records differ only after a rollback that no node can detect.
-      record = record == null ? entry.nextEpoch : record.getMinimum(entry.nextEpoch);
+      record = entry.nextEpoch;
     }
     return record == null ? Optional.empty() : Optional.of(record.subtractTime(marginNanos));
   }

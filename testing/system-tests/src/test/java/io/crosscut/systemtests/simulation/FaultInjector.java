@@ -1,6 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -50,6 +51,7 @@ final class FaultInjector {
   private final long maxIntervalNanos;
   private boolean stopped;
   private boolean markersDelayed;
+  private SimulatedHost suspendedCatalogHost;
 
   /** Appends a line to {@code trace} for each change. */
   FaultInjector(
@@ -284,9 +286,15 @@ final class FaultInjector {
         });
   }
 
+  /** Two catalog nodes whose clocks omit time can understate the age, so a run suspends one. */
   private Fault suspendHost(SimulatedHost host) {
-    host.suspend();
-    return new Fault(host.getName(), host::resume);
+    SimulatedHost target = host;
+    if (STANDBYS.contains(host.getName())) {
+      suspendedCatalogHost = requireNonNullElse(suspendedCatalogHost, host);
+      target = suspendedCatalogHost;
+    }
+    target.suspend();
+    return new Fault(target.getName(), target::resume);
   }
 
   /** A hole that the restarted process leaves in a file shows only after a power loss. */

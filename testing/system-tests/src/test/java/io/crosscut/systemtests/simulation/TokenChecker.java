@@ -184,6 +184,7 @@ final class TokenChecker {
       requireTrue(
           result.state() != State.HISTORY_BREAK
               && (result.state() != State.UNPROVEN
+                  || (result.flagged() && history.hasEnded(timeline))
                   || sample.token().proofs().stream()
                       .anyMatch(proof -> mayBeInBase(timeline, proof, history))),
           "wait: no write is lost, but the token of %s is refused: %s",

@@ -113,7 +113,6 @@ final class UnreportedBreakScenarioTest extends Scenario {
     region.getHost(source).losePower();
 
     copy.startAgent(CLONE);
-    copy.confirmTakeover(system);
     system.runUntil(
         "the copy has reported a break",
         () -> getHistory(source).isCurrentGenerationBroken(),
@@ -133,7 +132,6 @@ final class UnreportedBreakScenarioTest extends Scenario {
     region.getHost(source).losePower();
 
     copy.startAgent(CLONE);
-    copy.confirmTakeover(system);
     system.runUntil(
         "the copy has reported a break",
         () -> getHistory(source).isCurrentGenerationBroken(),
