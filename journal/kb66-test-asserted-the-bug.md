@@ -7,7 +7,7 @@
 **Cause.** It expected the checker's error.
 
 **Fix and test.** `epochGetsNoSecondRecordWhileAnUnreachableStandbyHasTheFirst` asserts that there is no error, and is an expected failure.
-KB19 is still open.
+It passes since the [fix of KB19](kb19-second-epoch-record.md).
 
 **Second reader.** An independent reading found it as strict: the seed, the faults and the duration are unchanged, and the expected message
 is narrower. Once KB19 is fixed, it should also await a fresh cut, and the checker's rule will need another test. The loosening of

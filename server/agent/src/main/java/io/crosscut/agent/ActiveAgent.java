@@ -79,8 +79,9 @@ final class ActiveAgent implements EpochFeed.Listener {
         getState(),
         findRefusal()
             .or(this::findDivergence)
-            .or(access::findFailure)
+            .or(this::findSourceFailure)
             .or(this::findDamage)
+            .or(() -> election.findWaitingReplacement().filter(_ -> access.isStalled()))
             .orElse(""),
         placer.getMarkerEpoch(),
         getSendingEpoch(),
@@ -274,6 +275,12 @@ final class ActiveAgent implements EpochFeed.Listener {
     return history != null && history.state() == SourceHistory.State.DIVERGED
         ? history.findCurrentBreak().map(HistoryBreak::detail)
         : access.getDivergence().filter(_ -> election.isElected());
+  }
+
+  private Optional<String> findSourceFailure() {
+    return access
+        .findFailure()
+        .map(failure -> failure + election.findWaitingReplacement().map("; "::concat).orElse(""));
   }
 
   private Optional<String> findDamage() {

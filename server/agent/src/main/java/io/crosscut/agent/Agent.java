@@ -64,11 +64,10 @@ public final class Agent {
     AgentProcess process =
         new AgentProcess(
             platform.random().nextLong(1, Long.MAX_VALUE),
-            "%s (service %s, agent directory %s)"
-                .formatted(
-                    hostName,
-                    config.getSource(self.source()).describeLocation(),
-                    self.dataDirectory()));
+            AgentProcess.formatLocation(
+                hostName,
+                config.getSource(self.source()).describeLocation(),
+                self.dataDirectory()));
     groups = new ReplicaGroups(platform, config, hello, process, progress);
   }
 

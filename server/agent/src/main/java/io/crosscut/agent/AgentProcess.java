@@ -1,7 +1,11 @@
 package io.crosscut.agent;
 
+import java.nio.file.Path;
+
 /** This process in the {@link WriterElection}. For the event loop. */
 final class AgentProcess {
+  private static final String DIRECTORY_LABEL = ", agent directory ";
+
   final long id;
 
   /** See {@link io.crosscut.protocol.message.WriterProtocol.Candidate#location}. */
@@ -12,5 +16,14 @@ final class AgentProcess {
   AgentProcess(long id, String location) {
     this.id = id;
     this.location = location;
+  }
+
+  static String formatLocation(String hostName, String serviceLocation, Path agentDirectory) {
+    return hostName + " (service " + serviceLocation + DIRECTORY_LABEL + agentDirectory + ")";
+  }
+
+  /** Returns whether two locations differ at most in the agent's directory. */
+  static boolean isSameService(String location, String otherLocation) {
+    return location.split(DIRECTORY_LABEL, 2)[0].equals(otherLocation.split(DIRECTORY_LABEL, 2)[0]);
   }
 }

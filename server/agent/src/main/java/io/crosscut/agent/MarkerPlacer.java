@@ -1,6 +1,7 @@
 package io.crosscut.agent;
 
 import static io.crosscut.platform.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.connector.source.Marker;
@@ -227,10 +228,8 @@ final class MarkerPlacer {
         journal.getLastEpoch() + 1,
         lastEpoch);
     journal.append(entries);
-    if (previous == null) {
-      // The empty range records at the source that the journal is no longer empty.
-      source.placeMarkers(lastEpoch + 1, lastEpoch, entries.getLast().marker());
-    }
+    // The empty range records at the source that the journal has reached lastEpoch.
+    source.placeMarkers(lastEpoch + 1, lastEpoch, requireNonNull(journal.getLastEntry()).marker());
     return lastEpoch;
   }
 

@@ -42,7 +42,8 @@ import org.slf4j.LoggerFactory;
  * same location is elected at once, so a spare and a reboot lose no time. Any other first keeps the
  * votes for {@link #GRACE_PERIOD_NANOS}, and releases them to a competitor of higher priority. The
  * coordinators' votes do not count, but they report competitors and lost records while the link is
- * down. See journal/one-writer.md.
+ * down. At another service location it also needs a {@link TakeoverConfirmation}. See
+ * journal/one-writer.md.
  */
 final class WriterElection {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterElection.class);
@@ -60,6 +61,7 @@ final class WriterElection {
   private final EarlierLossDetector earlierLosses;
   private final ForkDetector fork;
   private final VoteWithdrawal withdrawal;
+  private final TakeoverConfirmation takeover;
   private final @Nullable Marker startMarker;
   private final WriterWitnesses witnesses;
   private @Nullable SourceHistory history;
@@ -94,6 +96,7 @@ final class WriterElection {
     earlierLosses = new EarlierLossDetector(clock, groups);
     fork = new ForkDetector(clock, groups);
     withdrawal = new VoteWithdrawal(clock);
+    takeover = new TakeoverConfirmation(context, process.location);
     copies = new CopyTracker(clock, context.source()::comparePositions);
     MarkerEntry lastEntry = context.journal().getLastEntry();
     startMarker = lastEntry == null ? null : lastEntry.marker();
@@ -148,12 +151,26 @@ final class WriterElection {
                + " agent")
               .formatted(process.location, competitorLocation));
     }
+    if (takeover.isPending()) {
+      return takeover.findRemedy();
+    }
     return process.elected || priority == Priority.CURRENT || !isContested()
         ? Optional.empty()
         : Optional.of(
             ("the agent on %s has a lower priority than the one on %s; stop the one that does not"
                     + " serve production")
                 .formatted(process.location, competitorLocation));
+  }
+
+  /** Returns the remedy for a competitor that waits to replace this writer. */
+  Optional<String> findWaitingReplacement() {
+    return witnesses
+        .listRunningCompetitors()
+        .filter(other -> hasBeenWriter && other.priority() == Priority.REFUSED)
+        .map(Candidate::location)
+        .filter(location -> !AgentProcess.isSameService(location, process.location))
+        .findFirst()
+        .map(location -> TakeoverConfirmation.describeRemedy(process.location, location));
   }
 
   /**
@@ -169,8 +186,7 @@ final class WriterElection {
     SequenceId sequence = history.getCurrentSequence();
     List<LastWriter> formerWriters =
         witnesses
-            .streamVotes()
-            .flatMap(vote -> Stream.ofNullable(vote.predecessor()))
+            .streamPredecessors()
             .flatMap(writer -> Stream.ofNullable(writer.formerWriter()))
             .filter(
                 former ->
@@ -221,8 +237,9 @@ final class WriterElection {
   }
 
   /**
-   * A process that lacks records may be an image that has taken writes since any of its markers. No
-   * cut depends on an empty disk, which serves nothing.
+   * A process that lacks records may be an image that has taken writes since any of its markers,
+   * unless the {@link ForkDetector} has found its log in the backup. No cut depends on an empty
+   * disk, which serves nothing.
    */
   private @Nullable UnreportedBreak findUnreportedBreak(
       SourceHistory source, SourceInspection result) {
@@ -235,7 +252,11 @@ final class WriterElection {
               || source.isCurrentGenerationBroken()
               || result.isEmptyDisk()
           ? null
-          : new UnreportedBreak(Math.max(result.trimmedEpoch(), source.getFirstEpoch() - 1), false);
+          : new UnreportedBreak(
+              Math.max(
+                  Math.max(result.trimmedEpoch(), fork.getLastClosedEpoch()),
+                  source.getFirstEpoch() - 1),
+              false);
     }
     List<ReportCopy> reports = listReports(source, true);
     return reports.isEmpty()
@@ -247,7 +268,7 @@ final class WriterElection {
 
   private void renewClaims() {
     if (withdrawal.updateState(
-        isSourceFailing(),
+        isSourceUnavailable(),
         groups.findSavedEpoch(),
         witnesses
             .listRunningCompetitors()
@@ -267,6 +288,15 @@ final class WriterElection {
 
   private boolean isSourceFailing() {
     return context.access().findFailure().isPresent();
+  }
+
+  private boolean isSourceUnavailable() {
+    return isSourceFailing() || context.access().isStalled();
+  }
+
+  /** Such a process claims with {@link Priority#REFUSED}, so that no witness votes for it. */
+  private boolean isIneligible() {
+    return isRefused() || takeover.isPending();
   }
 
   private void handleVote() {
@@ -335,12 +365,16 @@ final class WriterElection {
     boolean wasElected = process.elected;
     recordLoss(result);
     ranConcurrentlyWithWriter |= witnesses.streamVotes().anyMatch(WriterVote::seenByWriter);
-    updatePriority(
-        result.isMarkerMissing()
-            || !result.lostPredecessors().isEmpty()
-            || context.access().getDivergence().isPresent(),
-        detectsRollback);
+    takeover.updateLastWriter(witnesses.streamPredecessors(), source);
+    boolean lacksRecords =
+        !result.lostPredecessors().isEmpty() || context.access().getDivergence().isPresent();
+    // A spare takes the lock beside the writer if their directory is emptied.
+    ranConcurrentlyWithWriter &= lacksRecords || !result.isMarkerMissing() || isRelocated();
+    updatePriority(result.isMarkerMissing() || lacksRecords, detectsRollback);
     if (priority == Priority.WRITER) {
+      createCandidate()
+          .filter(self -> self.tail() != null)
+          .ifPresent(self -> takeover.consumeConfirmation(LastWriter.fromCandidate(self, null)));
       result.competitors().forEach(competitor -> copies.recordCompetitor(competitor, source));
     } else if (isRelocated() && !isRefused() && !source.isCurrentGenerationBroken()) {
       fork.compareLog(result, startMarker, savedEpoch, source);
@@ -354,7 +388,7 @@ final class WriterElection {
     for (Ballot ballot : witnesses.listBallots()) {
       if (priority != Priority.WRITER
           && ballot.isGranted()
-          && (isRefused() || hasHigherPriorityCompetitor(ballot))) {
+          && (isIneligible() || hasHigherPriorityCompetitor(ballot))) {
         ballot.releaseVote();
         claimsDue = true;
       }
@@ -409,7 +443,7 @@ final class WriterElection {
         .ifPresent(competitor -> competitorLocation = competitor.location());
     long nowNanos = clock.getMonotonicNanos();
     boolean hasQuorum =
-        !isRefused() && witnesses.hasStandbyQuorum() && (process.elected || detectsRollback);
+        !isIneligible() && witnesses.hasStandbyQuorum() && (process.elected || detectsRollback);
     if (!hasQuorum || isContested()) {
       uncontestedSinceNanos = nowNanos;
     }
@@ -431,9 +465,9 @@ final class WriterElection {
    * that epochs continue. They know no marker, so their votes need the grace period.
    */
   private void updateRepresentation(long nowNanos) {
-    boolean hasStandbyVotes = !isRefused() && witnesses.hasStandbyQuorum();
+    boolean hasStandbyVotes = !isIneligible() && witnesses.hasStandbyQuorum();
     long coordinatorVoteCount = witnesses.countInformedCoordinatorVotes();
-    boolean isCurrent = priority == Priority.CURRENT;
+    boolean isCurrent = priority == Priority.CURRENT && !isIneligible();
     if (isContested() || !(hasStandbyVotes || (isCurrent && coordinatorVoteCount >= QUORUM))) {
       votedSinceNanos = nowNanos;
     }
@@ -444,12 +478,7 @@ final class WriterElection {
   }
 
   private boolean isRelocated() {
-    List<String> locations =
-        witnesses
-            .streamVotes()
-            .flatMap(vote -> Stream.ofNullable(vote.predecessor()))
-            .map(LastWriter::location)
-            .toList();
+    List<String> locations = witnesses.streamPredecessors().map(LastWriter::location).toList();
     return !hasBeenWriter && !locations.isEmpty() && !locations.contains(process.location);
   }
 
@@ -476,7 +505,7 @@ final class WriterElection {
                         ballot.createClaim(
                             candidate,
                             hasBeenWriter,
-                            isSourceFailing(),
+                            isSourceUnavailable(),
                             context.progress().topologyEpoch)));
   }
 
@@ -488,7 +517,7 @@ final class WriterElection {
                 process.id,
                 process.location,
                 history.getCurrentSequence(),
-                priority,
+                isIneligible() ? Priority.REFUSED : priority,
                 process.elected,
                 inspection.tail(),
                 savedEpoch,

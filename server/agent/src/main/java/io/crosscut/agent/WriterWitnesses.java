@@ -6,6 +6,7 @@ import io.crosscut.platform.Message;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
+import io.crosscut.protocol.message.WriterProtocol.LastWriter;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
@@ -75,6 +76,10 @@ final class WriterWitnesses {
 
   Stream<WriterVote> streamVotes() {
     return listBallots().stream().flatMap(ballot -> ballot.getVote().stream());
+  }
+
+  Stream<LastWriter> streamPredecessors() {
+    return streamVotes().flatMap(vote -> Stream.ofNullable(vote.predecessor()));
   }
 
   Stream<Candidate> listRunningCompetitors() {

@@ -20,6 +20,7 @@ import io.crosscut.protocol.topology.TopologyChange;
 import io.crosscut.protocol.writer.WriterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -93,7 +94,10 @@ public final class Coordinator implements Closeable {
   /** Returns what this coordinator tells the standbys about itself. Call it on the event loop. */
   public CoordinatorReport createReport() {
     return new CoordinatorReport(
-        status.state().name().toLowerCase(Locale.ROOT), status.term(), state.getLastEpoch());
+        status.state().name().toLowerCase(Locale.ROOT),
+        status.term(),
+        state.getLastEpoch(),
+        opener == null ? List.of() : opener.getAwaitedStandbys());
   }
 
   /** Releases the data directory. The platform's event loop must have stopped. */

@@ -17,6 +17,7 @@ import io.crosscut.protocol.topology.TopologyChange;
 import io.crosscut.protocol.topology.TopologyChange.RequestReseed;
 import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -63,6 +64,7 @@ final class EpochOpener {
   private long dueAtNanos;
   private boolean startingIncarnation;
   private boolean stopped;
+  private List<String> awaitedStandbys = List.of();
 
   EpochOpener(
       Platform platform,
@@ -87,6 +89,10 @@ final class EpochOpener {
 
   void stop() {
     stopped = true;
+  }
+
+  List<String> getAwaitedStandbys() {
+    return awaitedStandbys;
   }
 
   void submitChange(TopologyChange change, Connection requester) {
@@ -143,6 +149,7 @@ final class EpochOpener {
         .pollBaseline()
         .ifPresentOrElse(
             this::proposeEpoch, () -> scheduleTask(EVIDENCE_POLL_NANOS, () -> pollEvidence(start)));
+    awaitedStandbys = start.getAwaitedStandbys();
   }
 
   private void scheduleTask(long delayNanos, Runnable task) {

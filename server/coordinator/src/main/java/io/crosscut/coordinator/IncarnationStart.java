@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * A leader's preparation for a new incarnation, when its log may lack committed epochs. It obtains
  * the promise of every source's writer, and continues after the highest epoch that the agents and
  * two standbys report. Waiting for an absent agent delays no cut, because every cut needs that
- * agent's markers. See journal/coordinator-incarnations.md.
+ * agent's markers. If the log or an agent has lost epochs, any single standby may have their only
+ * record, so it waits for all standbys. See journal/coordinator-incarnations.md.
  */
 final class IncarnationStart {
   /**
@@ -52,6 +53,7 @@ final class IncarnationStart {
   private final long startedAtNanos;
   private long warnedAtNanos;
   private long incarnation;
+  private List<String> awaitedStandbys = List.of();
 
   IncarnationStart(
       Platform platform,
@@ -102,10 +104,27 @@ final class IncarnationStart {
               + platform.random().nextLong(1, MAX_INCARNATION_STEP);
       agents.requestPromises(incarnation);
     }
+    awaitedStandbys =
+        topology.timeline() == config.getTimeline() && (superseded || mayHaveLostEpochs(topology))
+            ? standbys.listUnreportedStandbys(startedAtNanos)
+            : List.of();
     return hasAllEvidence(agentNames, topology)
         ? Optional.of(
             new Baseline(incarnation, computeLastEpoch(topology), topology, agentNames, superseded))
         : Optional.empty();
+  }
+
+  /** Returns the result of the last {@link #pollBaseline}. */
+  List<String> getAwaitedStandbys() {
+    return awaitedStandbys;
+  }
+
+  /** An agent with an empty directory cannot expose a rollback of the log. */
+  private boolean mayHaveLostEpochs(Topology topology) {
+    return isNewTimeline()
+        || findReportedEpoch(topology) > state.getLastEpoch()
+        || agents.listSubscriptions(listAgents(topology)).stream()
+            .anyMatch(subscription -> subscription.acceptedIncarnation() == 0);
   }
 
   private boolean hasAllEvidence(Set<String> agentNames, Topology topology) {
@@ -118,23 +137,28 @@ final class IncarnationStart {
     boolean awaitsBeacons =
         !standbys.hasBeaconMajority()
             && (isNewTimeline() || nowNanos - startedAtNanos < BEACON_TIMEOUT_NANOS);
-    boolean complete = missingAgents.isEmpty() && !awaitsBeacons;
+    boolean complete = missingAgents.isEmpty() && !awaitsBeacons && awaitedStandbys.isEmpty();
     if (!complete && nowNanos - warnedAtNanos >= WARNING_INTERVAL_NANOS) {
       warnedAtNanos = nowNanos;
       LOGGER.warn(
           "no epoch opens until these nodes report their highest epoch: the elected writers of"
               + " agents {}{}",
           missingAgents,
-          awaitsBeacons ? " and two standbys" : "");
+          !awaitedStandbys.isEmpty()
+              ? " and " + awaitedStandbys
+              : awaitsBeacons ? " and two standbys" : "");
     }
     return complete;
   }
 
+  private long findReportedEpoch(Topology topology) {
+    return Math.max(
+        findMaximum(listAgents(topology), SubscribeEpochs::announcedEpoch),
+        Math.max(standbys.getHighestEpoch(), topology.epoch()));
+  }
+
   private long computeLastEpoch(Topology topology) {
-    long reportedEpoch =
-        Math.max(
-            findMaximum(listAgents(topology), SubscribeEpochs::announcedEpoch),
-            Math.max(standbys.getHighestEpoch(), topology.epoch()));
+    long reportedEpoch = findReportedEpoch(topology);
     if (reportedEpoch > state.getLastEpoch()) {
       LOGGER.warn(
           "an agent or standby shows epoch {}, but the log ends at epoch {}; proposing to skip the"

@@ -16,12 +16,14 @@ import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyVersion;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The connections to the standbys, and what their beacons prove about their clocks. */
 final class StandbyLinks {
@@ -32,6 +34,9 @@ final class StandbyLinks {
    * host overstates its clock. So only this many of the newest count.
    */
   private static final int BEACON_WINDOW_SIZE = 5;
+
+  /** The drift margin of a beacon that is this much older than two others adds 60 ms to the age. */
+  private static final long MAX_BEACON_LAG_NANOS = Duration.ofSeconds(30).toNanos();
 
   /**
    * A standby's clock had reached {@code reading} when the local one showed {@code
@@ -86,11 +91,12 @@ final class StandbyLinks {
 
   /**
    * Returns for each standby that has sent a beacon the greatest reading that its clock has
-   * certainly reached.
+   * certainly reached. Omits a standby whose beacons lag by over {@link #MAX_BEACON_LAG_NANOS}.
    */
   List<ClockReading> listClockReadings() {
     long nowNanos = clock.getMonotonicNanos();
     return clockBounds.values().stream()
+        .filter(bounds -> !isLagging(bounds.getLast()))
         .map(
             bounds ->
                 bounds.stream()
@@ -98,6 +104,36 @@ final class StandbyLinks {
                     .max(Comparator.comparingLong(ClockReading::monotonicNanos))
                     .orElseThrow())
         .toList();
+  }
+
+  private boolean isLagging(ClockBound bound) {
+    return clockBounds.values().stream()
+            .filter(
+                other ->
+                    other.getLast().receivedAtNanos - bound.receivedAtNanos > MAX_BEACON_LAG_NANOS)
+            .count()
+        >= ClusterConfig.QUORUM;
+  }
+
+  /** Describes the standbys whose highest epoch no beacon has covered since {@code sinceNanos}. */
+  List<String> listUnreportedStandbys(long sinceNanos) {
+    Stream<String> catalogNodes =
+        dialers.keySet().stream()
+            .filter(
+                name -> {
+                  Deque<ClockBound> bounds = clockBounds.get(name);
+                  return bounds == null || bounds.getLast().receivedAtNanos - sinceNanos < 0;
+                });
+    Stream<String> otherNodes =
+        beacons.values().stream()
+            .limit(1)
+            .flatMap(beacon -> beacon.incompleteGroups().stream())
+            .filter(
+                group ->
+                    beacons.values().stream()
+                        .allMatch(beacon -> beacon.incompleteGroups().contains(group)))
+            .map(group -> "all standbys of group " + group);
+    return Stream.concat(catalogNodes, otherNodes).toList();
   }
 
   boolean hasBeaconMajority() {

@@ -89,6 +89,9 @@ class CoordinatorTest {
     Stream.concat(COORDINATORS.stream(), Stream.of("standby-0")).forEach(cluster::startNode);
     simulation.runFor(SECOND.multipliedBy(5));
     assertThat(cluster.getLastEpoch()).isEqualTo(50);
+    cluster.startNode("standby-2");
+    simulation.runFor(SECOND.multipliedBy(5));
+    assertThat(cluster.getLastEpoch()).isEqualTo(50);
     cluster.startNode("standby-1");
     cluster.runUntilConverged();
     assertThat(cluster.records.higherKey(50L)).isEqualTo(501);

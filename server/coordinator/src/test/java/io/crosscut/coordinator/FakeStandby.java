@@ -13,6 +13,7 @@ import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.session.Acceptor;
 import io.crosscut.protocol.topology.Topology;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -56,7 +57,11 @@ final class FakeStandby {
                       connection ->
                           connection.send(
                               new StandbyBeacon(
-                                  reading, highestEpoch, topology.timeline(), topology.epoch())));
+                                  reading,
+                                  highestEpoch,
+                                  topology.timeline(),
+                                  topology.epoch(),
+                                  List.of())));
             });
   }
 }

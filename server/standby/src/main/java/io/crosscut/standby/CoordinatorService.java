@@ -57,7 +57,7 @@ final class CoordinatorService {
 
   /**
    * Sends no beacon while this node's disk may be old. Coordinators that have lost their log
-   * continue after the highest epoch of any two beacons.
+   * continue after the highest epoch of the beacons.
    */
   private void sendBeacons() {
     Topology topology = writer.getView().getTopology();
@@ -68,7 +68,8 @@ final class CoordinatorService {
             new ClockReading(nodeName, clock.getBootId(), clock.getMonotonicNanos()),
             Math.max(highestEpoch, topology.epoch()),
             topology.timeline(),
-            topology.epoch());
+            topology.epoch(),
+            groups.listIncompleteGroups(topology));
     for (CoordinatorSession session : sessions) {
       if (session.isFenced()) {
         session.connection.close();

@@ -101,6 +101,18 @@ final class GroupService {
     return highestEpoch;
   }
 
+  /** Returns the other groups with a source of which not every node has reported recently. */
+  List<Integer> listIncompleteGroups(Topology topology) {
+    List<Integer> reportingGroups =
+        reports.listRecent().values().stream().map(GroupProgress::group).toList();
+    return topology.listCurrentSources().stream()
+        .map(source -> source.placement().getGroup())
+        .distinct()
+        .filter(group -> group != ClusterConfig.CATALOG_GROUP)
+        .filter(group -> Collections.frequency(reportingGroups, group) < ClusterConfig.GROUP_SIZE)
+        .toList();
+  }
+
   FloorProposal createFloorProposal() {
     long candidateEpoch =
         peerStates.listRecent().values().stream()

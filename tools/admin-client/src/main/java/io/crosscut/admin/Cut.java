@@ -78,8 +78,8 @@ public record Cut(
         markers.getFirst().getEpoch(),
         markers.stream()
             .flatMap(marker -> Stream.ofNullable(marker.nextEpoch()))
-            .findFirst()
             .map(record -> toInstant(record.openedAtMicros()))
+            .min(Instant::compareTo)
             .orElse(null),
         toInstant(markers.stream().mapToLong(MarkerEntry::placedBeforeMicros).max().orElseThrow()),
         deltas.stream().mapToLong(delta -> delta.manifest().recordCount()).sum(),

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
 
@@ -52,6 +53,21 @@ final class NodeStatusBuilder {
 
   boolean isAnyCoordinatorReachable() {
     return !coordinators.isEmpty();
+  }
+
+  /** Returns why the leader opens no epoch without further standbys, and the remedy. */
+  Optional<String> findCoordinatorObstacle() {
+    return coordinators.values().stream()
+        .map(CoordinatorReport::awaitedStandbys)
+        .filter(standbys -> !standbys.isEmpty())
+        .findFirst()
+        .map(
+            standbys ->
+                "the coordinators may have lost epochs, and open none before they have the highest"
+                    + " epoch of "
+                    + String.join(" and ", standbys)
+                    + "; start or reconnect each, or start it with an empty data_directory if its"
+                    + " disk is lost");
   }
 
   /** Returns the open epoch, if a leader has reported it recently. */

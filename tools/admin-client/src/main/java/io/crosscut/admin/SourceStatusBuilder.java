@@ -153,7 +153,11 @@ final class SourceStatusBuilder {
       case SOURCE_DAMAGED -> "source " + source + ": " + agent.detail();
       case SOURCE_FAILING ->
           "source " + source + " fails, and its agent retries: " + agent.detail();
-      case DISK_STALLED -> "the disk of " + source + " is slow or stalled";
+      case DISK_STALLED ->
+          "the disk of "
+              + source
+              + " is slow or stalled"
+              + (agent.detail().isEmpty() ? "" : "; " + agent.detail());
       case EPOCH_NOT_ANNOUNCED ->
           source + " shows an epoch that no coordinator has announced to its agent";
       case RESUMING ->

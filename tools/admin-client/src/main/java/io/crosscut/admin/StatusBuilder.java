@@ -358,7 +358,8 @@ final class StatusBuilder {
       return source.findRefusal();
     }
     Optional<String> groupProblem =
-        findGroupProblem(source.getHistory().placement().getGroupAt(nextEpoch));
+        findGroupProblem(source.getHistory().placement().getGroupAt(nextEpoch))
+            .or(nodeBuilder::findCoordinatorObstacle);
     if (groupProblem.isPresent()) {
       return groupProblem;
     }

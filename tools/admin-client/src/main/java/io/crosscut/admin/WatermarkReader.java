@@ -16,6 +16,7 @@ import io.crosscut.protocol.message.LostCuts;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.metrics.AgeHistory;
 import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,7 +43,8 @@ public final class WatermarkReader {
    *
    * @param confirmed whether two nodes have the watermark; otherwise newer cuts may exist
    * @param reports the answers that the watermark was taken from
-   * @param provenAgesNanos the age of {@code watermark} by each node whose clock proves one
+   * @param provenAgesNanos the age of {@code watermark} by each node whose clock proves one, and at
+   *     least the age by the reader's clocks
    * @param requestedAtNanos the reader's clock before any of {@code reports} was created
    */
   public record Reading(
@@ -112,7 +114,10 @@ public final class WatermarkReader {
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PERSIST_WAIT = Duration.ofSeconds(1);
 
-  /** How long to wait for the third node if only one of the first two proves an age. */
+  /** By how much the reader's wall clock may raise a fresh age without a further read. */
+  private static final Duration WALL_CLOCK_TOLERANCE = Duration.ofMillis(50);
+
+  /** How long to wait for the third node's clock. */
   private static final Duration SECOND_PROOF_TIMEOUT = Duration.ofMillis(50);
 
   /** How often a query is sent while its reports may precede a recovery of their senders. */
@@ -120,6 +125,7 @@ public final class WatermarkReader {
 
   private final Platform platform;
   private final List<StandbyClient> nodes;
+  private final AgeCalculator ages;
 
   /**
    * Creates an operator's reader of the catalog. Call this on the event loop of {@code platform}.
@@ -134,6 +140,7 @@ public final class WatermarkReader {
    */
   public WatermarkReader(Platform platform, Hello hello, List<NodeConfig.StandbyConfig> standbys) {
     this.platform = platform;
+    ages = new AgeCalculator(platform.clock());
 
     nodes = standbys.stream().map(standby -> new StandbyClient(platform, standby, hello)).toList();
   }
@@ -144,7 +151,24 @@ public final class WatermarkReader {
 
   /** Like {@link #awaitWatermark}, but with detailed reports. */
   public CompletableFuture<Reading> readWatermark(long awaitedEpoch, Duration maxWait) {
-    return readWatermark(new ReadReport(Watermark.NONE, awaitedEpoch, maxWait.toMillis(), true, 0));
+    return readWatermark(new ReadReport(Watermark.NONE, awaitedEpoch, maxWait.toMillis(), true, 0))
+        .thenCompose(
+            reading ->
+                isContradictedByWallClock(reading)
+                    ? readWatermark(reading.watermark().epoch() + 1, PERSIST_WAIT)
+                    : CompletableFuture.completedFuture(reading));
+  }
+
+  /** Returns whether only a later cut can distinguish a pause of the nodes from wall-clock skew. */
+  private boolean isContradictedByWallClock(Reading reading) {
+    long reportedAgeNanos =
+        reading.reports().stream()
+            .flatMap(report -> Stream.ofNullable(report.provenAgeNanos()))
+            .reduce(Long.MAX_VALUE, Math::min);
+    return !ages.followsFirstReport(reading.watermark())
+        && Duration.ofNanos(reportedAgeNanos).toMillis() < AgeHistory.STALE_AGE_MS
+        && reading.provenAgesNanos().stream()
+            .anyMatch(ageNanos -> ageNanos > reportedAgeNanos + WALL_CLOCK_TOLERANCE.toNanos());
   }
 
   /** Reads the watermark, giving the nodes up to {@code maxWait} to reach {@code awaitedEpoch}. */
@@ -218,24 +242,19 @@ public final class WatermarkReader {
                         createReading(newest, reports, confirmations, requestedAtNanos)));
   }
 
-  /**
-   * Prefers the age in a node's confirmation. Its age for an older cut is also an upper bound, but
-   * a greater one.
-   */
-  private static Reading createReading(
+  /** Prefers the age in a node's confirmation. */
+  private Reading createReading(
       Watermark watermark,
       Map<String, NodeReport> reports,
       Map<String, NodeReport> confirmations,
       long requestedAtNanos) {
+    long readerAgeNanos = ages.computeReaderAgeNanos(watermark, requestedAtNanos);
     Map<String, Long> agesByNode = new TreeMap<>();
     for (Map<String, NodeReport> answers : List.of(reports, confirmations)) {
       answers.forEach(
-          (node, report) -> {
-            if (report.provenAgeNanos() != null
-                && report.watermark().epoch() <= watermark.epoch()) {
-              agesByNode.put(node, report.provenAgeNanos());
-            }
-          });
+          (node, report) ->
+              AgeCalculator.computeNodeAgeNanos(node, report, watermark)
+                  .ifPresent(ageNanos -> agesByNode.put(node, Math.max(ageNanos, readerAgeNanos))));
     }
     return new Reading(
         watermark,
@@ -330,6 +349,7 @@ public final class WatermarkReader {
 
     private void addReport(String nodeName, NodeReport report) {
       reports.put(nodeName, report);
+      ages.recordReport(nodeName, report);
       long maxElapsedNanos = ClockReading.addDriftMargin(getElapsedNanos());
       report
           .peerConnectionAgesNanos()
@@ -348,8 +368,12 @@ public final class WatermarkReader {
       } else if (reports.size() + failures.size() == nodes.size()) {
         completeResult();
       } else if (reports.size() == QUORUM) {
-        if (reports.values().stream().filter(report -> report.provenAgeNanos() != null).count()
-            == 1) {
+        if (reports.values().stream().filter(report -> report.provenAgeNanos() != null).count() == 1
+            || (query.detailed()
+                && reports.values().stream()
+                    .allMatch(
+                        report ->
+                            report.provenAgeNanos() != null && report.coordinators().isEmpty()))) {
           platform.loop().schedule(SECOND_PROOF_TIMEOUT.toNanos(), this::completeResult);
         } else {
           completeResult();

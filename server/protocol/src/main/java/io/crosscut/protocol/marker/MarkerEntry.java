@@ -41,11 +41,12 @@ public record MarkerEntry(
     long marginNanos = 0;
     EpochRecord record = null;
     for (MarkerEntry entry : markers) {
-      if (entry.ageMarginNanos == null) {
+      if (entry.ageMarginNanos == null || entry.nextEpoch == null) {
         return Optional.empty();
       }
       marginNanos = Math.max(marginNanos, entry.ageMarginNanos);
-      record = entry.nextEpoch;
+      // The records differ only after a rollback that no node can detect.
+      record = record == null ? entry.nextEpoch : record.getMinimum(entry.nextEpoch);
     }
     return record == null ? Optional.empty() : Optional.of(record.subtractTime(marginNanos));
   }

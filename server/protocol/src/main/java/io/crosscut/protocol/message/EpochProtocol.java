@@ -67,15 +67,27 @@ public sealed interface EpochProtocol extends ProtocolMessage {
    *
    * @param reading the standby's clock just before it sent this message
    * @param highestEpoch the greatest epoch that the standby knows to have been opened
+   * @param incompleteGroups the other groups with a source and a node that {@code highestEpoch} may
+   *     omit
    */
   record StandbyBeacon(
-      ClockReading reading, long highestEpoch, int topologyTimeline, long topologyEpoch)
+      ClockReading reading,
+      long highestEpoch,
+      int topologyTimeline,
+      long topologyEpoch,
+      List<Integer> incompleteGroups)
       implements EpochProtocol {}
 
   /**
    * From a coordinator to every standby, periodically, so that status needs no primary node.
    *
    * @param state {@code leader}, {@code follower} or {@code recovering}
+   * @param awaitedStandbys describes the standbys without which this leader opens no epoch
    */
-  record CoordinatorReport(String state, long term, long openEpoch) implements EpochProtocol {}
+  record CoordinatorReport(String state, long term, long openEpoch, List<String> awaitedStandbys)
+      implements EpochProtocol {
+    public CoordinatorReport(String state, long term, long openEpoch) {
+      this(state, term, openEpoch, List.of());
+    }
+  }
 }

@@ -19,13 +19,14 @@ final class AgentRecoveryScenarioTest extends PaymentScenario {
   private static final String RESUMES = "a new cut is announced after the fault";
 
   @Test
-  @KnownBug(ids = "KB32", failure = RESUMES)
   void replacementHostTakesOverFromAHostWhoseDiskHangs() {
     startWithoutClients();
     databaseHost.getDisk().setSyncLatency(Duration.ofDays(1));
     simulation.runFor(FAULT_DURATION);
 
-    bootClone(copyDisk(database)).startAgent(CLONE);
+    SourceCopy replacement = bootClone(copyDisk(database));
+    replacement.startAgent(CLONE);
+    replacement.confirmTakeover(system);
     simulation.runFor(TIMEOUT);
 
     assertThat(tryAwaitNewCut()).as(RESUMES).isTrue();
@@ -39,7 +40,6 @@ final class AgentRecoveryScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB142", failure = RESUMES)
   void agentWithASpareRecoversFromTheLossOfItsDirectoryWhileItRuns() throws IOException {
     startWithoutClients(SystemParameters.createBuilder().withSpare(true));
     // Either process may have taken the lock first.
@@ -59,7 +59,6 @@ final class AgentRecoveryScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB144", failure = "breaks of a service that has lost nothing")
   void journalThatIsOneMarkerOldIsNoBreak() throws IOException {
     assertOldJournalIsNoBreak(1);
   }

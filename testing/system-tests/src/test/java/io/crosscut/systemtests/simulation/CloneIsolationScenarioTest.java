@@ -3,7 +3,9 @@ package io.crosscut.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
@@ -46,9 +48,36 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB17", failure = "saved cuts that only the clone has shipped")
   void idleCloneDoesNotReplaceAServingSourceWhoseAgentIsDown() throws IOException {
-    startCloneWhileTheAgentIsDown();
+    assertCloneShipsNothing(CLONE);
+
+    databaseAgent.startIfStopped();
+    awaitFreshCut();
+    assertThat(getHistory(database).breaks()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(ids = "KB17", failure = "saved cuts that only the clone has shipped")
+  void idleCloneAtTheSameLocationDoesNotReplaceAServingSource() throws IOException {
+    assertCloneShipsNothing(databaseHost.getName());
+  }
+
+  @Test
+  void takeoverFileDoesNotApplyToACloneOfTheReplacement() {
+    databaseHost.losePower();
+    SourceCopy replacement = bootClone(copyDisk(database));
+    replacement.startAgent(CLONE);
+    replacement.confirmTakeover(system);
+    replacement.stop();
+
+    replacement.startAgent("third-host");
+    simulation.runFor(TIMEOUT);
+
+    assertThat(replacement.getState()).isEqualTo(AgentState.OUTVOTED);
+  }
+
+  private void assertCloneShipsNothing(String hostName) throws IOException {
+    startCloneWhileTheAgentIsDown(hostName);
     simulation.runFor(TIMEOUT);
 
     assertThat(system.checker.getSavedEpoch() - region.readLastMarkerEpoch(database))
@@ -60,7 +89,7 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
   @Test
   @KnownBug(ids = "KB21", failure = "P4: the proven age of cut")
   void ageCoversAWriteThatAnIdleCloneLacks() {
-    startCloneWhileTheAgentIsDown();
+    startCloneWhileTheAgentIsDown(databaseHost.getName());
     writeRow();
     simulation.runFor(TIMEOUT);
 
@@ -89,11 +118,31 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB22", failure = "breaks of a source that has lost nothing")
   void idleOlderImageReportsNoBreakWhileTheSourceIsDown() {
+    assertImageReportsNoBreak(CLONE);
+
+    operator.promoteTimeline();
+    awaitPromotion();
+    simulation.runFor(FAULT_DURATION);
+    Reading reading = system.getLatestReading();
+    assertThat(
+            reading
+                .createFlags(system.checker.expected.getTopology())
+                .listBreaks(reading.watermark().epoch()))
+        .as("breaks of the final cut")
+        .isEmpty();
+  }
+
+  @Test
+  @KnownBug(ids = "KB22", failure = "breaks of a source that has lost nothing")
+  void idleOlderImageAtTheSameLocationReportsNoBreak() {
+    assertImageReportsNoBreak(databaseHost.getName());
+  }
+
+  private void assertImageReportsNoBreak(String hostName) {
     SourceCopy image = bootClone(copyDisk(database));
     databaseHost.losePower();
-    image.startAgent(CLONE);
+    image.startAgent(hostName);
     simulation.runFor(TIMEOUT);
 
     assertThat(getHistory(database).breaks())
@@ -108,8 +157,8 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
     return clone;
   }
 
-  private void startCloneWhileTheAgentIsDown() {
+  private void startCloneWhileTheAgentIsDown(String hostName) {
     databaseAgent.getProcess().kill();
-    bootClone(copyDisk(database)).startAgent(CLONE);
+    bootClone(copyDisk(database)).startAgent(hostName);
   }
 }

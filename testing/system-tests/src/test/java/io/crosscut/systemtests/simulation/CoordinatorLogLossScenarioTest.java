@@ -3,7 +3,6 @@ package io.crosscut.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
@@ -114,9 +113,6 @@ final class CoordinatorLogLossScenarioTest extends Scenario {
 
   /** {@link EpochRecordChecker} compares the records on all standbys. */
   @Test
-  @KnownBug(
-      ids = {"KB19", "KB66"},
-      failure = "rule 1: epoch \\d+ has the records")
   void epochGetsNoSecondRecordWhileAnUnreachableStandbyHasTheFirst() {
     DiskLossFaults diskLosses = new DiskLossFaults(system);
     SimulatedHost standby = storeRecordsOnOneStandby();
@@ -127,6 +123,13 @@ final class CoordinatorLogLossScenarioTest extends Scenario {
     system.listNodes().forEach(SimulatedNode::startIfStopped);
 
     assertThatNoException().isThrownBy(() -> simulation.runFor(TIMEOUT));
+    assertThat(region.coordinators.values())
+        .flatMap(coordinator -> coordinator.createReport().awaitedStandbys())
+        .containsExactly(standby.getName());
+
+    simulation.getNetwork().healAll();
+    reseedWhenDiverged(source);
+    awaitFreshCut();
   }
 
   /** Returns the only standby with the records that only the agent of {@link #source} accepts. */

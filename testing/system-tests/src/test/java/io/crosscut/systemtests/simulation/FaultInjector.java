@@ -1,7 +1,6 @@
 package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -51,7 +50,6 @@ final class FaultInjector {
   private final long maxIntervalNanos;
   private boolean stopped;
   private boolean markersDelayed;
-  private SimulatedHost suspendedCatalogHost;
 
   /** Appends a line to {@code trace} for each change. */
   FaultInjector(
@@ -286,15 +284,9 @@ final class FaultInjector {
         });
   }
 
-  /** Two catalog nodes whose clocks omit time can understate the age, so a run suspends one. */
   private Fault suspendHost(SimulatedHost host) {
-    SimulatedHost target = host;
-    if (STANDBYS.contains(host.getName())) {
-      suspendedCatalogHost = requireNonNullElse(suspendedCatalogHost, host);
-      target = suspendedCatalogHost;
-    }
-    target.suspend();
-    return new Fault(target.getName(), target::resume);
+    host.suspend();
+    return new Fault(host.getName(), host::resume);
   }
 
   /** A hole that the restarted process leaves in a file shows only after a power loss. */

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +81,9 @@ final class OneWriterScenarioTest extends Scenario {
     source.allowBreakReport();
     host.losePower();
     image.startAgent(keepsHostName ? host.getName() : CLONE);
+    if (!keepsHostName) {
+      image.confirmTakeover(system);
+    }
     system.runUntil(
         "the image is diverged", () -> !system.listDivergedSources().isEmpty(), TIMEOUT);
     region.nodes.forEach(SimulatedNode::startIfStopped);
@@ -182,16 +186,19 @@ final class OneWriterScenarioTest extends Scenario {
     SourceCopy former = SourceCopy.bootClone(system, source, copyDisk(source), CLONE);
     system.getNode(source.name).startIfStopped();
     String agent = getAgentNode(source).name;
+    AtomicReference<Agent> second = new AtomicReference<>();
     host.startProcess(
         agent,
         platform ->
-            PrimaryRegion.startAgent(
-                platform,
-                region.config,
-                agent,
-                "second-host",
-                source,
-                region.getControlBlocks(source)));
+            second.set(
+                PrimaryRegion.startAgent(
+                    platform,
+                    region.config,
+                    agent,
+                    "second-host",
+                    source,
+                    region.getControlBlocks(source))));
+    SourceCopy.confirmTakeover(system, source, host, second::get);
     simulation.runFor(Duration.ofMillis(100));
     long epoch = system.checker.getSavedEpoch();
     former.setReceivesRequests(true);
@@ -200,6 +207,7 @@ final class OneWriterScenarioTest extends Scenario {
     host.losePower();
     source.allowBreakReport();
     former.startAgent(host.getName());
+    former.confirmTakeover(system);
     system.runUntil(
         "the source is diverged", () -> !system.listDivergedSources().isEmpty(), TIMEOUT);
 

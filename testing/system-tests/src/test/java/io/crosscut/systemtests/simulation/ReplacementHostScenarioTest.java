@@ -33,6 +33,10 @@ final class ReplacementHostScenarioTest extends Scenario {
   void replacementWithEveryMarkerContinuesTheBackup(String methodPattern) {
     Runnable repair = failService(methodPattern);
     SourceCopy replacement = startReplacement(copyDisk(source));
+    simulation.runFor(TIMEOUT);
+    assertThat(region.getAgent(source).createReport().detail())
+        .contains("create the file 'takeover-");
+    replacement.confirmTakeover(system);
     awaitState(replacement, AgentState.SHIPPING);
     awaitFreshCut();
 
@@ -52,6 +56,7 @@ final class ReplacementHostScenarioTest extends Scenario {
     source.allowBreakReport();
     Runnable repair = failService(".*");
     SourceCopy replacement = startReplacement(oldDisk);
+    replacement.confirmTakeover(system);
     system.runUntil("a break is reported", () -> !system.listDivergedSources().isEmpty(), TIMEOUT);
 
     repair.run();

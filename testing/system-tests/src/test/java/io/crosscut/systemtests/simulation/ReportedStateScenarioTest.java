@@ -15,7 +15,6 @@ final class ReportedStateScenarioTest extends Scenario {
   private static final Duration MAX_AGE = Duration.ofSeconds(1);
 
   @Test
-  @KnownBug(ids = "KB151", failure = "proven age beside a hung standby disk")
   void hungDiskOfOneStandbyDoesNotRaiseTheAge() {
     startSystem(SystemParameters.DEFAULT, ClusterLayout.ONE_GROUP, 5);
 
@@ -29,7 +28,6 @@ final class ReportedStateScenarioTest extends Scenario {
 
   /** The drift margin adds 2 ms for each second, and long epochs make the run shorter. */
   @Test
-  @KnownBug(ids = "KB167", failure = "proven age without the leader's link to one standby")
   void brokenLinkFromTheLeaderToOneStandbyDoesNotRaiseTheAge() {
     startSystem(
         SystemParameters.createBuilder().withEpochIntervalMs(700).withMaxThinkTimeMs(500).build(),

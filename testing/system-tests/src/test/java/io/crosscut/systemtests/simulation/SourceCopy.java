@@ -9,10 +9,16 @@ import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.simulation.SimulatedProcess;
 import io.crosscut.standin.log.ControlBlockDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -157,6 +163,28 @@ final class SourceCopy {
   /** Returns whether the agent is refused until it is restarted. */
   boolean isRefused() {
     return getState() == AgentState.REFUSED;
+  }
+
+  /** Applies the remedy that the agent reports for its takeover. */
+  void confirmTakeover(SimulatedSystem system) {
+    confirmTakeover(system, source, host, () -> agent);
+  }
+
+  /** Waits until the agent on {@code host} names a takeover file, and creates that file. */
+  static void confirmTakeover(
+      SimulatedSystem system, ExpectedSource source, SimulatedHost host, Supplier<Agent> agent) {
+    Matcher matcher = Pattern.compile("takeover-\\p{XDigit}+").matcher("");
+    system.runUntil(
+        "the agent names a takeover file",
+        () -> agent.get() != null && matcher.reset(agent.get().createReport().detail()).find(),
+        Scenario.TIMEOUT);
+    Path directory =
+        system.getPrimary().config.findAgentOf(source.name).orElseThrow().dataDirectory();
+    try {
+      host.getDisk().openDirectly().openForWriting(directory.resolve(matcher.group())).close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns null until the agent has started. */

@@ -113,6 +113,7 @@ final class UnreportedBreakScenarioTest extends Scenario {
     region.getHost(source).losePower();
 
     copy.startAgent(CLONE);
+    copy.confirmTakeover(system);
     system.runUntil(
         "the copy has reported a break",
         () -> getHistory(source).isCurrentGenerationBroken(),
@@ -132,6 +133,7 @@ final class UnreportedBreakScenarioTest extends Scenario {
     region.getHost(source).losePower();
 
     copy.startAgent(CLONE);
+    copy.confirmTakeover(system);
     system.runUntil(
         "the copy has reported a break",
         () -> getHistory(source).isCurrentGenerationBroken(),

@@ -1,0 +1,18 @@
+# KB19. An epoch got a second record
+
+**Found by** a simulation seed.
+
+**How it showed.** Reopened epochs became saved cuts, with an age that was 20 s too low.
+
+**Cause.** Empty coordinators asked two standbys, but the third can have a lost agent's only marker.
+
+**Fix.** If the log is empty, superseded or behind another node, or an agent's directory is empty, the leader waits for all standbys of the catalog
+and of each group with a source. A new timeline needs two. A cut's time and age come from the earliest record of its markers. Skipping a margin was
+not built, because one agent's lead has no bound.
+
+**Test.** `CoordinatorLogLossScenarioTest.epochGetsNoSecondRecordWhileAnUnreachableStandbyHasTheFirst` and `SecondEpochRecordTest`. `CoordinatorTest`
+now requires the third standby.
+
+**Cost and limits.** No epoch opens meanwhile. `EpochRecordChecker` still allows a new record once every disk has lost the first, which no protocol
+can detect. Undetectable rollbacks of the coordinators and of the only accepting agent could still reopen an epoch; the earliest record then dates the
+cut. That was reasoned, not tested.
