@@ -57,6 +57,11 @@ public final class GroupMember<S> implements Closeable {
    */
   private static final int ABSENCE_TERM_MARGIN = 1 << 16;
 
+  /** Returns a count that increases with the term after each {@link #acceptAbsence}. */
+  public static int countRecoveries(int term) {
+    return term / ABSENCE_TERM_MARGIN;
+  }
+
   /** The latest report of a peer. */
   private record Peer(long incarnation, long latencyNanos, long receivedAtNanos) {}
 

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 /**
  * What a standby has learned from other nodes, and persists with its next batch.
  *
+ * @param recoveredTimeline the timeline on which an empty or old disk has caught up, or 0
  * @param peers the latest state of each connected peer
  * @param otherGroups the latest progress of each connected node of another group
  */
@@ -24,6 +25,7 @@ record KnownState(
     int timeline,
     Watermark watermark,
     boolean needsBothPeers,
+    int recoveredTimeline,
     Topology topology,
     Retention retention,
     Map<String, PeerState> peers,
@@ -104,6 +106,7 @@ record KnownState(
             peerWatermarks.merge(name, peer.watermark().epoch(), Math::max);
           }
         });
-    return new NodeState(timeline, saved, needsBothPeers, peerWatermarks);
+    boolean recoveredAfterFence = recoveredTimeline > saved.timeline() && saved.epoch() > 0;
+    return new NodeState(timeline, saved, needsBothPeers, peerWatermarks, recoveredAfterFence);
   }
 }

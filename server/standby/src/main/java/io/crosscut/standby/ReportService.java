@@ -42,6 +42,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Answers {@link ReadReport}: the watermark, its age and the health of the primary region. */
 final class ReportService {
@@ -199,7 +200,10 @@ final class ReportService {
         ages.getHistory(nowNanos, historySeconds),
         detailed ? listVersions() : Map.of(),
         getPeerConnectionAgesNanos(),
-        gate.describeObstacle(catalog.isRecovering()).orElse(null));
+        gate.describeObstacle(catalog.isRecovering()).orElse(null),
+        peers.stream().collect(Collectors.toMap(Peer::getName, Peer::getConnectionId)),
+        durableState.getState().recoveredAfterFence(),
+        durableState.getState().findAnnouncedEpoch());
   }
 
   private Map<String, Long> getPeerConnectionAgesNanos() {

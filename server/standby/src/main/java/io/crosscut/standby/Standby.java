@@ -36,6 +36,7 @@ import io.crosscut.protocol.message.GroupProtocol.ListSequences;
 import io.crosscut.protocol.message.GroupProtocol.SequenceList;
 import io.crosscut.protocol.message.ReplicationProtocol.FloorProposal;
 import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
+import io.crosscut.protocol.message.ReplicationProtocol.PeerAddresses;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
 import io.crosscut.protocol.message.ReplicationProtocol.StoredCutRange;
@@ -86,6 +87,7 @@ public final class Standby {
   private final Repairer repairer;
   private final BackupIdFile backupIdFile;
   private final PeerAdmission admission;
+  private final PeerInstances instances;
   private final RecoveryGate gate;
   private final LossDetector losses;
   private final AgentService agents;
@@ -137,6 +139,7 @@ public final class Standby {
     repairer = new Repairer(platform, writer, budget);
     List<String> peerNames = config.listPeers(self).stream().map(StandbyConfig::name).toList();
     backupIdFile = new BackupIdFile(plainDisk, self.dataDirectory());
+    instances = new PeerInstances(plainDisk, config, self);
     admission = new PeerAdmission(writer, backupIdFile, peerNames);
     Platform peerPlatform =
         new Platform(
@@ -174,6 +177,7 @@ public final class Standby {
     catalog =
         new CatalogService(
             peerPlatform,
+            plainDisk,
             config,
             self,
             hello,
@@ -230,6 +234,7 @@ public final class Standby {
    * on the event loop.
    */
   public void updateConfig(ClusterConfig edited, StandbyConfig editedSelf) {
+    instances.updateConfig(edited);
     catalog.updateConfig(edited);
     budget.updateConfig(editedSelf);
     moveLinks.updateConfig(edited);
@@ -260,17 +265,21 @@ public final class Standby {
     sharedClaims = writer.getClaims();
     long closedEpoch = ClosedCutTracker.findClosedEpoch(writer.getDurableState());
     FloorProposal floor = groups.createFloorProposal();
-    peers
-        .values()
-        .forEach(
-            peer ->
-                peer.sendState(
-                    writer.getDurableState(),
-                    sharedClaims,
-                    closedEpoch,
-                    repairer.isCatchingUp(),
-                    floor,
-                    peers.values()));
+    PeerAddresses addresses = instances.describeAddresses();
+    for (Peer peer : peers.values()) {
+      peer.sendAddresses(addresses);
+      if (instances.isReplaced(peer.getName())) {
+        writer.removeNode(peer.getName());
+      } else {
+        peer.sendState(
+            writer.getDurableState(),
+            sharedClaims,
+            closedEpoch,
+            repairer.isCatchingUp(),
+            floor,
+            peers.values());
+      }
+    }
   }
 
   private UnreportedBreaks.ClaimedBreaks pollClaimedBreaks() {
@@ -440,6 +449,10 @@ public final class Standby {
       switch (message) {
         case Frame frame -> acceptFrame(frame);
         case TopologyUpdate(Topology topology) -> writer.adoptTopology(topology);
+        case PeerAddresses addresses when peers.containsKey(name) ->
+            instances.mergeAddresses(addresses);
+        case PeerState _ when instances.isReplaced(name) -> {}
+        case ConsensusProtocol _ when instances.isReplaced(name) -> connection.close();
         case ConsensusProtocol _ -> {
           catalogSession = catalogSession.or(() -> catalog.openPeerSession(name, connection));
           catalogSession.ifPresentOrElse(session -> session.onMessage(message), connection::close);

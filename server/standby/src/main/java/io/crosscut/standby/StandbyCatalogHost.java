@@ -8,7 +8,6 @@ import io.crosscut.standby.catalog.CatalogHost;
 import io.crosscut.standby.compaction.Compactor;
 import io.crosscut.standby.compaction.ExpiryEstimate;
 import io.crosscut.standby.store.DurableState;
-import io.crosscut.standby.store.NodeState;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -33,9 +32,7 @@ record StandbyCatalogHost(
 
   @Override
   public long getAnnouncedEpoch() {
-    NodeState state = writer.getDurableState().getState();
-    return Math.min(
-        state.watermark().epoch(), state.peerWatermarks().values().stream().reduce(0L, Math::max));
+    return writer.getDurableState().getState().findAnnouncedEpoch();
   }
 
   @Override

@@ -88,6 +88,7 @@ public final class StoreWriter {
   private long reportedEpoch;
   private Watermark knownWatermark = Watermark.NONE;
   private boolean needsBothPeers;
+  private int recoveredTimeline;
 
   /** Until this is true, the node may have forgotten a fence, and so confirms no cut. */
   private boolean diskCurrent;
@@ -134,6 +135,7 @@ public final class StoreWriter {
     this.configuredTimeline = configuredTimeline;
     timeline = durableState.getState().timeline();
     needsBothPeers = durableState.getState().needsBothPeers();
+    recoveredTimeline = durableState.getState().recoveredAfterFence() ? timeline : 0;
     continuity =
         new ContinuityRecord(
             platform,
@@ -338,8 +340,9 @@ public final class StoreWriter {
   }
 
   void adoptRetention(Retention committed) {
-    if (committed.isNewerThan(retention)) {
-      retention = committed;
+    Retention merged = retention.mergeWith(committed);
+    if (merged.isNewerThan(retention)) {
+      retention = merged;
       deltaQueue.requestBatch();
     }
   }
@@ -398,6 +401,9 @@ public final class StoreWriter {
 
   /** Records with the next batch that the disk has caught up, or that it is known to be old. */
   void setDiskCurrent(boolean current) {
+    if (current && needsBothPeers) {
+      recoveredTimeline = timeline;
+    }
     diskCurrent = current;
     needsBothPeers = !current;
   }
@@ -488,6 +494,7 @@ public final class StoreWriter {
             timeline,
             knownWatermark,
             needsBothPeers,
+            recoveredTimeline,
             view.getTopology(),
             retention,
             new TreeMap<>(peers),

@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -73,6 +74,23 @@ public final class WatermarkReader {
               reports.stream()
                   .flatMap(report -> report.storage().pendingBreaks().stream())
                   .toList());
+    }
+
+    /**
+     * Returns the newest cut of {@code watermark} that two nodes are known to have persisted. A
+     * promotion that the reporting nodes have missed may have dropped later ones.
+     */
+    public long findAnnouncedEpoch() {
+      return confirmed
+          ? watermark.epoch()
+          : Math.min(
+              watermark.epoch(),
+              reports.stream()
+                  .filter(report -> report.watermark().timeline() == watermark.timeline())
+                  .mapToLong(
+                      report ->
+                          requireNonNullElse(report.announcedEpoch(), report.watermark().epoch()))
+                  .reduce(getRetention().floorEpoch(), Math::max));
     }
 
     /** Returns the newest retention that any of the reports has. */
@@ -126,6 +144,9 @@ public final class WatermarkReader {
   private final Platform platform;
   private final List<StandbyClient> nodes;
   private final AgeCalculator ages;
+
+  /** By node, the {@link NodeReport#peerConnectionIds} of its last report. */
+  private final Map<String, Map<String, Long>> connectionIdsByNode = new TreeMap<>();
 
   /**
    * Creates an operator's reader of the catalog. Call this on the event loop of {@code platform}.
@@ -258,10 +279,14 @@ public final class WatermarkReader {
     }
     return new Reading(
         watermark,
-        confirmations.size() >= QUORUM,
+        countConfirmations(confirmations) >= QUORUM,
         List.copyOf(reports.values()),
         List.copyOf(agesByNode.values()),
         requestedAtNanos);
+  }
+
+  private static long countConfirmations(Map<String, NodeReport> reports) {
+    return reports.values().stream().filter(report -> !report.recoveredAfterFence()).count();
   }
 
   private CompletableFuture<Map<String, NodeReport>> collectReports(ReadReport query) {
@@ -306,12 +331,14 @@ public final class WatermarkReader {
     private final ReadReport query;
     private final Map<String, NodeReport> reports = new LinkedHashMap<>();
     private final List<String> failures = new ArrayList<>();
+    private final Map<String, Map<String, Long>> earlierConnectionIds = new TreeMap<>();
 
     ReportCollector(ReadReport query) {
       this.query = query;
     }
 
     void sendQueries() {
+      earlierConnectionIds.putAll(connectionIdsByNode);
       for (StandbyClient node : nodes) {
         var _ =
             node.sendQuery(query, NodeReport.class, ANSWER_TIMEOUT.plusMillis(query.maxWaitMs()))
@@ -350,12 +377,17 @@ public final class WatermarkReader {
     private void addReport(String nodeName, NodeReport report) {
       reports.put(nodeName, report);
       ages.recordReport(nodeName, report);
+      connectionIdsByNode.put(nodeName, report.peerConnectionIds());
+      Map<String, Long> earlierIds = earlierConnectionIds.getOrDefault(nodeName, Map.of());
+      // The ids need no clock, which can omit a pause. A node of protocol 3 sends only the ages.
       long maxElapsedNanos = ClockReading.addDriftMargin(getElapsedNanos());
       report
           .peerConnectionAgesNanos()
           .forEach(
               (peer, ageNanos) -> {
-                if (ageNanos <= maxElapsedNanos) {
+                if (ageNanos <= maxElapsedNanos
+                    || !Objects.equals(
+                        earlierIds.get(peer), report.peerConnectionIds().get(peer))) {
                   reconnectedNodes.add(peer);
                 }
               });
@@ -367,7 +399,7 @@ public final class WatermarkReader {
             new IOException("no standby can answer (" + String.join("; ", failures) + ")"));
       } else if (reports.size() + failures.size() == nodes.size()) {
         completeResult();
-      } else if (reports.size() == QUORUM) {
+      } else if (countConfirmations(reports) == QUORUM) {
         if (reports.values().stream().filter(report -> report.provenAgeNanos() != null).count() == 1
             || (query.detailed()
                 && reports.values().stream()

@@ -126,6 +126,12 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    * @param peerConnectionAgesNanos by peer, the time since the node started or last opened the
    *     connection for its state. A peer process that started later has not received that state
    * @param obstacle what keeps the node from recovering, and the remedy; it follows the node's name
+   * @param peerConnectionIds by peer, a value that changes whenever its connection age is reset;
+   *     empty before protocol 4
+   * @param recoveredAfterFence the pending promotion may drop cuts of {@code watermark} although a
+   *     second node has them, so this report confirms none
+   * @param announcedEpoch the newest cut of {@code watermark} that the node knows a peer to have
+   *     persisted; null before protocol 4
    */
   record NodeReport(
       boolean recovering,
@@ -140,7 +146,10 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
       AgeHistory ageHistory,
       Map<String, NodeVersion> versions,
       Map<String, Long> peerConnectionAgesNanos,
-      @Nullable String obstacle)
+      @Nullable String obstacle,
+      Map<String, Long> peerConnectionIds,
+      boolean recoveredAfterFence,
+      @Nullable Long announcedEpoch)
       implements Answer {
     /** Creates a report without an obstacle. */
     public NodeReport(
@@ -169,6 +178,9 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
           ageHistory,
           versions,
           peerConnectionAgesNanos,
+          null,
+          Map.of(),
+          false,
           null);
     }
   }

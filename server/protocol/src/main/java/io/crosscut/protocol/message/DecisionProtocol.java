@@ -148,12 +148,14 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
    *     fence
    * @param verifiedSealIds the {@link Fence#sealIds} that the node has accepted
    * @param unreportedBreaks at most one for each source of the node's group, without a report epoch
+   * @param processId changes with each start of the node; 0 before protocol 4
    */
   record Fenced(
       Watermark watermark,
       @Nullable Long sealId,
       List<Long> verifiedSealIds,
-      List<HistoryBreak> unreportedBreaks)
+      List<HistoryBreak> unreportedBreaks,
+      long processId)
       implements Outcome {}
 
   /**

@@ -37,6 +37,18 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
       FloorProposal floor)
       implements ReplicationProtocol {}
 
+  /** Where the sender knows its peers, by name. Sent on each connection, and after each change. */
+  record PeerAddresses(
+      Map<String, AddressHistory> histories, Map<String, String> configuredAddresses)
+      implements ReplicationProtocol {
+    public static final int MIN_PROTOCOL = 4;
+  }
+
+  /**
+   * The address of a standby's current instance, and those of the instances that it has replaced.
+   */
+  record AddressHistory(String current, List<String> replaced) {}
+
   /**
    * Lets a full catalog node expire cuts although the leader has space.
    *

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.topology.HistoryBreak;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +35,17 @@ public record Retention(
    * @param acknowledgedEpochs increasing; see {@link CutFlags}
    * @param unreportedBreaks those that the standbys knew from claims at a promotion, and no
    *     topology has
+   * @param promotion the newest one, so that the stores have it if the log is lost
+   * @param recoveryCount increases when two members recover without the third
    */
   public record Policy(
       long periodMs,
       long provisionalEpoch,
       List<Long> acknowledgedEpochs,
-      List<HistoryBreak> unreportedBreaks) {
-    public static final Policy NONE = new Policy(0, 0, List.of(), List.of());
+      List<HistoryBreak> unreportedBreaks,
+      @Nullable Promotion promotion,
+      int recoveryCount) {
+    public static final Policy NONE = new Policy(0, 0, List.of(), List.of(), null, 0);
   }
 
   public static final Retention NONE = new Retention(0, 0, List.of(), List.of());
@@ -64,6 +70,46 @@ public record Retention(
 
   public boolean isNewerThan(Retention other) {
     return OLDEST_FIRST.compare(this, other) > 0;
+  }
+
+  /**
+   * Returns the newer of this retention and {@code other}. If that has the lower {@code
+   * recoveryCount}, it is from a member that was absent, and the result also keeps what was decided
+   * in its absence.
+   */
+  public Retention mergeWith(Retention other) {
+    Retention newer = other.isNewerThan(this) ? other : this;
+    Retention older = other.isNewerThan(this) ? this : other;
+    if (older.getPolicy().recoveryCount() <= newer.getPolicy().recoveryCount()
+        || newer.addDecisions(older, newer.version).equals(newer)) {
+      return newer;
+    }
+    return newer.addDecisions(older, Math.max(version, other.version) + 1);
+  }
+
+  private Retention addDecisions(Retention other, long newVersion) {
+    Policy own = getPolicy();
+    return new Retention(
+        newVersion,
+        floorEpoch,
+        uniteEpochs(heldEpochs, other.heldEpochs),
+        uniteEpochs(leasedEpochs, other.leasedEpochs),
+        new Policy(
+            Math.max(own.periodMs(), other.getPolicy().periodMs()),
+            other.heldEpochs.contains(own.provisionalEpoch())
+                ? other.getPolicy().provisionalEpoch()
+                : own.provisionalEpoch(),
+            uniteEpochs(own.acknowledgedEpochs(), other.getPolicy().acknowledgedEpochs()),
+            Stream.concat(
+                    own.unreportedBreaks().stream(), other.getPolicy().unreportedBreaks().stream())
+                .distinct()
+                .toList(),
+            other.getPolicy().promotion() == null ? own.promotion() : other.getPolicy().promotion(),
+            own.recoveryCount()));
+  }
+
+  private static List<Long> uniteEpochs(List<Long> first, List<Long> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().sorted().toList();
   }
 
   /**

@@ -31,6 +31,7 @@ sealed interface CatalogCommand {
    * Records the newest announced cut, removes lapsed leases and sets the floor.
    *
    * @param provisionalEpoch see {@link Retention.Policy}; absent in the logs of version 1.0.0
+   * @param recoveryCount see {@link Retention.Policy}
    */
   record Tick(
       long timeMs,
@@ -38,6 +39,7 @@ sealed interface CatalogCommand {
       long announcedEpoch,
       List<Long> lapsedLeaseIds,
       long floorEpoch,
-      @Nullable Long provisionalEpoch)
+      @Nullable Long provisionalEpoch,
+      int recoveryCount)
       implements CatalogCommand {}
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.consensus.GroupMember;
 import io.crosscut.consensus.MemberStatus;
 import io.crosscut.platform.Clock;
 import io.crosscut.protocol.message.DecisionProtocol;
@@ -181,7 +182,8 @@ final class CatalogProposer {
         announcedEpoch,
         lapsedLeaseIds,
         floorEpoch,
-        AutomaticHolds.findProvisionalEpoch(state.retention(), floorEpoch, host));
+        AutomaticHolds.findProvisionalEpoch(state.retention(), floorEpoch, host),
+        GroupMember.countRecoveries(status.term()));
   }
 
   private boolean isTickDue(Tick tick) {
@@ -194,6 +196,7 @@ final class CatalogProposer {
             MAX_TICK_INTERVAL_MS);
     return tick.floorEpoch() > state.retention().floorEpoch()
         || !tick.lapsedLeaseIds().isEmpty()
+        || tick.recoveryCount() > state.retention().getPolicy().recoveryCount()
         || NANOSECONDS.toMillis(clock.getMonotonicNanos() - lastTickAtNanos) >= intervalMs;
   }
 

@@ -3,6 +3,7 @@ package io.crosscut.standby.catalog;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.platform.Connection;
+import io.crosscut.platform.Disk;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
@@ -47,12 +48,20 @@ public final class CatalogService {
   private final FenceController fenceController;
   private final Optional<CatalogMember> member;
 
-  /** Recovers the log under the node's data directory, which the caller has locked. */
+  /**
+   * Recovers the log under the node's data directory, which the caller has locked. A full {@code
+   * plainDisk} does not end the process.
+   */
   public CatalogService(
-      Platform platform, ClusterConfig config, StandbyConfig self, Hello hello, CatalogHost host)
+      Platform platform,
+      Disk plainDisk,
+      ClusterConfig config,
+      StandbyConfig self,
+      Hello hello,
+      CatalogHost host)
       throws IOException {
     this.host = host;
-    fenceController = new FenceController(platform, host);
+    fenceController = new FenceController(platform, plainDisk, self.dataDirectory(), host);
     member =
         self.getGroup() == ClusterConfig.CATALOG_GROUP
             ? Optional.of(new CatalogMember(platform, config, self, hello, host))

@@ -64,8 +64,10 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
         new TreeSet<>(retention.getPolicy().acknowledgedEpochs());
     Set<HistoryBreak> unreportedBreaks =
         new LinkedHashSet<>(retention.getPolicy().unreportedBreaks());
+    int recoveryCount = retention.getPolicy().recoveryCount();
     switch (command) {
       case Tick tick -> {
+        recoveryCount = Math.max(recoveryCount, tick.recoveryCount());
         announcements =
             announcements.addSample(tick.timeMs(), tick.announcedEpoch(), tick.retentionMs());
         tick.lapsedLeaseIds().forEach(leasesById::remove);
@@ -86,7 +88,14 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
           provisionalEpoch = heldEpoch == provisionalEpoch ? 0 : provisionalEpoch;
         }
       }
-      case RecoverRetention(long timeMs, Retention recovered) -> {
+      case RecoverRetention(long timeMs, Retention stored) -> {
+        Retention recovered = stored.mergeWith(retention);
+        recoveryCount = Math.max(recoveryCount, recovered.getPolicy().recoveryCount());
+        Promotion promotion = recovered.getPolicy().promotion();
+        if (promotion != null
+            && promotions.stream().allMatch(known -> known.timeline() < promotion.timeline())) {
+          promotions.add(promotion);
+        }
         version = Math.max(version, recovered.version() + 1);
         floorEpoch = recovered.floorEpoch();
         retention =
@@ -168,7 +177,9 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
             periodMs,
             provisionalEpoch,
             List.copyOf(acknowledgedEpochs),
-            List.copyOf(unreportedBreaks));
+            List.copyOf(unreportedBreaks),
+            promotions.isEmpty() ? null : promotions.getLast(),
+            recoveryCount);
     if (floorEpoch != retention.floorEpoch()
         || !policy.equals(retention.getPolicy())
         || !holdVersions.equals(state.holdVersions())

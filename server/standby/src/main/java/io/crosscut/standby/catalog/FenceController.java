@@ -1,6 +1,8 @@
 package io.crosscut.standby.catalog;
 
+import io.crosscut.platform.Disk;
 import io.crosscut.platform.Platform;
+import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.Confirmed;
 import io.crosscut.protocol.message.DecisionProtocol.Fence;
@@ -11,6 +13,9 @@ import io.crosscut.protocol.message.DecisionProtocol.SealAcknowledged;
 import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.standby.store.OptionalValueFile;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One node's seal request and fence. The request lapses unless an operator renews it, so production
  * resumes if the switchover command ends early. The node confirms a fence that names its seal only
- * if that seal lasted until the node was fenced, by any operator. This proof is not stored, so a
- * restart discards it.
+ * if that seal lasted until the node was fenced, by any operator. It stores this proof once the
+ * fence is durable.
  */
 final class FenceController {
   private static final Logger LOGGER = LoggerFactory.getLogger(FenceController.class);
@@ -46,15 +51,35 @@ final class FenceController {
     }
   }
 
+  /** A {@link Seal} that has lasted until the fence. */
+  private record StoredSeal(long id, int timeline, List<Long> verifiedIds) {}
+
   private final Platform platform;
+  private final OptionalValueFile<StoredSeal> sealFile;
   private final CatalogHost host;
+  private final long processId;
   private final Map<Long, Long> renewedAtNanosByRequester = new HashMap<>();
   private @Nullable Seal seal;
   private int pendingFenceCount;
 
-  FenceController(Platform platform, CatalogHost host) {
+  FenceController(Platform platform, Disk disk, Path dataDirectory, CatalogHost host)
+      throws IOException {
     this.platform = platform;
     this.host = host;
+    processId = platform.random().nextLong();
+    sealFile =
+        new OptionalValueFile<>(
+            disk,
+            dataDirectory.resolve("fenced-seal"),
+            new FileFormat("XFSL", 1),
+            StoredSeal.class);
+    StoredSeal stored = sealFile.readValue().orElse(null);
+    if (stored != null && stored.timeline() < host.getTimeline()) {
+      seal = new Seal(stored.id(), stored.timeline());
+      seal.acknowledged = true;
+      seal.endedByFence = true;
+      seal.verifiedIds = stored.verifiedIds();
+    }
   }
 
   Outcome requestSeal(RequestSeal request) {
@@ -108,6 +133,9 @@ final class FenceController {
       seal.endedByFence = true;
       renewedAtNanosByRequester.clear();
       host.setSealRequested(false);
+      int endedTimeline = seal.timeline;
+      // The fence may have come from a peer, and need not be durable yet.
+      host.fenceTimeline(endedTimeline + 1, _ -> storeSeal(endedTimeline));
     } else if (renewedAtNanosByRequester.isEmpty()) {
       LOGGER.warn(
           "the planned switchover ended before this node was fenced; withdrawing the seal request");
@@ -142,8 +170,15 @@ final class FenceController {
         watermark -> {
           pendingFenceCount--;
           removeUnusedSeal();
+          storeSeal(endedTimeline);
           callback.accept(reportFence(endedTimeline, watermark));
         });
+  }
+
+  private void storeSeal(int timeline) {
+    findIntactSeal(timeline)
+        .ifPresent(
+            intact -> sealFile.writeValue(new StoredSeal(intact.id, timeline, intact.verifiedIds)));
   }
 
   private Optional<Seal> findIntactSeal(int timeline) {
@@ -153,8 +188,8 @@ final class FenceController {
   private Fenced reportFence(int endedTimeline, Watermark watermark) {
     List<HistoryBreak> breaks = host.listUnreportedBreaks();
     return findIntactSeal(endedTimeline)
-        .map(intact -> new Fenced(watermark, intact.id, intact.verifiedIds, breaks))
-        .orElseGet(() -> new Fenced(watermark, null, List.of(), breaks));
+        .map(intact -> new Fenced(watermark, intact.id, intact.verifiedIds, breaks, processId))
+        .orElseGet(() -> new Fenced(watermark, null, List.of(), breaks, processId));
   }
 
   private Unavailable reportTimeline() {

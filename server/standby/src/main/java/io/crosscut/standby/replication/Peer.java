@@ -13,6 +13,7 @@ import io.crosscut.protocol.message.CatalogProtocol.Request;
 import io.crosscut.protocol.message.CatalogProtocol.StoredStart;
 import io.crosscut.protocol.message.ReplicationProtocol.FloorProposal;
 import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
+import io.crosscut.protocol.message.ReplicationProtocol.PeerAddresses;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections to another standby. Each purpose has its own, so that none queues behind another.
@@ -56,6 +58,8 @@ public final class Peer implements RepairSource {
   private boolean catchingUp;
   private long stateReceivedAtNanos;
   private long connectedAtNanos;
+  private long connectionId;
+  private @Nullable PeerAddresses sentAddresses;
 
   private long failedAtNanos;
   private long failedAtEpoch;
@@ -69,6 +73,7 @@ public final class Peer implements RepairSource {
     stateReceivedAtNanos = clock.getMonotonicNanos();
     failedAtNanos = stateReceivedAtNanos;
     connectedAtNanos = stateReceivedAtNanos;
+    connectionId = platform.random().nextLong();
     name = config.name();
     Endpoint endpoint = Endpoint.ofStandby(name, config.address());
 
@@ -94,6 +99,20 @@ public final class Peer implements RepairSource {
   /** Returns the time since the last connection for {@link #sendState}, or else since the start. */
   public long getConnectionAgeNanos() {
     return clock.getMonotonicNanos() - connectedAtNanos;
+  }
+
+  /** Returns a value that changes with each connection for {@link #sendState}, and each start. */
+  public long getConnectionId() {
+    return connectionId;
+  }
+
+  /** Sends {@code addresses} unless the present connection has carried them. */
+  public void sendAddresses(PeerAddresses addresses) {
+    if (!addresses.equals(sentAddresses)
+        && stateDialer.getProtocolVersion() >= PeerAddresses.MIN_PROTOCOL) {
+      stateDialer.send(addresses);
+      sentAddresses = addresses;
+    }
   }
 
   public void sendState(
@@ -216,6 +235,8 @@ public final class Peer implements RepairSource {
     @Override
     public void onConnected() {
       connectedAtNanos = clock.getMonotonicNanos();
+      connectionId++;
+      sentAddresses = null;
       topologySender.resetSentTopology();
     }
 

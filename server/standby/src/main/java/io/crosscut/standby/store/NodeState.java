@@ -11,8 +11,24 @@ import java.util.Map;
  *     peers' watermarks
  * @param peerWatermarks the highest watermark that each peer has reported, to detect a rollback of
  *     its disk
+ * @param recoveredAfterFence {@code watermark} is of an ended timeline, and may exceed the one with
+ *     which a lost disk of this node has answered the fence
  */
 public record NodeState(
-    int timeline, Watermark watermark, boolean needsBothPeers, Map<String, Long> peerWatermarks) {
+    int timeline,
+    Watermark watermark,
+    boolean needsBothPeers,
+    Map<String, Long> peerWatermarks,
+    boolean recoveredAfterFence) {
   static final NodeState EMPTY_DISK = new NodeState(0, Watermark.NONE, true, Map.of());
+
+  public NodeState(
+      int timeline, Watermark watermark, boolean needsBothPeers, Map<String, Long> peerWatermarks) {
+    this(timeline, watermark, needsBothPeers, peerWatermarks, false);
+  }
+
+  /** Returns the newest saved cut that this node and a peer are known to have persisted. */
+  public long findAnnouncedEpoch() {
+    return Math.min(watermark.epoch(), peerWatermarks.values().stream().reduce(0L, Math::max));
+  }
 }

@@ -26,7 +26,8 @@ class LeaseLimitTest {
     for (long epoch = 1; epoch <= OperationValidator.MAX_HOLD_COUNT; epoch++) {
       applyCommand(new CatalogCommand.Execute(0, new PlaceHold(epoch)));
     }
-    applyCommand(new CatalogCommand.Tick(0, RETENTION_MS, FLOOR_EPOCH, List.of(), FLOOR_EPOCH, 0L));
+    applyCommand(
+        new CatalogCommand.Tick(0, RETENTION_MS, FLOOR_EPOCH, List.of(), FLOOR_EPOCH, 0L, 0));
     assertThat(findLeaseRefusal()).as("refusal before the releases").isEmpty();
 
     for (long epoch : state.retention().heldEpochs()) {

@@ -130,7 +130,13 @@ final class SimulatedCatalog {
                 name,
                 platform -> {
                   CatalogService service =
-                      new CatalogService(platform, config, config.getStandby(name), hello, standby);
+                      new CatalogService(
+                          platform,
+                          platform.disk(),
+                          config,
+                          config.getStandby(name),
+                          hello,
+                          standby);
                   Acceptor.listen(
                       platform,
                       config.getStandby(name).address(),

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.admin.StandbyClient;
 import io.crosscut.admin.WatermarkReader;
 import io.crosscut.admin.decision.DecisionSession;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.message.CatalogProtocol.AcceptAbsence;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
@@ -115,7 +114,6 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB189", failure = "holds after the return")
   void returningStandbyKeepsAHoldThatWasPlacedInItsAbsence() throws IOException {
     storeAnnouncedCuts(STANDBYS, 20, Retention.NONE);
     startStandbys(1, STANDBYS);
@@ -128,7 +126,7 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
 
     assertThat(createReport("standby-1").storage().retention().heldEpochs())
         .as("holds after the return")
-        .contains(10L);
+        .contains(5L, 10L);
   }
 
   private SimulatedDisk.Snapshot stopStandby2AndCopyDisk() {

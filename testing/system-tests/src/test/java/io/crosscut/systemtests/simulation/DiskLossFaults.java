@@ -4,7 +4,6 @@ import io.crosscut.coordinator.Coordinator;
 import io.crosscut.platform.Disk;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
-import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
 import java.io.IOException;
@@ -24,7 +23,6 @@ final class DiskLossFaults {
   private final Map<String, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
   private final Map<ExpectedSource, MemorySnapshot> memorySnapshots = new HashMap<>();
   private final SourceCopyFaults copies;
-  private final Map<String, BooleanSupplier> catalogRepairChecks = new HashMap<>();
   private BooleanSupplier coordinatorRepaired = () -> true;
 
   /**
@@ -64,21 +62,9 @@ final class DiskLossFaults {
     return true;
   }
 
-  /** Returns whether {@code host} may lose data now, and if so expects that it does. */
+  /** Returns whether {@code host} may lose data now. */
   boolean tryAdmitStandbyLoss(SimulatedHost host) {
-    // Retention must survive even a second loss of the catalog log. A promotion has no other copy.
-    catalogRepairChecks.values().removeIf(BooleanSupplier::getAsBoolean);
-    boolean isPromotionAtRisk =
-        !catalogRepairChecks.keySet().stream().allMatch(host.getName()::equals)
-            && SimulatedClusters.STANDBYS.stream()
-                .anyMatch(name -> system.checker.getImage(name).getState().timeline() > 1);
-    if (!system.checker.getGroupOf(host.getName()).isRepaired() || isPromotionAtRisk) {
-      return false;
-    }
-    if (SimulatedClusters.STANDBYS.contains(host.getName())) {
-      catalogRepairChecks.put(host.getName(), system.createCatalogRepairCheck(host.getName()));
-    }
-    return true;
+    return system.checker.getGroupOf(host.getName()).isRepaired();
   }
 
   /** Returns false without a change if a coordinator is still being repaired. */

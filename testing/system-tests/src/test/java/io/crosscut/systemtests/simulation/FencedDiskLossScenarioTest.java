@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.WatermarkReader;
 import io.crosscut.admin.decision.DecisionSession;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.simulation.SimulatedProcess;
@@ -28,7 +27,6 @@ final class FencedDiskLossScenarioTest extends StandbyGroupScenario {
   private CompletableFuture<WatermarkReader.Reading> reading = new CompletableFuture<>();
 
   @Test
-  @KnownBug(ids = "KB200", failure = "the final cut includes the announced cut")
   void promotionIncludesACutThatIsAnnouncedAfterItsFence() throws IOException {
     startStandbys(1, STANDBYS);
     storeAnnouncedCuts(STANDBYS, 0, Retention.NONE);

@@ -132,6 +132,11 @@ final class PromiseChecker {
         && !announced.savedEpochs().contains(watermark.epoch())) {
       // A node that has missed the fence can show a cut that was never announced, and that the
       // promotion has dropped.
+      requireTrue(
+          reading.findAnnouncedEpoch() == 0
+              || saved.savedEpochs().contains(reading.findAnnouncedEpoch()),
+          "rule 16: cut %d is offered as the latest, but a promotion has dropped it",
+          reading.findAnnouncedEpoch());
       return;
     }
     long lossWindowNanos = savedCuts.computeLossWindowNanos(watermark.epoch());

@@ -9,7 +9,6 @@ import io.crosscut.admin.decision.DecisionSession;
 import io.crosscut.admin.decision.DecisionSession.PromotionRequest;
 import io.crosscut.admin.decision.SealEvidence;
 import io.crosscut.admin.decision.SealRequester;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.Test;
 /** Faults of standbys and sources before, during and after a promotion. */
 final class PromotionFaultScenarioTest extends Scenario {
   @Test
-  @KnownBug(ids = "KB4", failure = "repeated promotion after two disk losses")
   void promotionCanBeRepeatedAfterTwoCatalogDisksAreLostInTurn() {
     startSystem(SystemParameters.DEFAULT, ClusterLayout.ONE_GROUP, 5);
     simulation.getHost("standby-2").losePower();
@@ -48,7 +46,6 @@ final class PromotionFaultScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB29", failure = "newest cut of the standby that missed the fence")
   void standbyThatMissedTheFenceOffersNoDroppedCut() {
     startSystem(SystemParameters.DEFAULT, ClusterLayout.ONE_GROUP, 5);
     // standby-1 stores no data and standby-0 hears no second copy, so only standby-2 saves cuts.
@@ -70,12 +67,14 @@ final class PromotionFaultScenarioTest extends Scenario {
     system.runUntil("the read has finished", reading::isDone, TIMEOUT);
 
     assertThat(reading.join().watermark().epoch())
+        .isGreaterThan(promotion.join().finalWatermark().epoch());
+    assertThat(reading.join().findAnnouncedEpoch())
         .as("newest cut of the standby that missed the fence")
+        .isPositive()
         .isLessThanOrEqualTo(promotion.join().finalWatermark().epoch());
   }
 
   @Test
-  @KnownBug(ids = "KB40", failure = "seal evidence after the standbys have restarted")
   void plannedSwitchoverCanBeRepeatedAfterTheFencedStandbysRestart() {
     startSystem(SystemParameters.DEFAULT, ClusterLayout.ONE_GROUP, 5);
     DecisionSession session = openSession("operator");

@@ -3,7 +3,6 @@ package io.crosscut.systemtests.simulation;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.session.RedirectingNetwork;
 import io.crosscut.simulation.ConfigTrees;
@@ -23,7 +22,6 @@ final class ReplacedInstanceScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB8", failure = "newest cut while one current standby stores data")
   void oldInstanceIsNoCopyForAStandbyWithTheOldFile() {
     verifyThatOneCurrentNodeSavesNoCut(List.of("standby-1", "standby-2"));
   }
@@ -34,6 +32,7 @@ final class ReplacedInstanceScenarioTest extends Scenario {
     ObjectNode tree = ConfigTrees.toTree(oldConfig);
     tree.withObject("/standby/2").put("address", "replacement:7000");
     Map<String, ClusterConfig> configsByStandby = new HashMap<>();
+    Map<String, Standby> standbys = new HashMap<>();
     for (String name : STANDBYS) {
       system.getNode(name).getProcess().kill();
       simulation
@@ -41,21 +40,25 @@ final class ReplacedInstanceScenarioTest extends Scenario {
           .startProcess(
               name,
               platform ->
-                  Standby.start(
-                      RedirectingNetwork.decoratePlatform(
-                          platform,
+                  standbys.put(
+                      name,
+                      Standby.start(
+                          RedirectingNetwork.decoratePlatform(
+                              platform,
+                              oldConfig,
+                              name,
+                              () -> configsByStandby.getOrDefault(name, oldConfig)),
                           oldConfig,
                           name,
-                          () -> configsByStandby.getOrDefault(name, oldConfig)),
-                      oldConfig,
-                      name,
-                      SimulatedSystem.RESERVE_OPTIONS));
+                          SimulatedSystem.RESERVE_OPTIONS)));
       simulation.runFor(FAULT_DURATION);
     }
 
     STANDBYS.stream()
         .filter(name -> !standbysWithOldFile.contains(name))
         .forEach(name -> configsByStandby.put(name, ConfigTrees.fromTree(tree)));
+    configsByStandby.forEach(
+        (name, config) -> standbys.get(name).updateConfig(config, config.getStandby(name)));
     // With the current file, no other process connects to the old instance.
     simulation
         .getNetwork()

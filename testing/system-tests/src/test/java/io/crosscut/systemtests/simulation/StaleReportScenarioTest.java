@@ -4,7 +4,6 @@ import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.WatermarkReader;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadReport;
@@ -25,7 +24,6 @@ final class StaleReportScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB7", failure = "disks with the confirmed watermark")
   void readerWhoseClockWasPausedDiscardsThatReportToo() {
     verifyReadAcrossADiskLoss(/* suspendsReader= */ true);
   }

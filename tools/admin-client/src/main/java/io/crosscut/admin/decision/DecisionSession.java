@@ -30,6 +30,7 @@ import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.Watermark;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -150,11 +151,25 @@ public final class DecisionSession {
     return confirmInAllGroups(new CheckRecovered(), request.timeout())
         .thenCompose(
             _ -> callGroups(seal == null ? Set.of() : otherGroups, checkSeal, request.timeout()))
-        .thenCompose(_ -> callNodes(() -> fence, Fenced.class, QUORUM, request.timeout()))
+        .thenCompose(_ -> fenceCatalog(fence, request.timeout(), new HashSet<>()))
         .thenCompose(
             nodes ->
                 callGroups(otherGroups, fence, request.timeout())
                     .thenApply(others -> new FencedNodes(nodes, others)));
+  }
+
+  /**
+   * Repeats {@code fence} until two processes answer that have answered before. Both were then
+   * fenced at the same time, so a node that loses its disk learns the fence from the other.
+   */
+  private CompletableFuture<List<Fenced>> fenceCatalog(
+      Fence fence, Duration timeout, Set<Long> fencedProcessIds) {
+    return callNodes(() -> fence, Fenced.class, QUORUM, timeout)
+        .thenCompose(
+            nodes ->
+                fencedProcessIds.addAll(nodes.stream().map(Fenced::processId).toList())
+                    ? fenceCatalog(fence, timeout, fencedProcessIds)
+                    : CompletableFuture.completedFuture(nodes));
   }
 
   private CompletableFuture<CatalogView> commitFinalCut(

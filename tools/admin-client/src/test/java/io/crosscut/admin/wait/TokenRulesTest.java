@@ -287,7 +287,11 @@ class TokenRulesTest {
   private void acknowledgeCut(long epoch) {
     retention =
         new Retention(
-            1, 0, List.of(), List.of(), new Retention.Policy(0, 0, List.of(epoch), List.of()));
+            1,
+            0,
+            List.of(),
+            List.of(),
+            new Retention.Policy(0, 0, List.of(epoch), List.of(), null, 0));
   }
 
   private List<State> listStates(int timeline, long... epochs) {

@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNullElse;
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.CutCaveats;
 import io.crosscut.admin.RestorableCuts;
+import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.restore.CutSelector;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,19 +33,46 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
         requireNonNullElse(
             epoch, (time == null ? cuts.savedEpochs() : cuts.getRestorableEpochs()).getLast());
     cuts.requireRestorable(resolvedEpoch);
-    if (epoch == null && !cuts.confirmed()) {
-      listener.printWarningOnce(CutCaveats.NEWER_CUTS_WARNING);
+    long selectedEpoch =
+        time == null
+            ? resolvedEpoch
+            : catalog.readUnexpiredCuts(
+                current ->
+                    selectEpochAt(
+                        requireNonNull(time),
+                        current.getRestorableEpochs(),
+                        config,
+                        catalog,
+                        listener));
+    if (epoch != null || cuts.confirmed()) {
+      return selectedEpoch;
     }
-    return time == null
-        ? resolvedEpoch
-        : catalog.readUnexpiredCuts(
-            current ->
-                selectEpochAt(
-                    requireNonNull(time),
-                    current.getRestorableEpochs(),
-                    config,
-                    catalog,
-                    listener));
+    listener.printWarningOnce(CutCaveats.NEWER_CUTS_WARNING);
+    return limitToAnnouncedCut(
+        selectedEpoch,
+        catalog.readWatermark().findAnnouncedEpoch(),
+        cuts.getRestorableEpochs(),
+        listener::printWarning);
+  }
+
+  /**
+   * Returns the newest of {@code restorableEpochs} up to {@code epoch} and {@code announcedEpoch}.
+   */
+  static long limitToAnnouncedCut(
+      long epoch, long announcedEpoch, IntervalSet restorableEpochs, Consumer<String> warnings) {
+    if (epoch <= announcedEpoch) {
+      return epoch;
+    }
+    String message =
+        "no second standby is known to have cut %1$d, so a promotion may have dropped it; if there was no promotion, restore it with --cut %1$d"
+            .formatted(epoch);
+    long limitedEpoch =
+        restorableEpochs.intersect(IntervalSet.ofRange(0, announcedEpoch)).getLast();
+    if (limitedEpoch == 0) {
+      throw new UsageException(message);
+    }
+    warnings.accept(message);
+    return limitedEpoch;
   }
 
   private static long selectEpochAt(
