@@ -108,6 +108,11 @@ public final class CausalContext {
     }
   }
 
+  /** Returns a count that grows whenever {@link #listProofs} gains an element. Takes no lock. */
+  public long getProofVersion() {
+    return proofs.getVersion();
+  }
+
   /**
    * Merges a reply in which a service states that its log contains {@code contained}. Those proofs
    * are then implied by the reply's, so the context neither grows with each connection nor keeps a

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /**
@@ -23,6 +24,13 @@ final class ProofSet {
   private final Map<String, List<WriteProof>> proofsBySource = new TreeMap<>();
   private boolean isComplete = true;
   private int proofCount;
+
+  /** Counts the added proofs. Any thread may read it. */
+  private final AtomicLong version = new AtomicLong();
+
+  long getVersion() {
+    return version.get();
+  }
 
   boolean isComplete() {
     return isComplete;
@@ -59,6 +67,7 @@ final class ProofSet {
     } else {
       proofsBySource.computeIfAbsent(added.source(), source -> new ArrayList<>()).add(added);
       proofCount++;
+      version.incrementAndGet();
     }
   }
 

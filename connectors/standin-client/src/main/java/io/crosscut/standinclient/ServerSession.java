@@ -68,6 +68,7 @@ final class ServerSession implements Closeable {
   private final long sessionId = SESSION_IDS.nextLong() | 1;
   private final CausalContext context;
   private final ImportReplacer importReplacer;
+  private final DependencySender dependencySender;
   private final Duration outageTimeout;
 
   // Guarded by this.
@@ -113,6 +114,7 @@ final class ServerSession implements Closeable {
     this.context = context;
     this.importReplacer = importReplacer;
     this.outageTimeout = outageTimeout;
+    dependencySender = new DependencySender(context);
   }
 
   /** Sends a request whose reply {@code scope} observes. */
@@ -260,13 +262,20 @@ final class ServerSession implements Closeable {
     sentRequests.add(request);
     if (connection != null) {
       sendChangedImports(connection);
-      connection.sendFrame(request.frame());
+      sendRequestFrame(connection, request);
     } else if (!isThreadRunning) {
       isThreadRunning = true;
       Thread thread = new Thread(this::runConnections, "standin-client-" + address);
       thread.setDaemon(true);
       thread.start();
     }
+  }
+
+  private void sendRequestFrame(FrameChannel channel, PendingRequest<?> request) {
+    if (request.operation().getKind() == Operation.Kind.WRITE) {
+      dependencySender.sendChangedProofs(channel);
+    }
+    channel.sendFrame(request.frame());
   }
 
   private void sendChangedImports(FrameChannel channel) {
@@ -304,7 +313,8 @@ final class ServerSession implements Closeable {
       lastResentSequence = lastSentSequence;
       sentImports = List.of();
       sendChangedImports(channel);
-      sentRequests.listRequests().forEach(sent -> channel.sendFrame(sent.request().frame()));
+      dependencySender.clearSentProofs();
+      sentRequests.listRequests().forEach(sent -> sendRequestFrame(channel, sent.request()));
     }
     ReplyObserver observer = new ReplyObserver();
     try {

@@ -1,5 +1,6 @@
 package io.crosscut.standin;
 
+import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
@@ -80,6 +81,11 @@ record StreamMapping(List<Integer> topologyIndexes) {
           @Override
           public void acceptCommit(long position, long fingerprint) {
             sink.acceptCommit(position, fingerprint);
+          }
+
+          @Override
+          public void acceptDependency(Dependency dependency) {
+            sink.acceptDependency(dependency);
           }
         };
   }

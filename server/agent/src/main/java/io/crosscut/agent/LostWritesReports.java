@@ -42,10 +42,7 @@ final class LostWritesReports {
     String detail =
         findCopyBreak(loss, loss.proofEpoch(), history)
             .map(HistoryBreak::detail)
-            .orElse(
-                "a client has seen writes after cut "
-                    + lastClosedEpoch
-                    + " that it lacks, so it was rolled back or cloned");
+            .orElse(HistoryBreak.describeSeenWrites(lastClosedEpoch));
     return new ReportCopy(
         history.getName(),
         history.getCurrentSequence().generation(),

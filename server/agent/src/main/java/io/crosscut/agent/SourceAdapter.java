@@ -6,6 +6,7 @@ import io.crosscut.connector.source.Admission;
 import io.crosscut.connector.source.BlobAccess;
 import io.crosscut.connector.source.BlobObject;
 import io.crosscut.connector.source.CommittedSource;
+import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.EpochStamping;
 import io.crosscut.connector.source.LossEvidence;
@@ -343,6 +344,11 @@ final class SourceAdapter {
     @Override
     public void acceptCommit(long position, long fingerprint) {
       sink.acceptCommit(position, fingerprint);
+    }
+
+    @Override
+    public void acceptDependency(Dependency dependency) {
+      sink.acceptDependency(dependency);
     }
   }
 

@@ -232,6 +232,12 @@ final class WriterElection {
       LostWritesReports.findReport(
               losses, earlierLosses.detectEarlierLosses(losses, source), source)
           .ifPresent(reports::add);
+      witnesses
+          .streamVotes()
+          .flatMap(vote -> Stream.ofNullable(vote.missingDependency()))
+          .filter(missing -> !missing.isRecordedIn(source))
+          .findFirst()
+          .ifPresent(missing -> reports.add(missing.createReport(source)));
     }
     return reports;
   }

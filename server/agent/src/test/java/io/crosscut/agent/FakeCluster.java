@@ -220,7 +220,8 @@ final class FakeCluster {
               null,
               List.of(),
               seenByWriter,
-              List.of()));
+              List.of(),
+              null));
     }
     if (message instanceof WriterClaim || message instanceof AgentReport) {
       connection.send(

@@ -24,6 +24,7 @@ import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.message.ShippingProtocol.SubscribeBase;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.protocol.topology.MissingDependency;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyVersion;
 import io.crosscut.protocol.writer.WriterRegistry;
@@ -172,6 +173,13 @@ final class AgentService {
               source ->
                   readService.getAbsentProofs().listProofs(source.timeline(), source.getName()))
           .orElse(List.of());
+    }
+
+    @Override
+    public @Nullable MissingDependency findMissingDependency(Hello agent) {
+      return findSourceOf(agent)
+          .map(readService.getMissingDependencies()::findUnrecorded)
+          .orElse(null);
     }
 
     @Override

@@ -3,6 +3,8 @@ package io.crosscut.standby;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.connector.source.Dependency;
+import io.crosscut.connector.source.DependencySet;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Platform;
@@ -33,7 +35,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -109,6 +114,10 @@ public final class ReadService {
    */
   private final ReaderThread proofThread;
 
+  /** A separate thread, so that neither a restore nor a {@code wait} delays a cut. */
+  private final ReaderThread dependencyThread;
+
+  private final MissingDependencies missingDependencies = new MissingDependencies();
   private final ReplyScheduler replies;
   private long graceEndNanos;
 
@@ -126,6 +135,10 @@ public final class ReadService {
                         platform.loop().createWorker("store-reader-" + index),
                         new StoreReader(platform.disk(), layout)))
             .toList();
+    dependencyThread =
+        new ReaderThread(
+            platform.loop().createWorker("dependency-reader"),
+            new StoreReader(platform.disk(), layout));
     proofThread =
         new ReaderThread(
             platform.loop().createWorker("proof-reader"), new StoreReader(platform.disk(), layout));
@@ -138,7 +151,8 @@ public final class ReadService {
 
   /** Closes the readers' files, so that the space of deleted ones is freed. */
   public void releaseFiles() {
-    for (ReaderThread thread : Stream.concat(threads.stream(), Stream.of(proofThread)).toList()) {
+    for (ReaderThread thread :
+        Stream.concat(threads.stream(), Stream.of(proofThread, dependencyThread)).toList()) {
       thread.worker.submit(
           () -> {
             thread.reader.close();
@@ -209,15 +223,16 @@ public final class ReadService {
     DurableState durableState = writer.getDurableState();
     SequenceId sequence = query.sequence();
     SequenceSnapshot content = durableState.getSequence(sequence);
+    ReaderThread thread = query.isDependencyCheck() ? dependencyThread : proofThread;
     Verdicts noVerdicts = new Verdicts(0, List.of());
     if (query.epoch() < sequence.generation()
         || durableState.findStartEpoch(sequence, query.epoch()).isEmpty()
-        || proofThread.taskCount >= MAX_QUEUED_PROOF_CHECKS) {
+        || thread.taskCount >= MAX_QUEUED_PROOF_CHECKS) {
       callback.accept(noVerdicts);
       return;
     }
     this.<Verdicts>submitRead(
-        proofThread,
+        thread,
         sequence,
         new ReplyBuilder<>(MAX_REPLY_BYTES, 1),
         LongStream.of(query.epoch()),
@@ -230,8 +245,63 @@ public final class ReadService {
         answers -> {
           Verdicts answer = answers.isEmpty() ? noVerdicts : answers.getFirst();
           absentProofs.recordVerdicts(query, answer.verdicts());
+          if (query.isDependencyCheck()) {
+            durableState
+                .getTopology()
+                .findSource(sequence.timeline(), sequence.source())
+                .ifPresent(
+                    source -> missingDependencies.recordVerdicts(query, answer.verdicts(), source));
+          }
           callback.accept(answer);
         });
+  }
+
+  /**
+   * Reads the dependencies of the group's deltas from {@code firstEpoch} on that lead to cut {@code
+   * cutEpoch}. The result is empty if one is unreadable.
+   */
+  void readDependencies(
+      long firstEpoch, long cutEpoch, Consumer<Optional<List<Dependency>>> callback) {
+    DurableState durableState = writer.getDurableState();
+    DependencySet dependencies = new DependencySet();
+    StoreReader reader = dependencyThread.reader;
+    dependencyThread.worker.submit(
+        () -> {
+          Map<SequenceId, Long> failedEpochs = new LinkedHashMap<>();
+          for (SequenceId sequence : durableState.view().listSequencesAt(cutEpoch)) {
+            long startEpoch =
+                Math.max(
+                    firstEpoch,
+                    Math.max(
+                        sequence.generation(),
+                        durableState.getSequence(sequence).expiredThrough() + 1));
+            long failedEpoch =
+                buildReply(
+                        reader,
+                        new ReplyBuilder<>(MAX_REPLY_BYTES, 1),
+                        LongStream.rangeClosed(startEpoch, cutEpoch).iterator(),
+                        (_, epoch, _) ->
+                            reader
+                                .readDependencies(sequence, epoch)
+                                .forEach(dependencies::addDependency))
+                    .failedEpoch;
+            if (failedEpoch > 0) {
+              failedEpochs.put(sequence, failedEpoch);
+            }
+          }
+          return failedEpochs;
+        },
+        failedEpochs -> {
+          failedEpochs.forEach(scrubber::prioritizeCheck);
+          callback.accept(
+              failedEpochs.isEmpty()
+                  ? Optional.of(dependencies.takeDependencies())
+                  : Optional.empty());
+        });
+  }
+
+  MissingDependencies getMissingDependencies() {
+    return missingDependencies;
   }
 
   AbsentProofs getAbsentProofs() {

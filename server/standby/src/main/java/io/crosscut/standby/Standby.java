@@ -96,6 +96,7 @@ public final class Standby {
   private final CatalogService catalog;
   private final GroupService groups;
   private final MoveLinks moveLinks;
+  private final DependencyChecker dependencyChecker;
   private final Optional<CatalogLinks> catalogLinks;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private Watermark sharedWatermark = Watermark.NONE;
@@ -204,6 +205,7 @@ public final class Standby {
                 peers.put(
                     standby.name(), new Peer(peerPlatform, standby, hello, repairer::acceptReply)));
     moveLinks = new MoveLinks(peerPlatform, config, hello, writer, repairer);
+    dependencyChecker = new DependencyChecker(peerPlatform, config, hello, writer, readService);
     catalogLinks =
         self.getGroup() == ClusterConfig.CATALOG_GROUP
             ? Optional.empty()
@@ -238,6 +240,7 @@ public final class Standby {
     catalog.updateConfig(edited);
     budget.updateConfig(editedSelf);
     moveLinks.updateConfig(edited);
+    dependencyChecker.updateConfig(edited);
   }
 
   /** Returns this node's view, as for a {@link ReadReport}. Call it on the event loop. */
@@ -250,6 +253,7 @@ public final class Standby {
   }
 
   private void publishDurableState() {
+    dependencyChecker.checkStoredCuts();
     if (!writer.getClaims().equals(sharedClaims)
         || !writer.getDurableState().getWatermark().equals(sharedWatermark)) {
       shareState();

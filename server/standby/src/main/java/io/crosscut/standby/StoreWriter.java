@@ -17,6 +17,7 @@ import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyVersion;
 import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.store.BaseStores;
 import io.crosscut.standby.store.ContinuityKeys;
@@ -94,6 +95,8 @@ public final class StoreWriter {
   private boolean diskCurrent;
 
   private boolean confirmingPaused;
+  private TopologyVersion checkedVersion = Topology.NONE.getVersion();
+  private IntervalSet checkedCuts = IntervalSet.EMPTY;
   private GroupView view;
   private Topology refusedTopology = Topology.NONE;
   private Retention retention;
@@ -367,6 +370,16 @@ public final class StoreWriter {
     }
   }
 
+  /** Allows claims of {@code cuts}, for as long as the durable topology has {@code version}. */
+  void setCheckedCuts(TopologyVersion version, IntervalSet cuts) {
+    boolean hasNewCuts = !cuts.subtract(checkedCuts).isEmpty();
+    checkedVersion = version;
+    checkedCuts = cuts;
+    if (hasNewCuts) {
+      deltaQueue.requestBatch();
+    }
+  }
+
   /** Takes the progress of node {@code name} of another group. */
   void updateProgress(String name, GroupProgress progress) {
     otherGroups.put(name, progress);
@@ -499,6 +512,8 @@ public final class StoreWriter {
             retention,
             new TreeMap<>(peers),
             List.copyOf(otherGroups.values()));
+    IntervalSet claimableCuts =
+        known.topology().getVersion().equals(checkedVersion) ? checkedCuts : IntervalSet.EMPTY;
     DurableState previous = durableState;
     boolean isCurrent = diskCurrent;
     IntervalSet openEpochs =
@@ -533,7 +548,9 @@ public final class StoreWriter {
       }
       DurableState updated = previous.updateDeltas(deltaStore.createSnapshot());
       IntervalSet newCandidates =
-          CutConfirmer.findOpenEpochs(updated).intersect(updated.getStoredCuts());
+          CutConfirmer.findOpenEpochs(updated)
+              .intersect(updated.getStoredCuts())
+              .intersect(claimableCuts);
       return new BatchResult(
           updated,
           newCandidates,

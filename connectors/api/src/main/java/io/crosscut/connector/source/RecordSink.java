@@ -19,4 +19,10 @@ public interface RecordSink {
    * @param fingerprint what a marker at {@code position} would have
    */
   default void acceptCommit(long position, long fingerprint) {}
+
+  /**
+   * Receives a dependency of a record, before the marker that follows that record. The epoch of its
+   * proof must not exceed the record's.
+   */
+  default void acceptDependency(Dependency dependency) {}
 }

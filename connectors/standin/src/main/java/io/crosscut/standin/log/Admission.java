@@ -15,7 +15,11 @@ import org.slf4j.LoggerFactory;
  *
  * @param epoch at least the first epoch of each of the first {@code streamCount} streams
  */
-record Admission(int streamCount, long epoch) {
+record Admission(int streamCount, long epoch, boolean agentReadsDependencies) {
+  Admission(int streamCount, long epoch) {
+    this(streamCount, epoch, false);
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Admission.class);
   private static final FileFormat FORMAT = new FileFormat("XADM", 2, 1);
   private static final String FILE_NAME = "admission";

@@ -3,7 +3,9 @@ package io.crosscut.standin.log;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.client.WriteProof;
+import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.EpochKey;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
@@ -19,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +48,7 @@ public final class ClientEvidence {
   private final Path savedEpochPath;
   private final CommitLog log;
   private final ControlBlock control;
+  private final Function<String, ProofSigner> signerFactory;
   private final ProofSigner signer;
   private final MirroredFile<LostWritesFile> lostWritesFile;
 
@@ -66,7 +70,8 @@ public final class ClientEvidence {
     dataDirectory = config.getSource(name, StandinConfig.class).dataDirectory();
     savedEpochPath = dataDirectory.resolve("saved-epoch");
     control = log.getControlBlock();
-    signer = new ProofSigner(config.clusterId(), config.getTimeline(), name);
+    signerFactory = source -> new ProofSigner(config.clusterId(), config.getTimeline(), source);
+    signer = signerFactory.apply(name);
     storedSavedEpoch = readSavedEpoch();
     nextStoreAtNanos = clock.getMonotonicNanos();
     lostWritesFile = LostWritesFile.getFile(disk, dataDirectory, /* isUnconfirmed= */ false);
@@ -138,6 +143,27 @@ public final class ClientEvidence {
                   .toList());
       checkedProofs = file;
     }
+  }
+
+  /** Returns the authentic ones of {@code proofs}, which can be of any source. Does not block. */
+  public List<Dependency> verifyDependencies(List<WriteProof> proofs) {
+    EpochKey key = EpochKeyStore.findKey(control);
+    List<Dependency> dependencies = new ArrayList<>();
+    for (WriteProof proof : proofs) {
+      if (key != null && signerFactory.apply(proof.source()).verifyProof(key, proof)) {
+        dependencies.add(
+            new Dependency(
+                proof.source(),
+                proof.connectionId(),
+                new Proof(
+                    proof.position(),
+                    proof.fingerprint(),
+                    proof.epoch(),
+                    proof.savedEpoch(),
+                    proof.mac())));
+      }
+    }
+    return dependencies;
   }
 
   /** Copies the saved epoch from the control block to disk. Can be repeated after a failure. */

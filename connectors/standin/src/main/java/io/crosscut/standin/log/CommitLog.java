@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
+import io.crosscut.connector.source.Dependency;
+import io.crosscut.connector.source.DependencySet;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
@@ -67,6 +69,9 @@ public final class CommitLog implements Closeable {
   private final EpochAuthenticator authenticator;
   private final ByteWriter openBlock = new ByteWriter();
   private final List<LogReader.Entry> unpublishedBlocks = new ArrayList<>();
+  private final DependencySet nextDependencies = new DependencySet();
+  private final DependencySet blockDependencies = new DependencySet();
+  private long dependencyEpoch;
   private HybridTimestamp lastTimestamp;
   private boolean isWriting;
   private boolean isTrimPositionImplicit;
@@ -245,6 +250,17 @@ public final class CommitLog implements Closeable {
   }
 
   /**
+   * Stores {@code dependencies} in the block of the next record. That record gets at least the
+   * epoch of each proof, so every cut with the record must have the proven writes.
+   */
+  public void addDependencies(List<Dependency> dependencies) {
+    for (Dependency dependency : dependencies) {
+      nextDependencies.addDependency(dependency);
+      dependencyEpoch = Math.max(dependencyEpoch, dependency.proof().epoch());
+    }
+  }
+
+  /**
    * Adds a record whose timestamp exceeds {@code token} and the previous record, in an epoch that
    * is at least {@code open_epoch} (rule 2). No reply may reveal it before {@link #commitRecords}.
    *
@@ -260,6 +276,7 @@ public final class CommitLog implements Closeable {
     if (!tryBeginWrites()) {
       throw new IllegalStateException("the log is sealed; call tryBeginWrites before appendRecord");
     }
+    token = token.raiseToEpoch(dependencyEpoch);
     HybridTimestamp boundedToken =
         token.physicalMicros() > MAX_TOKEN_MICROS
             ? new HybridTimestamp(token.epoch(), MAX_TOKEN_MICROS, 0)
@@ -277,6 +294,10 @@ public final class CommitLog implements Closeable {
             ? timestamp
             : authenticator.attachCopiedMac(timestamp);
     LogBlock.writeRecord(openBlock, streamIndex, lastTimestamp, request, result, mutations);
+    // An agent of an earlier release would ship a dependency as a record.
+    if (admission.agentReadsDependencies()) {
+      nextDependencies.takeDependencies().forEach(blockDependencies::addDependency);
+    }
     return log.getEndPosition() + openBlock.getSize();
   }
 
@@ -434,16 +455,25 @@ public final class CommitLog implements Closeable {
         hasAgent ? Math.min(streamCount, control.load(Field.ADMITTED_STREAM_COUNT)) : streamCount;
     // The agent installs the key before it admits a stream.
     epochKeys.persistKey();
+    boolean agentReadsDependencies =
+        admission.agentReadsDependencies() || control.load(Field.AGENT_READS_DEPENDENCIES) != 0;
     boolean mayHaveLostData =
         hasAgent
             && admission.streamCount() == 0
             && published.position() == 0
             && !HistoryConfirmation.isConfirmed(control);
     if (servedCount > admission.streamCount() && !mayHaveLostData) {
-      Admission extended = new Admission((int) servedCount, control.load(Field.OPEN_EPOCH));
+      Admission extended =
+          new Admission((int) servedCount, control.load(Field.OPEN_EPOCH), agentReadsDependencies);
       extended.write(disk, dataDirectory);
       control.store(Field.SERVED_STREAM_COUNT, servedCount);
       admission = extended;
+    } else if (admission.streamCount() > 0
+        && agentReadsDependencies
+        && !admission.agentReadsDependencies()) {
+      Admission upgraded = new Admission(admission.streamCount(), admission.epoch(), true);
+      upgraded.write(disk, dataDirectory);
+      admission = upgraded;
     }
   }
 
@@ -609,6 +639,9 @@ public final class CommitLog implements Closeable {
 
   private void closeBlock() throws IOException {
     if (openBlock.getSize() > 0) {
+      blockDependencies
+          .takeDependencies()
+          .forEach(dependency -> LogBlock.writeDependency(openBlock, dependency));
       byte[] body = Arrays.copyOf(openBlock.getArray(), openBlock.getSize());
       openBlock.clear();
       long position = log.append(body);

@@ -70,7 +70,9 @@ public interface ControlBlock {
     /**
      * The timeline of the agent that has stored {@code CONFIRMED_HISTORY_VERSION}, stored second.
      */
-    CONFIRMED_TIMELINE
+    CONFIRMED_TIMELINE,
+    /** 1 once an agent runs that can read the dependencies in a {@link LogBlock}. */
+    AGENT_READS_DEPENDENCIES
   }
 
   long load(Field field);

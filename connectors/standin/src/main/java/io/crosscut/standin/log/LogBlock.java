@@ -1,25 +1,44 @@
 package io.crosscut.standin.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.connector.source.Dependency;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.codec.ByteReader;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.CorruptDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 
-/** The body of a log entry: an epoch, then records of that epoch. */
+/** The body of a log entry: an epoch, then records of that epoch, then their dependencies. */
 public final class LogBlock {
   static final int EPOCH_BYTES = Long.BYTES;
+
+  /** Replaces the stream index in the encoding of a dependency. */
+  private static final int DEPENDENCY_TAG = Integer.MAX_VALUE;
 
   private LogBlock() {}
 
   /** Passes each record of the block at log position {@code position} to {@code visitor}. */
   public static void visitRecords(long position, byte[] body, LogRecord.Visitor visitor)
       throws IOException {
+    visitContent(position, body, visitor, _ -> {});
+  }
+
+  /** Acts like {@link #visitRecords}, and passes each dependency to {@code dependencyVisitor}. */
+  static void visitContent(
+      long position, byte[] body, LogRecord.Visitor visitor, Consumer<Dependency> dependencyVisitor)
+      throws IOException {
     ByteReader input = new ByteReader(body, 0, body.length);
     long epoch = input.readLong();
     while (input.hasRemaining()) {
       int streamIndex = input.readVarInt();
+      if (streamIndex == DEPENDENCY_TAG) {
+        dependencyVisitor.accept(readDependency(input));
+        continue;
+      }
       long physicalMicros = input.readLong();
       if (epoch < 0 || physicalMicros < 0) {
         throw new CorruptDataException(
@@ -66,5 +85,31 @@ public final class LogBlock {
         .writeVarLong(request.sequence() - request.firstPendingSequence())
         .writeVarLong(result)
         .writeSized(mutations);
+  }
+
+  /** Adds a dependency to {@code block}, which has a record. */
+  static void writeDependency(ByteWriter block, Dependency dependency) {
+    Proof proof = dependency.proof();
+    block
+        .writeVarLong(DEPENDENCY_TAG)
+        .writeSized(UTF_8.encode(dependency.source()))
+        .writeLong(dependency.connectionId())
+        .writeVarLong(proof.position())
+        .writeLong(proof.fingerprint())
+        .writeVarLong(proof.epoch())
+        .writeVarLong(proof.savedEpoch())
+        .writeLong(proof.mac());
+  }
+
+  private static Dependency readDependency(ByteReader input) throws CorruptDataException {
+    return new Dependency(
+        UTF_8.decode(input.readSized()).toString(),
+        input.readLong(),
+        new Proof(
+            input.readVarLong(),
+            input.readLong(),
+            input.readVarLong(),
+            input.readVarLong(),
+            input.readLong()));
   }
 }

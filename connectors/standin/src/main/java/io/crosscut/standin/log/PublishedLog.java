@@ -69,6 +69,7 @@ public final class PublishedLog implements Closeable {
 
   /** See {@link io.crosscut.connector.source.Admission#admitStreams}. */
   public void admitStreams(int streamCount, long firstEpoch) {
+    control.store(Field.AGENT_READS_DEPENDENCIES, 1);
     control.raise(Field.OPEN_EPOCH, firstEpoch);
     control.raise(Field.ADMITTED_STREAM_COUNT, streamCount);
   }
@@ -279,12 +280,13 @@ public final class PublishedLog implements Closeable {
       }
       // The version changes before the service appends, so no byte of another history gets past.
       checkNotDiverged();
-      LogBlock.visitRecords(
+      LogBlock.visitContent(
           next,
           entry.body(),
           record ->
               sink.acceptRecord(
-                  record.streamIndex(), record.bytes(), record.offset(), record.length()));
+                  record.streamIndex(), record.bytes(), record.offset(), record.length()),
+          sink::acceptDependency);
       next = entry.endPosition();
       sink.acceptCommit(next, history.computeMarkerFingerprint(next, entry.fingerprint()));
     }

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
+import io.crosscut.connector.source.DependencySet;
 import io.crosscut.standin.service.ObjectService;
 import io.crosscut.standin.service.Service;
 import io.crosscut.standin.service.UploadReceiver;
 import io.crosscut.standinclient.StandinException;
+import io.crosscut.standinclient.wire.DependencyFrame;
 import io.crosscut.standinclient.wire.FrameChannel;
 import io.crosscut.standinclient.wire.FrameLoop;
 import io.crosscut.standinclient.wire.FrameReader;
@@ -62,6 +64,9 @@ final class ClientConnection {
    * them, so that the requests in flight do not overtake the refused one.
    */
   private final Set<String> closedStreams = new HashSet<>();
+
+  /** The dependencies that have arrived since the last submitted write. */
+  private final DependencySet dependencies = new DependencySet();
 
   private @Nullable Request pendingUpload;
 
@@ -143,6 +148,14 @@ final class ClientConnection {
         checkImports(ImportCheck.readImports(request.arguments()));
         return;
       }
+      if (request.operation() == Operation.OPEN_STREAM
+          && request.stream().equals(DependencyFrame.STREAM)) {
+        server
+            .evidence()
+            .verifyDependencies(DependencyFrame.readProofs(request.arguments()))
+            .forEach(dependencies::addDependency);
+        return;
+      }
       Integer streamIndex = server.streamIndexes().get(request.stream());
       if (streamIndex == null && !server.hashedCountsByStream().containsKey(request.stream())) {
         throw new IllegalArgumentException(
@@ -183,7 +196,11 @@ final class ClientConnection {
         case WRITE ->
             server
                 .commitThread()
-                .submitWrite(this, streamIndex, request.raiseToken(verifiedImport));
+                .submitWrite(
+                    this,
+                    streamIndex,
+                    request.raiseToken(verifiedImport),
+                    dependencies.takeDependencies());
         case READ ->
             startRead(request, readThreads, () -> server.service().awaitRead(streamIndex, request));
         case UPLOAD -> {

@@ -3,6 +3,7 @@ package io.crosscut.standin.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.crosscut.connector.source.Dependency;
 import io.crosscut.standin.service.Service;
 import io.crosscut.standinclient.wire.FrameLoop;
 import io.crosscut.standinclient.wire.FrameWriter;
@@ -20,9 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes the writes of all connections in group commits, and acknowledges them. */
 public final class CommitThread implements Closeable {
-  private record QueuedWrite(ClientConnection connection, int streamIndex, Request request) {}
+  private record QueuedWrite(
+      ClientConnection connection,
+      int streamIndex,
+      Request request,
+      List<Dependency> dependencies) {}
 
   private static final int MAX_QUEUED_BYTES = 4 << 20;
+  private static final long DEPENDENCY_BYTES = 128;
 
   /** Trades latency for fewer fsyncs and wake-ups; see journal/standin-commit-path.md. */
   private static final long MIN_COMMIT_INTERVAL_NANOS = 2_000_000;
@@ -80,11 +86,16 @@ public final class CommitThread implements Closeable {
     }
   }
 
-  void submitWrite(ClientConnection connection, int streamIndex, Request request) {
+  void submitWrite(
+      ClientConnection connection,
+      int streamIndex,
+      Request request,
+      List<Dependency> dependencies) {
     synchronized (lock) {
       if (!isStopping) {
-        queuedBytes.addAndGet(request.arguments().getSize());
-        queuedWrites.add(new QueuedWrite(connection, streamIndex, request));
+        queuedBytes.addAndGet(
+            request.arguments().getSize() + DEPENDENCY_BYTES * dependencies.size());
+        queuedWrites.add(new QueuedWrite(connection, streamIndex, request, dependencies));
         if (queuedWrites.size() == 1) {
           lock.notifyAll();
         }
@@ -127,6 +138,7 @@ public final class CommitThread implements Closeable {
       ClientConnection connection = write.connection();
       // The client repeats these on its next connection, where it may have seen them refused.
       if (!connection.isClosed()) {
+        pipeline.getLog().addDependencies(write.dependencies());
         FrameWriter reply =
             pipeline.executeWrite(
                 service, connection.getHandshake(), write.streamIndex(), write.request());

@@ -1,6 +1,8 @@
 package io.crosscut.protocol.frame;
 
 import io.crosscut.connector.source.BlobObject;
+import io.crosscut.connector.source.Dependency;
+import io.crosscut.connector.source.DependencySet;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.protocol.frame.Transfer.BlobTransfer;
@@ -24,6 +26,7 @@ public final class DeltaEncoder implements RecordSink {
   private final List<BlobExtent> blobs = new ArrayList<>();
   private final Consumer<BlobObject> blobConsumer = this::addBlob;
   private final CommitIndex.Builder commits = new CommitIndex.Builder();
+  private final DependencySet dependencies = new DependencySet();
   private long epoch;
   private long previousChain;
   private int recordFrameCount;
@@ -108,6 +111,11 @@ public final class DeltaEncoder implements RecordSink {
     }
   }
 
+  @Override
+  public void acceptDependency(Dependency dependency) {
+    dependencies.addDependency(dependency);
+  }
+
   /** Ends the current frame early, unless it is empty. */
   public void finishFrame() {
     if (frameContent.getSize() > 0) {
@@ -144,7 +152,8 @@ public final class DeltaEncoder implements RecordSink {
             epoch,
             sequence.isBase()
                 ? manifest.toFrame(sequence)
-                : manifest.toIndexedFrame(sequence, commits.finishIndex())));
+                : manifest.toIndexedFrame(
+                    sequence, commits.finishIndex(), dependencies.takeDependencies())));
     previousChain = manifest.getChain();
     epoch++;
     recordFrameCount = 0;

@@ -2,6 +2,7 @@ package io.crosscut.protocol.frame;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.crosscut.connector.source.Dependency;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
@@ -54,7 +55,8 @@ public record DeltaManifest(
   public record BaseEnd(@Nullable Delta delta) {}
 
   /** The content of a manifest frame. A part of a base and a delta of 1.0.0 have no index. */
-  record ManifestContent(DeltaManifest manifest, @Nullable CommitIndex index) {}
+  record ManifestContent(
+      DeltaManifest manifest, @Nullable CommitIndex index, List<Dependency> dependencies) {}
 
   public static DeltaManifest decode(Frame frame) throws IOException {
     return decodeContent(frame).manifest();
@@ -64,17 +66,23 @@ public record DeltaManifest(
     return requireNonNullElse(decodeContent(frame).index(), CommitIndex.NONE);
   }
 
+  public static List<Dependency> decodeDependencies(Frame frame) throws IOException {
+    return decodeContent(frame).dependencies();
+  }
+
   private static ManifestContent decodeContent(Frame frame) throws IOException {
     return BinaryCodec.decode(Frames.decode(frame), ManifestContent.class);
   }
 
   /** Returns a frame without an index, as a part of a base has. */
   public Frame toFrame(SequenceId sequence) {
-    return toIndexedFrame(sequence, null);
+    return toIndexedFrame(sequence, null, List.of());
   }
 
-  Frame toIndexedFrame(SequenceId sequence, @Nullable CommitIndex index) {
-    byte[] content = BinaryCodec.encode(new ManifestContent(this, index), ManifestContent.class);
+  Frame toIndexedFrame(
+      SequenceId sequence, @Nullable CommitIndex index, List<Dependency> dependencies) {
+    byte[] content =
+        BinaryCodec.encode(new ManifestContent(this, index, dependencies), ManifestContent.class);
     return Frames.encode(sequence, getManifestSet(), 0, content, content.length);
   }
 

@@ -87,8 +87,17 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
   record ReadFrames(SequenceId sequence, long epoch, FrameSetId set, int firstIndex, int count)
       implements Query {}
 
-  /** Answered by {@link Verdicts}, for cut {@code epoch} of a generation. */
-  record CheckProofs(SequenceId sequence, long epoch, List<Proof> proofs) implements Query {}
+  /**
+   * Answered by {@link Verdicts}, for cut {@code epoch} of a generation.
+   *
+   * @param isDependencyCheck a standby asks for the verified dependencies of an unsaved cut
+   */
+  record CheckProofs(SequenceId sequence, long epoch, List<Proof> proofs, boolean isDependencyCheck)
+      implements Query {
+    public CheckProofs(SequenceId sequence, long epoch, List<Proof> proofs) {
+      this(sequence, epoch, proofs, false);
+    }
+  }
 
   /** Whether a cut has the writes of a {@link Proof}; the most conclusive first. */
   enum Verdict {

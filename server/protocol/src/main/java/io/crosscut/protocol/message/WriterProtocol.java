@@ -7,6 +7,7 @@ import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
+import io.crosscut.protocol.topology.MissingDependency;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -161,6 +162,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param seenByWriter the claim that has the vote lists this connection
    * @param absentProofs from a standby, the proofs of this source that waits have refused, unless
    *     an earlier vote on this connection had them
+   * @param missingDependency from a standby, a loss that blocks a cut until the writer reports it
    */
   record WriterVote(
       long round,
@@ -169,14 +171,22 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       @Nullable LastWriter predecessor,
       List<CompetingClaim> competitors,
       boolean seenByWriter,
-      List<Proof> absentProofs)
+      List<Proof> absentProofs,
+      @Nullable MissingDependency missingDependency)
       implements WriterProtocol {
     /** How many of the newest proofs of a source a standby and its agent keep. */
     public static final int MAX_ABSENT_PROOFS = 16;
 
     public WriterVote withAbsentProofs(List<Proof> proofs) {
       return new WriterVote(
-          round, grantId, newestMarker, predecessor, competitors, seenByWriter, proofs);
+          round,
+          grantId,
+          newestMarker,
+          predecessor,
+          competitors,
+          seenByWriter,
+          proofs,
+          missingDependency);
     }
   }
 }

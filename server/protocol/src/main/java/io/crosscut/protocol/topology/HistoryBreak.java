@@ -33,6 +33,13 @@ public record HistoryBreak(
     return "a copy of it on " + location + " has accepted writes that the backup lacks";
   }
 
+  /** Returns the {@code detail} that identifies a break which a client's proof has shown. */
+  public static String describeSeenWrites(long lastClosedEpoch) {
+    return "a client has seen writes after cut "
+        + lastClosedEpoch
+        + " that it lacks, so it was rolled back or cloned";
+  }
+
   /**
    * Returns whether a refused copy of the source has accepted the writes. That ends no generation.
    */

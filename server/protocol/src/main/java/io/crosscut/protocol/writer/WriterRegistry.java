@@ -19,6 +19,7 @@ import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.message.WriterProtocol.WriterClaim;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.protocol.topology.MissingDependency;
 import io.crosscut.protocol.topology.TopologyVersion;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,6 +50,11 @@ public final class WriterRegistry {
     /** See {@link WriterVote#absentProofs}. */
     default List<Proof> listAbsentProofs(Hello agent) {
       return List.of();
+    }
+
+    /** See {@link WriterVote#missingDependency}. */
+    default @Nullable MissingDependency findMissingDependency(Hello agent) {
+      return null;
     }
 
     default boolean hasTopology(TopologyVersion version) {
@@ -291,7 +297,8 @@ public final class WriterRegistry {
               state.predecessor(),
               listCompetitors(),
               grantee != null && grantee.getClaim().seenCompetitorIds().contains(id),
-              List.of());
+              List.of(),
+              witness.findMissingDependency(election.agent));
       List<Proof> proofs = witness.listAbsentProofs(election.agent);
       if ((!vote.equals(sentVote) || !proofs.equals(sentProofs))
           && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {

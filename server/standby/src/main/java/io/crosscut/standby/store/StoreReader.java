@@ -2,6 +2,7 @@ package io.crosscut.standby.store;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.crosscut.connector.source.Dependency;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.codec.UnsupportedFormatException;
@@ -74,10 +75,18 @@ public final class StoreReader implements Closeable {
   }
 
   public CommitIndex readCommitIndex(SequenceId sequence, long epoch) throws IOException {
+    return DeltaManifest.decodeIndex(readManifestFrame(sequence, epoch));
+  }
+
+  public List<Dependency> readDependencies(SequenceId sequence, long epoch) throws IOException {
+    return DeltaManifest.decodeDependencies(readManifestFrame(sequence, epoch));
+  }
+
+  private Frame readManifestFrame(SequenceId sequence, long epoch) throws IOException {
     DeltaEntry entry = readDeltaEntry(sequence, epoch);
     for (SetPositions set : entry.sets()) {
       if (set.set().equals(entry.delta().manifest().getManifestSet())) {
-        return DeltaManifest.decodeIndex(readFrame(sequence, set, 0));
+        return readFrame(sequence, set, 0);
       }
     }
     throw new CorruptDataException(sequence.describeDelta(epoch) + " has no manifest frame");

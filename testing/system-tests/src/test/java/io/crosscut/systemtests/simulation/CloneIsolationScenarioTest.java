@@ -30,7 +30,15 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
 
   @Test
   @KnownBug(ids = "KB12", failure = UNCLOSED_CUTS)
+  void cutsAreFlaggedAlthoughAClientOfAnEarlierReleaseHasUsedTheClone() {
+    writePaymentToClone();
+
+    assertCutsAreClosedOrFlagged();
+  }
+
+  @Test
   void cutsThatDependOnACloneWithoutAnAgentAreFlagged() {
+    sendsDependencies = true;
     writePaymentToClone();
 
     assertCutsAreClosedOrFlagged();

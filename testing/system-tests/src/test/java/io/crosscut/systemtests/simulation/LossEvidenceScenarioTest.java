@@ -33,7 +33,7 @@ final class LossEvidenceScenarioTest extends PaymentScenario {
 
   @Test
   @KnownBug(ids = "KB11", failure = UNCLOSED_CUTS)
-  void cutsAreFlaggedAlthoughTheClientHasExited() {
+  void cutsAreFlaggedAlthoughAClientOfAnEarlierReleaseHasExited() {
     assertCutsAreClosedOrFlagged();
   }
 

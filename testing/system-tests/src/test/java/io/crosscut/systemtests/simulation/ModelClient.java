@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -37,6 +38,7 @@ final class ModelClient {
   private final SystemParameters parameters;
   private final List<String> sources;
   private final Function<String, ModelService> services;
+  private final Predicate<WriteProof> dependencyFilter;
   private final CausalContext context;
   private final Map<Lineage, Write> newestSeenWrites = new LinkedHashMap<>();
   private long requestCount;
@@ -48,7 +50,9 @@ final class ModelClient {
       ClusterConfig config,
       SystemParameters parameters,
       List<String> sources,
-      Function<String, ModelService> services) {
+      Function<String, ModelService> services,
+      Predicate<WriteProof> dependencyFilter) {
+    this.dependencyFilter = dependencyFilter;
     this.simulation = simulation;
     this.parameters = parameters;
     this.sources = sources;
@@ -161,6 +165,7 @@ final class ModelClient {
             Arrays.copyOf(record.getArray(), record.getSize()),
             List.copyOf(newestSeenWrites.values()));
     HybridTimestamp token = context.getTimestamp();
+    write.proofs = context.listProofs().stream().filter(dependencyFilter).toList();
     simulation.schedule(
         random.nextLong(MAX_LATENCY_NANOS),
         () ->

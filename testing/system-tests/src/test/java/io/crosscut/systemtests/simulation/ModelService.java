@@ -289,6 +289,7 @@ final class ModelService {
       return false;
     }
     Write write = pending.write();
+    log.addDependencies(evidence.verifyDependencies(write.proofs));
     write.position =
         log.appendRecord(
             write.streamIndex, token, RequestIdentity.NONE, 0, ByteBuffer.wrap(write.mutations));

@@ -35,12 +35,19 @@ abstract class PaymentScenario extends Scenario {
   Write row;
   Write message;
 
+  /** False models a client of an earlier release, so that only other evidence shows a loss. */
+  boolean sendsDependencies;
+
   void startWithoutClients() {
     startWithoutClients(SystemParameters.createBuilder());
   }
 
   void startWithoutClients(SystemParameters.Builder parameters) {
-    startSystem(parameters.withClientCount(0).build(), ClusterLayout.ONE_GROUP, 5);
+    startWithoutClients(parameters, ClusterLayout.ONE_GROUP);
+  }
+
+  void startWithoutClients(SystemParameters.Builder parameters, ClusterLayout layout) {
+    startSystem(parameters.withClientCount(0).build(), layout, 5);
     region = system.getPrimary();
     database = getSource(0);
     queue = getSource(1);
@@ -61,7 +68,9 @@ abstract class PaymentScenario extends Scenario {
    */
   void writePayment(ModelService rowService) {
     row = writeRecord(database, rowService, HybridTimestamp.ZERO, 1);
-    message = writeRecord(queue, region.getService(queue.name), row.replyClock, 1);
+    message = submitRecord(queue, region.getService(queue.name), row.replyClock, 1);
+    message.proofs = sendsDependencies ? List.of(row.replyProof) : List.of();
+    awaitAcknowledgement(message);
   }
 
   /** Reboots the database with a disk from before {@link #row}. */
@@ -80,8 +89,12 @@ abstract class PaymentScenario extends Scenario {
   Write writeRecord(
       ExpectedSource source, ModelService service, HybridTimestamp token, int valueBytes) {
     Write write = submitRecord(source, service, token, valueBytes);
-    system.runUntil("the write is acknowledged", () -> write.replyProof != null, TIMEOUT);
+    awaitAcknowledgement(write);
     return write;
+  }
+
+  void awaitAcknowledgement(Write write) {
+    system.runUntil("the write is acknowledged", () -> write.replyProof != null, TIMEOUT);
   }
 
   /** Returns whether the database acknowledges a new client's write within a second. */
@@ -90,7 +103,7 @@ abstract class PaymentScenario extends Scenario {
     return simulation.tryRunUntil(() -> write.replyProof != null, SECOND);
   }
 
-  private Write submitRecord(
+  Write submitRecord(
       ExpectedSource source, ModelService service, HybridTimestamp token, int valueBytes) {
     ByteWriter record = new ByteWriter();
     new MutationWriter(record).put(createRandomBytes(Long.BYTES), createRandomBytes(valueBytes));

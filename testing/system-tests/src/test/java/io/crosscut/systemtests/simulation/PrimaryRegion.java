@@ -1,6 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
 import io.crosscut.agent.Agent;
+import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.Source;
 import io.crosscut.coordinator.Coordinator;
@@ -32,6 +33,9 @@ import java.util.stream.Stream;
 
 /** The coordinators, services, agents and clients of one timeline, on hosts of their own. */
 final class PrimaryRegion {
+  /** False models clients of an earlier release. */
+  boolean sendsDependencies = true;
+
   private static final Duration LINK_LATENCY = Duration.ofMillis(40);
   private static final Duration JITTER = Duration.ofMillis(1);
 
@@ -93,7 +97,13 @@ final class PrimaryRegion {
             .toList();
     for (int index = 0; index < parameters.clientCount(); index++) {
       ModelClient client =
-          new ModelClient(simulation, config, parameters, activeSources, this::selectService);
+          new ModelClient(
+              simulation,
+              config,
+              parameters,
+              activeSources,
+              this::selectService,
+              this::isSentAsDependency);
       client.start();
       if (index == 0 && parameters.hasBlobs() && simulation.getRandom().nextInt(6) == 0) {
         client.uploadLargeBlob();
@@ -280,5 +290,12 @@ final class PrimaryRegion {
 
   private void addNode(String name, Address address, SimulatedHost.EntryPoint entryPoint) {
     nodes.add(new SimulatedNode(name, simulation.getHost(address.host()), entryPoint));
+  }
+
+  /** See {@link ExpectedSource#receivesMacs}. */
+  private boolean isSentAsDependency(WriteProof proof) {
+    return sendsDependencies
+        && sources.stream()
+            .anyMatch(source -> source.name.equals(proof.source()) && source.receivesMacs());
   }
 }

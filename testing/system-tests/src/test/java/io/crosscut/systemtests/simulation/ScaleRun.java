@@ -33,8 +33,15 @@ final class ScaleRun extends Scenario {
   private final Map<String, List<String>> hostsByRole = new LinkedHashMap<>();
   private final Map<String, Phase> phases = new LinkedHashMap<>();
 
+  private final boolean sendsDependencies;
+
+  ScaleRun(boolean sendsDependencies) {
+    this.sendsDependencies = sendsDependencies;
+  }
+
   public static void main(String[] arguments) {
-    new ScaleRun().runPhases(Math.toIntExact(SeedRunner.readNumber("hostCount", 1000)));
+    new ScaleRun(/* sendsDependencies= */ false)
+        .runPhases(Math.toIntExact(SeedRunner.readNumber("hostCount", 1000)));
   }
 
   /** Prints and returns the phases by name. */
@@ -68,6 +75,7 @@ final class ScaleRun extends Scenario {
             .build(),
         layout,
         3);
+    system.getPrimary().sendsDependencies = sendsDependencies;
     hostsByRole.put("coordinator", system.getPrimary().coordinatorHosts);
     hostsByRole.put("catalog standby", SimulatedClusters.STANDBYS);
     hostsByRole.put(

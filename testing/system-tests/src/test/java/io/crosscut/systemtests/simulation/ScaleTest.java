@@ -2,6 +2,7 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -10,8 +11,18 @@ import org.junit.jupiter.api.Test;
 final class ScaleTest {
   @Test
   void trafficOfNoNodeGrowsFasterThanTheCluster() {
-    Map<String, ScaleRun.Phase> small = new ScaleRun().runPhases(20);
-    Map<String, ScaleRun.Phase> large = new ScaleRun().runPhases(60);
+    assertBoundedGrowth(/* sendsDependencies= */ false);
+  }
+
+  @Test
+  @KnownBug(ids = "KB211", failure = "bytes per second of the busiest")
+  void trafficStaysBoundedIfEveryWriteDependsOnEverySource() {
+    assertBoundedGrowth(/* sendsDependencies= */ true);
+  }
+
+  private static void assertBoundedGrowth(boolean sendsDependencies) {
+    Map<String, ScaleRun.Phase> small = new ScaleRun(sendsDependencies).runPhases(20);
+    Map<String, ScaleRun.Phase> large = new ScaleRun(sendsDependencies).runPhases(60);
 
     large.forEach(
         (name, phase) -> {

@@ -32,6 +32,9 @@ final class Write {
 
   WriteProof replyProof;
 
+  /** The proofs that the request carries. */
+  List<WriteProof> proofs = List.of();
+
   /** What the client's context exported after the reply; null if that has not arrived. */
   String clientToken;
 

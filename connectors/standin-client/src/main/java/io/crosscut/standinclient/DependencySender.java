@@ -1,0 +1,43 @@
+package io.crosscut.standinclient;
+
+import io.crosscut.client.CausalContext;
+import io.crosscut.client.WriteProof;
+import io.crosscut.standinclient.wire.DependencyFrame;
+import io.crosscut.standinclient.wire.FrameChannel;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Sends each proof of a process's context once on a connection. Not thread-safe. */
+final class DependencySender {
+  private final CausalContext context;
+  private Set<WriteProof> sentProofs = Set.of();
+  private long sentVersion;
+
+  DependencySender(CausalContext context) {
+    this.context = context;
+  }
+
+  /** Starts a new connection. */
+  void clearSentProofs() {
+    sentProofs = Set.of();
+    sentVersion = 0;
+  }
+
+  /** Call it before each write. */
+  void sendChangedProofs(FrameChannel channel) {
+    long version = context.getProofVersion();
+    if (version == sentVersion) {
+      return;
+    }
+    List<WriteProof> proofs = context.listProofs();
+    List<WriteProof> changedProofs = new ArrayList<>(proofs);
+    changedProofs.removeAll(sentProofs);
+    if (!changedProofs.isEmpty()) {
+      channel.sendFrame(DependencyFrame.encodeRequest(changedProofs));
+    }
+    sentProofs = new HashSet<>(proofs);
+    sentVersion = version;
+  }
+}

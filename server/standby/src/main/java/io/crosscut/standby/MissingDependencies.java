@@ -1,0 +1,49 @@
+package io.crosscut.standby;
+
+import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
+import io.crosscut.protocol.message.CatalogProtocol.Verdict;
+import io.crosscut.protocol.topology.MissingDependency;
+import io.crosscut.protocol.topology.SourceHistory;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For each source of this group, a loss that its writer must report. Memory suffices, because the
+ * {@link DependencyChecker} repeats its query until the topology has the break.
+ */
+final class MissingDependencies {
+  private record SourceKey(int timeline, String name) {}
+
+  private final Map<SourceKey, MissingDependency> dependencies = new HashMap<>();
+
+  /** Returns the absent proof of {@code query} with the oldest saved epoch that needs a break. */
+  static Optional<MissingDependency> selectUnrecorded(
+      CheckProofs query, List<Verdict> verdicts, SourceHistory source) {
+    return IntStream.range(0, verdicts.size())
+        .filter(index -> verdicts.get(index) == Verdict.ABSENT)
+        .mapToObj(index -> new MissingDependency(query.epoch(), query.proofs().get(index)))
+        .filter(missing -> !missing.isRecordedIn(source))
+        .min(Comparator.comparingLong(missing -> missing.proof().savedEpoch()));
+  }
+
+  void recordVerdicts(CheckProofs query, List<Verdict> verdicts, SourceHistory source) {
+    if (findUnrecorded(source) == null) {
+      selectUnrecorded(query, verdicts, source)
+          .ifPresent(missing -> dependencies.put(createKey(source), missing));
+    }
+  }
+
+  @Nullable MissingDependency findUnrecorded(SourceHistory source) {
+    return dependencies.computeIfPresent(
+        createKey(source), (_, missing) -> missing.isRecordedIn(source) ? null : missing);
+  }
+
+  private static SourceKey createKey(SourceHistory source) {
+    return new SourceKey(source.timeline(), source.getName());
+  }
+}
