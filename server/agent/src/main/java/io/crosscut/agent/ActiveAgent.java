@@ -50,6 +50,7 @@ final class ActiveAgent implements EpochFeed.Listener {
     sourceName = self.source();
     startedWithEmptyJournal = context.journal().getLastEpoch() == 0;
     seal = new SealController(context, groups);
+    EvidenceSender.startSender(context, groups);
     election = new WriterElection(context, groups, this::advanceState);
     feed =
         new EpochFeed(

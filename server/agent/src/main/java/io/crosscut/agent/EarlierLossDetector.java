@@ -21,14 +21,21 @@ import java.util.stream.Collectors;
 /**
  * Finds the losses that precede a break of their source. After a rollback the log also lacks writes
  * that the backup has, so only the standbys can tell: a proof from the break's last closed cut or
- * earlier that this cut lacks is of an earlier loss. See journal/client-evidence.md.
+ * earlier that this cut lacks is of an earlier loss. The standbys also decide each {@link
+ * LostWrites#isUnconfirmed} loss. See journal/client-evidence.md.
  */
 final class EarlierLossDetector {
   private static final long QUERY_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final Clock clock;
   private final ReplicaGroups groups;
-  private final Map<LostWrites, Verdict> verdicts = new HashMap<>();
+
+  /** Whether each decided loss needs a report. */
+  private final Map<LostWrites, Boolean> decisions = new HashMap<>();
+
+  /** The losses that need a report unless the standbys find them in the cut. */
+  private final Set<LostWrites> suspectedLosses = new HashSet<>();
+
   private List<LostWrites> queriedLosses = List.of();
   private ProofQuery query = new ProofQuery(0, 0, List.of());
   private long requestId;
@@ -47,15 +54,25 @@ final class EarlierLossDetector {
     }
     List<Verdict> answers = query.collectVerdicts(groups);
     for (int index = 0; index < answers.size(); index++) {
-      verdicts.put(queriedLosses.get(index), answers.get(index));
+      LostWrites loss = queriedLosses.get(index);
+      decisions.put(
+          loss,
+          switch (answers.get(index)) {
+            case MATCHES -> false;
+            case ABSENT -> loss.toProof().precedesCut(query.epoch(), query.findCutPosition(groups));
+            case UNKNOWN -> suspectedLosses.contains(loss);
+          });
     }
-    verdicts.keySet().retainAll(new HashSet<>(losses));
+    Set<LostWrites> currentLosses = new HashSet<>(losses);
+    decisions.keySet().retainAll(currentLosses);
+    suspectedLosses.retainAll(currentLosses);
+    losses.stream().filter(loss -> isSuspected(loss, history)).forEach(suspectedLosses::add);
     if (clock.getMonotonicNanos() - nextQueryAtNanos >= 0) {
       nextQueryAtNanos = clock.getMonotonicNanos() + QUERY_INTERVAL_NANOS;
       sendQuery(losses, history);
     }
     return losses.stream()
-        .filter(loss -> verdicts.get(loss) == Verdict.ABSENT)
+        .filter(loss -> decisions.getOrDefault(loss, false))
         .collect(Collectors.toSet());
   }
 
@@ -63,7 +80,7 @@ final class EarlierLossDetector {
   private void sendQuery(List<LostWrites> losses, SourceHistory history) {
     Map<Long, List<LostWrites>> lossesByCut = new TreeMap<>();
     for (LostWrites loss : losses) {
-      if (!verdicts.containsKey(loss)) {
+      if (!decisions.containsKey(loss)) {
         findUnflaggedCut(loss, history)
             .ifPresent(
                 epoch -> lossesByCut.computeIfAbsent(epoch, _ -> new ArrayList<>()).add(loss));
@@ -82,11 +99,33 @@ final class EarlierLossDetector {
   }
 
   /**
-   * Returns the last closed cut of the first break after {@code loss}, if it must have the proof.
+   * Excludes a loss that was detected before a reseed which has since happened. The process that
+   * ran then has compared it, and compaction may have deleted the fingerprint that matched.
    */
-  private static Optional<Long> findUnflaggedCut(LostWrites loss, SourceHistory history) {
+  private static boolean isSuspected(LostWrites loss, SourceHistory history) {
+    return !loss.isUnconfirmed()
+        && LostWritesReports.findLaterBreak(loss, history)
+            .filter(
+                later ->
+                    history.generations().stream()
+                        .noneMatch(
+                            next ->
+                                next.firstEpoch() > later.generation()
+                                    && next.firstEpoch() > loss.detectionEpoch()))
+            .isPresent();
+  }
+
+  /**
+   * Returns the newest cut that {@code loss} would flag and no later break does, if the standbys
+   * must decide.
+   */
+  private Optional<Long> findUnflaggedCut(LostWrites loss, SourceHistory history) {
     return LostWritesReports.findLaterBreak(loss, history)
         .map(HistoryBreak::lastClosedEpoch)
-        .filter(epoch -> epoch >= Math.max(loss.proofEpoch(), history.getFirstEpoch()));
+        .or(
+            () ->
+                Optional.of(groups.findSavedEpoch())
+                    .filter(epoch -> loss.isUnconfirmed() && epoch >= loss.proofEpoch()))
+        .filter(epoch -> epoch > loss.lastClosedEpoch() && epoch >= history.getFirstEpoch());
   }
 }

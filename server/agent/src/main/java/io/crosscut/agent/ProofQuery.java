@@ -43,6 +43,15 @@ record ProofQuery(long requestId, long epoch, List<Proof> proofs) {
     return verdicts;
   }
 
+  /** Returns the greatest {@link Verdicts#cutPosition} of the answers, or 0. */
+  long findCutPosition(ReplicaGroups groups) {
+    return listLinks(groups).stream()
+        .flatMap(link -> link.findVerdicts(requestId).stream())
+        .mapToLong(Verdicts::cutPosition)
+        .max()
+        .orElse(0);
+  }
+
   private static List<StandbyLink> listLinks(ReplicaGroups groups) {
     return groups.listConnectedGroups().stream()
         .flatMap(group -> group.getLinks().stream())

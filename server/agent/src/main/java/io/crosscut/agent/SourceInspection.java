@@ -142,8 +142,7 @@ record SourceInspection(
     }
   }
 
-  private static boolean containsMarker(SourceAdapter source, @Nullable Marker marker)
-      throws IOException {
+  static boolean containsMarker(SourceAdapter source, @Nullable Marker marker) throws IOException {
     try {
       if (marker != null) {
         source.verifyMarker(marker);

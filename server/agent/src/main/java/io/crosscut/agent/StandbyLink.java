@@ -3,6 +3,7 @@ package io.crosscut.agent;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
@@ -13,6 +14,8 @@ import io.crosscut.protocol.message.CatalogProtocol.Delta;
 import io.crosscut.protocol.message.CatalogProtocol.Deltas;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.Verdicts;
+import io.crosscut.protocol.message.EvidenceProtocol.FinalMarker;
+import io.crosscut.protocol.message.EvidenceProtocol.LateEvidence;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
@@ -73,6 +76,8 @@ final class StandbyLink {
   private Listener listener = new Listener() {};
   private @Nullable SequenceId sequence;
   private @Nullable AgentReport lastReport;
+  private @Nullable Marker finalMarker;
+  private @Nullable LateEvidence lateEvidence;
   private long acknowledgedAtNanos;
   private long deliveredAtNanos;
   private long unresponsiveNanos;
@@ -139,6 +144,8 @@ final class StandbyLink {
   void sendControlMessage(Message message) {
     if (message instanceof AgentReport report) {
       lastReport = report;
+    } else if (message instanceof LateEvidence evidence) {
+      lateEvidence = evidence;
     }
     if (controlDialer.getQueuedBytes() < MAX_QUEUED_CONTROL_BYTES) {
       controlDialer.send(message);
@@ -157,6 +164,11 @@ final class StandbyLink {
   /** Returns the node's latest acknowledgement on the current connection. */
   Optional<Acknowledgement> getAcknowledgement() {
     return Optional.ofNullable(acknowledgement);
+  }
+
+  /** Returns the last {@link FinalMarker} that the node has sent. */
+  Optional<Marker> findFinalMarker() {
+    return Optional.ofNullable(finalMarker);
   }
 
   /** Returns whether the node has ever sent {@link TimelineSealed}. */
@@ -267,6 +279,9 @@ final class StandbyLink {
       if (lastReport != null) {
         controlDialer.send(lastReport);
       }
+      if (lateEvidence != null) {
+        controlDialer.send(lateEvidence);
+      }
     }
 
     @Override
@@ -292,6 +307,8 @@ final class StandbyLink {
         lastVerdicts = Map.entry(id, answer);
       } else if (message instanceof TimelineSealed) {
         timelineSealed = true;
+      } else if (message instanceof FinalMarker(Marker marker)) {
+        finalMarker = marker;
       } else {
         ballot.onMessage(message);
       }

@@ -358,6 +358,7 @@ final class WriterElection {
               inspection = result;
               savedEpoch = knownSavedEpoch;
               votes.forEach(Ballot::recordCheck);
+              votes.keySet().forEach(ballot -> ballot.recordComparisons(result.competitors()));
               if (history != null) {
                 applyInspection(result, history, detectsRollback);
               }

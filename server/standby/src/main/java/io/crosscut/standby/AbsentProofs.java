@@ -1,45 +1,91 @@
 package io.crosscut.standby;
 
 import io.crosscut.connector.source.Proof;
-import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
+import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
+import io.crosscut.standby.EvidenceFile.AbsentProof;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 
 /**
- * The newest signed proofs that a wait has found absent from a cut. The source's writer forwards
- * them to its service, which alone can verify them. Any one proof of a lost history flags all cuts
- * that depend on that history, so a sample suffices. See journal/client-evidence.md.
+ * The newest signed proofs that a wait has not found in a cut. The source's writer forwards them to
+ * its service. Any one proof of a lost history flags all cuts that depend on that history, so a
+ * sample suffices. See journal/client-evidence.md.
+ *
+ * <p>Authentic proofs that the cut lacks are durable, and no other proof displaces them.
  */
 final class AbsentProofs {
-  private record SourceKey(int timeline, String name) {}
+  private record SourceKey(int timeline, String name) {
+    boolean matchesProof(AbsentProof stored) {
+      return stored.timeline() == timeline && stored.source().equals(name);
+    }
+  }
 
-  /** Only a source that this node stores gets a verdict, which bounds the keys. */
-  private final Map<SourceKey, SequencedSet<Proof>> proofsBySource = new HashMap<>();
+  private final EvidenceFile file;
 
-  void recordVerdicts(CheckProofs query, List<Verdict> verdicts) {
-    for (int index = 0; index < verdicts.size(); index++) {
-      Proof proof = query.proofs().get(index);
-      if (verdicts.get(index) == Verdict.ABSENT && proof.mac() != 0) {
-        SequencedSet<Proof> proofs =
-            proofsBySource.computeIfAbsent(
-                new SourceKey(query.sequence().timeline(), query.sequence().source()),
-                _ -> new LinkedHashSet<>());
-        proofs.add(proof);
-        if (proofs.size() > WriterVote.MAX_ABSENT_PROOFS) {
-          proofs.removeFirst();
-        }
+  // Only a source that this node stores gets a verdict, which bounds the keys.
+  private final Map<SourceKey, SequencedSet<Proof>> unknownProofs = new HashMap<>();
+  private final Map<SourceKey, SequencedSet<Proof>> unverifiedProofs = new HashMap<>();
+
+  AbsentProofs(EvidenceFile file) {
+    this.file = file;
+  }
+
+  /** Takes a {@code verdict} other than {@link Verdict#MATCHES}. */
+  void recordProof(SequenceId sequence, Proof proof, Verdict verdict, boolean isAuthentic) {
+    SourceKey source = new SourceKey(sequence.timeline(), sequence.source());
+    if (isAuthentic && verdict == Verdict.ABSENT) {
+      storeProof(source, proof);
+    } else if (isAuthentic || verdict == Verdict.ABSENT) {
+      SequencedSet<Proof> proofs =
+          (isAuthentic ? unknownProofs : unverifiedProofs)
+              .computeIfAbsent(source, _ -> new LinkedHashSet<>());
+      proofs.add(proof);
+      if (proofs.size() > WriterVote.MAX_ABSENT_PROOFS) {
+        proofs.removeFirst();
       }
     }
   }
 
-  List<Proof> listProofs(int timeline, String source) {
-    return List.copyOf(
-        proofsBySource.getOrDefault(new SourceKey(timeline, source), Collections.emptySortedSet()));
+  /**
+   * Lists unverified proofs only if there are no others. The service may have a key that this node
+   * lacks.
+   */
+  List<Proof> listProofs(int timeline, String name) {
+    SourceKey source = new SourceKey(timeline, name);
+    List<Proof> authentic =
+        Stream.concat(
+                listStoredProofs(source).stream().map(AbsentProof::proof),
+                unknownProofs.getOrDefault(source, new LinkedHashSet<>()).reversed().stream())
+            .limit(WriterVote.MAX_ABSENT_PROOFS)
+            .toList();
+    return authentic.isEmpty()
+        ? List.copyOf(unverifiedProofs.getOrDefault(source, Collections.emptySortedSet()))
+        : authentic;
+  }
+
+  private List<AbsentProof> listStoredProofs(SourceKey source) {
+    return file.getContent().proofs().stream().filter(source::matchesProof).toList();
+  }
+
+  private void storeProof(SourceKey source, Proof proof) {
+    AbsentProof added = new AbsentProof(source.timeline(), source.name(), proof);
+    List<AbsentProof> stored = listStoredProofs(source);
+    if (!stored.contains(added)) {
+      List<AbsentProof> proofs = new ArrayList<>(file.getContent().proofs());
+      // Leaves a quarter of a vote for proofs without a fingerprint.
+      if (stored.size() >= WriterVote.MAX_ABSENT_PROOFS * 3 / 4) {
+        proofs.remove(stored.getFirst());
+      }
+      proofs.add(added);
+      file.setProofs(List.copyOf(proofs));
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.crosscut.standby;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Message;
@@ -13,6 +14,7 @@ import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
 import io.crosscut.protocol.message.CatalogProtocol.ReadDeltas;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
+import io.crosscut.protocol.message.EvidenceProtocol.ShareEpochKey;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
@@ -59,6 +61,7 @@ final class AgentService {
   private final RecoveryGate gate;
   private final DiskBudget budget;
   private final ReadService readService;
+  private final EvidenceService evidence;
   private final FrameReceiver frameReceiver;
   private final Set<AgentSession> sessions = new LinkedHashSet<>();
   private final WriterRegistry writers;
@@ -75,6 +78,7 @@ final class AgentService {
       RecoveryGate gate,
       DiskBudget budget,
       ReadService readService,
+      EvidenceService evidence,
       LinkScheduler scheduler,
       LossDetector losses,
       FrameReceiver frameReceiver) {
@@ -83,6 +87,7 @@ final class AgentService {
     this.gate = gate;
     this.budget = budget;
     this.readService = readService;
+    this.evidence = evidence;
     this.frameReceiver = frameReceiver;
     this.scheduler = scheduler;
     this.losses = losses;
@@ -169,9 +174,7 @@ final class AgentService {
     @Override
     public List<Proof> listAbsentProofs(Hello agent) {
       return findSourceOf(agent)
-          .map(
-              source ->
-                  readService.getAbsentProofs().listProofs(source.timeline(), source.getName()))
+          .map(source -> evidence.getAbsentProofs().listProofs(source.timeline(), source.getName()))
           .orElse(List.of());
     }
 
@@ -268,6 +271,7 @@ final class AgentService {
             scheduler.addReport(agent.name(), report);
           }
         }
+        case ShareEpochKey(EpochKey key) -> evidence.addKey(key);
         case SubscribeBase(SequenceId base) when ownsSequence(base) -> {
           subscribed = true;
           subscribedBase = base;

@@ -12,7 +12,7 @@ import io.crosscut.protocol.message.GroupProtocol.CatalogUpdate;
 import io.crosscut.protocol.message.GroupProtocol.Confirmation;
 import io.crosscut.protocol.message.GroupProtocol.ExpiryVote;
 import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
-import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
+import io.crosscut.protocol.message.ProtocolMessage;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.TopologyProtocol.PatchTopology;
@@ -87,7 +87,7 @@ final class CatalogLinks {
     return sealedTimelines.contains(timeline);
   }
 
-  void sendMissingCuts(MissingCuts report) {
+  void sendLossReport(ProtocolMessage report) {
     sendMessage(dialers.values(), report);
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.DependencySet;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Platform;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -104,7 +106,7 @@ public final class ReadService {
 
   private final Clock clock;
   private final StoreWriter writer;
-  private final AbsentProofs absentProofs = new AbsentProofs();
+  private BiConsumer<CheckProofs, Verdicts> verdictListener = (_, _) -> {};
   private final Scrubber scrubber;
   private final List<ReaderThread> threads;
 
@@ -224,7 +226,7 @@ public final class ReadService {
     SequenceId sequence = query.sequence();
     SequenceSnapshot content = durableState.getSequence(sequence);
     ReaderThread thread = query.isDependencyCheck() ? dependencyThread : proofThread;
-    Verdicts noVerdicts = new Verdicts(0, List.of());
+    Verdicts noVerdicts = new Verdicts(0, List.of(), 0);
     if (query.epoch() < sequence.generation()
         || durableState.findStartEpoch(sequence, query.epoch()).isEmpty()
         || thread.taskCount >= MAX_QUEUED_PROOF_CHECKS) {
@@ -240,11 +242,15 @@ public final class ReadService {
           Delta delta = readDelta(reader, durableState, sequence, epoch);
           ProofChecker checker = new ProofChecker(reader, sequence, content, delta.manifest());
           reply.addItem(
-              new Verdicts(delta.manifest().getChain(), checker.checkProofs(query.proofs())), 0);
+              new Verdicts(
+                  delta.manifest().getChain(),
+                  checker.checkProofs(query.proofs()),
+                  LogPosition.fromMarker(delta.manifest().markerEntry().marker()).offset()),
+              0);
         },
         answers -> {
           Verdicts answer = answers.isEmpty() ? noVerdicts : answers.getFirst();
-          absentProofs.recordVerdicts(query, answer.verdicts());
+          verdictListener.accept(query, answer);
           if (query.isDependencyCheck()) {
             durableState
                 .getTopology()
@@ -304,8 +310,9 @@ public final class ReadService {
     return missingDependencies;
   }
 
-  AbsentProofs getAbsentProofs() {
-    return absentProofs;
+  /** Calls {@code listener} before each reply of {@link #checkProofs}. */
+  void setVerdictListener(BiConsumer<CheckProofs, Verdicts> listener) {
+    verdictListener = listener;
   }
 
   void readFrames(ReadFrames query, Consumer<Answer> callback) {

@@ -31,9 +31,11 @@ import io.crosscut.protocol.message.CatalogProtocol.StoredTopology;
 import io.crosscut.protocol.message.CatalogProtocol.Verify;
 import io.crosscut.protocol.message.ConsensusProtocol;
 import io.crosscut.protocol.message.DecisionProtocol;
+import io.crosscut.protocol.message.EvidenceProtocol.ShareLosses;
 import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
 import io.crosscut.protocol.message.GroupProtocol.ListSequences;
 import io.crosscut.protocol.message.GroupProtocol.SequenceList;
+import io.crosscut.protocol.message.ProtocolMessage;
 import io.crosscut.protocol.message.ReplicationProtocol.FloorProposal;
 import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerAddresses;
@@ -65,6 +67,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,6 +87,7 @@ public final class Standby {
   private final DiskBudget budget;
   private final Scrubber scrubber;
   private final ReadService readService;
+  private final EvidenceService evidence;
   private final Repairer repairer;
   private final BackupIdFile backupIdFile;
   private final PeerAdmission admission;
@@ -129,6 +133,14 @@ public final class Standby {
     reserve.startRefills(platform.loop(), budget::getUsedBytes);
     scrubber = new Scrubber(platform, layout, writer);
     readService = new ReadService(platform, layout, writer, scrubber);
+    evidence =
+        new EvidenceService(
+            platform,
+            config.clusterId(),
+            self.dataDirectory(),
+            writer,
+            readService,
+            this::sendLossReport);
     PeerBases peerBases =
         new PeerBases(
             platform.loop(),
@@ -152,7 +164,7 @@ public final class Standby {
     gate = new RecoveryGate(platform.loop(), writer, admission, peerNames);
     losses =
         new LossDetector(
-            platform, self.name(), writer, gate, this::pollClaimedBreaks, this::sendMissingCuts);
+            platform, self.name(), writer, gate, this::pollClaimedBreaks, this::sendLossReport);
     LinkScheduler scheduler = new LinkScheduler(platform.clock(), config.getEpochInterval());
     groups =
         new GroupService(
@@ -170,6 +182,7 @@ public final class Standby {
             gate,
             budget,
             readService,
+            evidence,
             scheduler,
             losses,
             new AgentFrameReceiver());
@@ -287,12 +300,16 @@ public final class Standby {
   }
 
   private UnreportedBreaks.ClaimedBreaks pollClaimedBreaks() {
-    return agents.getUnreportedBreaks().pollBreaks();
+    UnreportedBreaks.ClaimedBreaks claimed = agents.getUnreportedBreaks().pollBreaks();
+    return new UnreportedBreaks.ClaimedBreaks(
+        Stream.concat(claimed.overdue().stream(), evidence.getLosses().listBreaks().stream())
+            .toList(),
+        claimed.pending());
   }
 
-  private void sendMissingCuts(MissingCuts report) {
-    catalogLinks.ifPresent(links -> links.sendMissingCuts(report));
-    peers.values().forEach(peer -> peer.sendMissingCuts(report));
+  private void sendLossReport(ProtocolMessage report) {
+    catalogLinks.ifPresent(links -> links.sendLossReport(report));
+    peers.values().forEach(peer -> peer.sendLossReport(report));
   }
 
   private List<Integer> listSealedTimelines() {
@@ -310,7 +327,8 @@ public final class Standby {
       connection.send(new TimelineSealed());
     }
     if (remote.role() == Role.AGENT || remote.role() == Role.COORDINATOR) {
-      Acceptor.requireTimeline(remote, writer.getTimeline());
+      Acceptor.requireTimeline(
+          remote, writer.getTimeline(), evidence.openRefusedSession(remote, connection));
       if (!gate.hasPeerState() && writer.hasTimeline()) {
         // The markers in a directory of another backup would show a break.
         return Optional.of(new DeferredSession(loop, connection, gate::hasPeerState));
@@ -464,6 +482,7 @@ public final class Standby {
         case PeerState state when peers.containsKey(name) ->
             acceptState(requireNonNull(peers.get(name)), state);
         case RepairRequest request -> readService.scheduleRepairRead(connection, request);
+        case ShareLosses shared -> evidence.getLosses().acceptLosses(shared.losses());
         case MissingCuts report -> losses.acceptReport(name, report);
         case GroupProgress progress when catalogLinks.isEmpty() -> {
           if (gate.hasPeerState()) {

@@ -69,7 +69,8 @@ public final class WatermarkReader {
           .addOverdueBreaks(
               reports.stream()
                   .flatMap(report -> report.storage().overdueBreaks().stream())
-                  .toList())
+                  .toList(),
+              retention)
           .addPendingBreaks(
               reports.stream()
                   .flatMap(report -> report.storage().pendingBreaks().stream())

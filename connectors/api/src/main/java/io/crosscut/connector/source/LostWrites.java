@@ -24,4 +24,9 @@ public record LostWrites(
       long lastClosedEpoch, long proofEpoch, long detectionEpoch, long position, long fingerprint) {
     this(lastClosedEpoch, proofEpoch, detectionEpoch, position, fingerprint, false);
   }
+
+  /** Returns the newest proof, without its MAC. */
+  public Proof toProof() {
+    return new Proof(position, fingerprint, proofEpoch, lastClosedEpoch, 0);
+  }
 }

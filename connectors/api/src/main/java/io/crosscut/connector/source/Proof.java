@@ -9,4 +9,12 @@ public record Proof(long position, long fingerprint, long epoch, long savedEpoch
   public Proof(long position, long fingerprint) {
     this(position, fingerprint, 0, 0, 0);
   }
+
+  /**
+   * Returns whether cut {@code cutEpoch}, with its marker at {@code cutPosition}, has these writes
+   * unless they are lost.
+   */
+  public boolean precedesCut(long cutEpoch, long cutPosition) {
+    return epoch <= cutEpoch || position <= cutPosition;
+  }
 }

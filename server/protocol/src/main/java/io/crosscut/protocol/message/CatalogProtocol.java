@@ -118,8 +118,10 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    *
    * @param chain the hash of the node's history of the source up to the cut
    * @param verdicts one for each proof; none if the node does not store the cut
+   * @param cutPosition the log position of the source's marker in the cut; 0 from an earlier
+   *     release
    */
-  record Verdicts(long chain, List<Verdict> verdicts) implements Answer {}
+  record Verdicts(long chain, List<Verdict> verdicts, long cutPosition) implements Answer {}
 
   /**
    * One standby's view of the cluster.

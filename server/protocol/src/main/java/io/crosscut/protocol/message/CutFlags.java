@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public record CutFlags(List<Flag> flags, List<HistoryBreak> pendingBreaks) {
   public static final CutFlags NONE = new CutFlags(List.of());
 
+  /** The report epoch of a break that comes from a claim, and that no acknowledgement ends. */
+  public static final long CLAIM_REPORT_EPOCH = 1;
+
   /**
    * The cuts that one break flags.
    *
@@ -87,8 +90,16 @@ public record CutFlags(List<Flag> flags, List<HistoryBreak> pendingBreaks) {
 
   /** Adds each source's earliest of {@code breaks}, unless an open flag covers its cuts. */
   public CutFlags addOverdueBreaks(List<HistoryBreak> breaks) {
+    return addOverdueBreaks(breaks, Retention.NONE);
+  }
+
+  /**
+   * Also applies the acknowledgements of {@code retention} to the losses that standbys have proven.
+   */
+  public CutFlags addOverdueBreaks(List<HistoryBreak> breaks, Retention retention) {
     List<Flag> extended = new ArrayList<>(flags);
     breaks.stream()
+        .distinct()
         .sorted(Comparator.comparingLong(HistoryBreak::lastClosedEpoch))
         .forEach(
             added -> {
@@ -99,7 +110,10 @@ public record CutFlags(List<Flag> flags, List<HistoryBreak> pendingBreaks) {
                           known ->
                               known.source().equals(added.source())
                                   && known.lastClosedEpoch() <= added.lastClosedEpoch())) {
-                extended.add(new Flag(added, Topology.MAX_EPOCH, null));
+                extended.add(
+                    added.isFromCopy() && added.getReportEpoch() > CLAIM_REPORT_EPOCH
+                        ? createFlag(added, added.getReportEpoch(), retention)
+                        : new Flag(added, Topology.MAX_EPOCH, null));
               }
             });
     return new CutFlags(extended, pendingBreaks);

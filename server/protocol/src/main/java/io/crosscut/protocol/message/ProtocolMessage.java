@@ -10,6 +10,7 @@ public sealed interface ProtocolMessage extends Message
     permits SessionProtocol,
         ConsensusProtocol,
         EpochProtocol,
+        EvidenceProtocol,
         TopologyProtocol,
         ShippingProtocol,
         WriterProtocol,

@@ -56,6 +56,7 @@ public final class Acceptor {
   private static final class ConnectionState {
     boolean identified;
     @Nullable Session session;
+    @Nullable Session refusedSession;
     long lastReceivedAtNanos;
   }
 
@@ -92,8 +93,15 @@ public final class Acceptor {
 
   /** Refuses {@code peer} unless it is on {@code timeline}. Session factories call this. */
   public static void requireTimeline(Hello peer, int timeline) throws RefusalException {
+    requireTimeline(peer, timeline, _ -> {});
+  }
+
+  /** Also passes the messages of a refused {@code peer} to {@code refusedSession}. */
+  public static void requireTimeline(Hello peer, int timeline, Session refusedSession)
+      throws RefusalException {
     if (peer.timeline() != timeline) {
-      throw new RefusalException("it is on timeline " + timeline + ", not " + peer.timeline());
+      throw new RefusalException(
+          "it is on timeline " + timeline + ", not " + peer.timeline(), refusedSession);
     }
   }
 
@@ -163,10 +171,13 @@ public final class Acceptor {
         try {
           state.session = admitPeer(peer, connection);
         } catch (RefusalException e) {
+          state.refusedSession = e.getSession();
           connection.send(new Refusal(requireNonNull(e.getMessage())));
         }
       } else if (!state.identified) {
         connection.close();
+      } else if (state.refusedSession != null) {
+        state.refusedSession.onMessage(message);
       }
     }
 

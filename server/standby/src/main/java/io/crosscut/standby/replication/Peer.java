@@ -11,8 +11,8 @@ import io.crosscut.protocol.message.CatalogProtocol.ReadStart;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
 import io.crosscut.protocol.message.CatalogProtocol.StoredStart;
+import io.crosscut.protocol.message.ProtocolMessage;
 import io.crosscut.protocol.message.ReplicationProtocol.FloorProposal;
-import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerAddresses;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
@@ -156,7 +156,7 @@ public final class Peer implements RepairSource {
     }
   }
 
-  public void sendMissingCuts(MissingCuts report) {
+  public void sendLossReport(ProtocolMessage report) {
     if (stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES) {
       stateDialer.send(report);
     }

@@ -45,7 +45,6 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB13", failure = UNCLOSED_CUTS)
   void agentOfACloneFlagsTheCutsAfterAPromotion() {
     SourceCopy clone = writePaymentToClone();
     operator.promoteTimeline();

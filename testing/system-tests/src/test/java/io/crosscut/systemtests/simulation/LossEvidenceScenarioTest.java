@@ -72,7 +72,6 @@ final class LossEvidenceScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB24", failure = UNCLOSED_CUTS)
   void proofOfARefusedWaitSurvivesARollingRestartOfTheStandbys() {
     databaseAgent.getProcess().kill();
     requireRefusedWait(List.of(row.replyProof));
@@ -83,7 +82,6 @@ final class LossEvidenceScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB50", failure = UNCLOSED_CUTS)
   void inventedProofsDoNotEvictTheProofOfARefusedWait() {
     databaseAgent.getProcess().kill();
     requireRefusedWait(List.of(row.replyProof));
@@ -97,7 +95,6 @@ final class LossEvidenceScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB10", failure = UNCLOSED_CUTS)
   void waitFlagsTheCutsBeforeALaterBreakOfAnotherSource() throws IOException {
     rollBackAndReseed(queue);
     requireRefusedWait(List.of(row.replyProof));
@@ -106,7 +103,6 @@ final class LossEvidenceScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB10", failure = UNCLOSED_CUTS)
   void waitAfterAPromotionFlagsTheCuts() {
     operator.promoteTimeline();
     awaitPromotion();
@@ -117,7 +113,6 @@ final class LossEvidenceScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB15", failure = UNCLOSED_CUTS)
   void proofFlagsTheCutsBeforeALaterBreakAlthoughItsPositionIsInABase() throws IOException {
     writeRow();
     writeRow();

@@ -58,8 +58,11 @@ public final class TokenEvaluator {
     Map<SourceKey, Set<Proof>> proofsBySource = new LinkedHashMap<>();
     for (int index = 0; index < tokens.size(); index++) {
       CausalToken token = tokens.get(index);
-      if (earlyResults.get(index).isEmpty()) {
-        for (WriteProof proof : token.proofs()) {
+      for (WriteProof proof : token.proofs()) {
+        if (earlyResults
+            .get(index)
+            .map(result -> isEvidence(token, proof, result, history))
+            .orElse(true)) {
           ProofKey key = ProofKey.create(token, proof);
           proofsBySource.computeIfAbsent(key.source(), _ -> new LinkedHashSet<>()).add(key.proof());
         }
@@ -72,9 +75,34 @@ public final class TokenEvaluator {
             index ->
                 earlyResults
                     .get(index)
-                    .map(CompletableFuture::completedFuture)
+                    .map(result -> evaluator.awaitEvidenceChecks(tokens.get(index), result))
                     .orElseGet(() -> evaluator.awaitVerdicts(rules.get(index))))
         .toList();
+  }
+
+  /**
+   * Returns whether the standbys must see {@code proof}, although {@code result} does not depend on
+   * it.
+   */
+  private static boolean isEvidence(
+      CausalToken token, WriteProof proof, WaitResult result, SavedHistory history) {
+    return result.state() != WaitResult.State.PENDING
+        && proof.mac() != 0
+        && history
+            .topology()
+            .findSource(token.timeline(), proof.source())
+            .filter(source -> source.getFirstEpoch() <= history.findNewestEpoch(token.timeline()))
+            .isPresent();
+  }
+
+  /** Delays a refusal until the standbys have the evidence, because the caller may then exit. */
+  private CompletableFuture<WaitResult> awaitEvidenceChecks(CausalToken token, WaitResult result) {
+    return Futures.collectResults(
+            token.proofs().stream()
+                .filter(proof -> isEvidence(token, proof, result, history))
+                .map(proof -> requireNonNull(verdicts.get(ProofKey.create(token, proof))))
+                .toList())
+        .handle((_, _) -> result);
   }
 
   private void sendQueries(SourceKey source, Set<Proof> proofs) {
