@@ -95,7 +95,7 @@ public final class EncodedTypes {
   private static boolean isDecodingCall(JavaCall<?> call) {
     return (call.getTargetOwner().getSimpleName() + "." + call.getName())
         .matches(
-            "BinaryCodec\\.decode|WireCodec\\.decodeBody|AtomicFiles\\.read.*|MirroredFile\\..*");
+            "BinaryCodec\\.decode|WireCodec\\.decodeBody|AtomicFiles\\.read.*|MirroredFile\\..*|OptionalValueFile\\.<init>");
   }
 
   private static List<Class<?>> listReachableTypes() {
