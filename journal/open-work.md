@@ -44,7 +44,7 @@ None of these is reproduced on a quiet machine.
   later timeline waits for its timeout, and then advises a repetition that cannot help (seen once).
 - **Standbys:** `ExpiryEstimate.estimateFloor` is quadratic, and took 90% of the leader's event loop with 256 holds. `LossDetector` intersects cuts, so
   three differently damaged copies show as lost until one is repaired. `verify` may wait for ever on a node whose reads hang. Nobody has crossed epoch 65,536
-  on real processes. `Compactor.MIN_BACKLOG_DELTA_COUNT` is a special case.
+  on real processes.
 - **Sources and clients:** `fingerprints/` may be stale after `--discard-log-from`. `SessionOutcomes` never shrinks. `ConfigWatcher` and `ProofRefresher` can end
   silently. A start on a full disk deletes blobs that only the unflushed log replaces, which a later `--discard-log-from` could make live again.
   One such start failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.

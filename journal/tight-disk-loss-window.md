@@ -16,3 +16,6 @@ instant is a wrong check, and chose that share.
 **A change of the system was tried, and not kept.** `RecordLog.append` starts a segment within a batch, which adds a sync. Starting it only between batches left
 17, 1, 23, 5, 2, 0 and 0 such samples for seeds 1 to 7, with peaks up to 1,196 ms; the run of seed 8 was cut short. A variant for logs that bypass the cache passed the old
 test. It also enlarges the segments that `MutationSorter` trims, and was not run on real full disks.
+
+**The original assertion is back**, beside the share of 95%. A `FrameStore` now starts a segment within a batch only at twice the segment size.
+The segments of `MutationSorter` are unchanged.

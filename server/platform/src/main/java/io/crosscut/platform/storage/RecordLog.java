@@ -56,6 +56,7 @@ public final class RecordLog implements Closeable {
   private long fingerprint;
   private int directBufferBytes;
   private boolean preallocates;
+  private boolean defersSegmentStarts;
   private long zeroedPosition;
   private @Nullable SpareSegments spares;
 
@@ -180,6 +181,14 @@ public final class RecordLog implements Closeable {
    */
   public void preallocate() {
     preallocates = true;
+  }
+
+  /**
+   * Lets a segment grow to twice its size before one starts within a batch, which costs that batch
+   * another sync.
+   */
+  public void deferSegmentStarts() {
+    defersSegmentStarts = true;
   }
 
   /**
@@ -378,8 +387,10 @@ public final class RecordLog implements Closeable {
   }
 
   private void startSegmentIfFull() throws IOException {
+    int sizeFactor = defersSegmentStarts && syncedPosition < endPosition ? 2 : 1;
     // A reused file is filled, because truncating it would free blocks.
-    if (endPosition - basePositions.last() >= segmentBytes && endPosition >= reusedEndPosition) {
+    if ((endPosition - basePositions.last()) / sizeFactor >= segmentBytes
+        && endPosition >= reusedEndPosition) {
       startSegment();
     }
   }

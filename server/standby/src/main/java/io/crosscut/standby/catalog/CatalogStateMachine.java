@@ -136,7 +136,8 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
           holdVersions.remove(epoch);
           provisionalEpoch = epoch == provisionalEpoch ? 0 : provisionalEpoch;
           if (gracePeriodMs != null
-              && epoch < Math.max(floorEpoch, announcements.findFloorCandidate(timeMs, periodMs))) {
+              && epoch
+                  <= Math.max(floorEpoch, announcements.findFloorCandidate(timeMs, periodMs))) {
             leasesById.put(epoch, createGraceLease(epoch, timeMs + gracePeriodMs));
           }
         }
@@ -209,9 +210,12 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
         endMs - DecisionProtocol.LEASE_DURATION.toMillis());
   }
 
+  static boolean isGraceLease(LeaseGrant grant) {
+    return grant.id() == grant.cutEpoch() && grant.purpose().equals(GRACE_PURPOSE);
+  }
+
   private static void removeGraceLease(Map<Long, RenewedLease> leasesById, long epoch) {
-    leasesById.computeIfPresent(
-        epoch, (_, lease) -> lease.grant().purpose().equals(GRACE_PURPOSE) ? null : lease);
+    leasesById.computeIfPresent(epoch, (_, lease) -> isGraceLease(lease.grant()) ? null : lease);
   }
 
   @Override

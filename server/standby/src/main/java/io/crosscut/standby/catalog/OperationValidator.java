@@ -105,7 +105,9 @@ final class OperationValidator {
     if (floorLimit != null && floorLimit > Math.max(lease.cutEpoch(), retention.floorEpoch())) {
       return createRefusal("floorLimit " + floorLimit + " exceeds cutEpoch " + lease.cutEpoch());
     }
-    if (view.leases().size() >= MAX_LEASE_COUNT && view.findLease(lease.id()).isEmpty()) {
+    long ownedLeaseCount =
+        view.leases().stream().filter(grant -> !CatalogStateMachine.isGraceLease(grant)).count();
+    if (ownedLeaseCount >= MAX_LEASE_COUNT && view.findLease(lease.id()).isEmpty()) {
       return createRefusal(
           "the limit of "
               + MAX_LEASE_COUNT

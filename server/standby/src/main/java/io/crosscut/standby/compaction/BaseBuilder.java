@@ -59,10 +59,6 @@ final class BaseBuilder implements Closeable {
     encoder = new BaseEncoder(base, source.getDefinitionAt(base.baseEpoch()).streams().size());
   }
 
-  long getDeltaCount() {
-    return input.getInputCount() - input.getPartCount();
-  }
-
   boolean isFinished() {
     return encoded && transfers.isEmpty();
   }

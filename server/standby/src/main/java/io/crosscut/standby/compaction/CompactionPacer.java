@@ -29,9 +29,9 @@ final class CompactionPacer {
 
   /**
    * Takes the present sizes of all deltas, of those below the floor, and of all bases and sorted
-   * runs.
+   * runs. Each of {@code deltasPerSecond} adds the overhead that a step counts for it.
    */
-  void updateRate(long deltaBytes, long expiredBytes, long liveBytes) {
+  void updateRate(long deltaBytes, long expiredBytes, long liveBytes, double deltasPerSecond) {
     long nowNanos = clock.getMonotonicNanos();
     ingestBytesPerSecond =
         ingestBytesPerSecond * Math.exp((sampledAtNanos - nowNanos) / 1e9 / AVERAGING_SECONDS)
@@ -41,8 +41,10 @@ final class CompactionPacer {
     // Old bases are read, and new ones are written. The size of the sorted runs estimates what
     // remains to be written.
     double workPerIngestedByte = 1 + Math.min(4, liveBytes / (expiredBytes + 1.0));
+    double overheadBytesPerSecond = deltasPerSecond * CompactionInput.INPUT_OVERHEAD_BYTES;
     bytesPerSecond =
-        Math.max(MIN_BYTES_PER_SECOND, SPEED_MARGIN * workPerIngestedByte * ingestBytesPerSecond);
+        Math.max(MIN_BYTES_PER_SECOND, SPEED_MARGIN * workPerIngestedByte * ingestBytesPerSecond)
+            + SPEED_MARGIN * overheadBytesPerSecond;
   }
 
   /**
@@ -50,19 +52,10 @@ final class CompactionPacer {
    * step.
    */
   long reserveDelayNanos(long processedBytes, long startedAtNanos) {
-    return reserveDelayNanos(processedBytes, startedAtNanos, 0);
-  }
 
-  /**
-   * Also allows for the overhead of {@code deltasPerSecond} arriving deltas, which {@code
-   * processedBytes} includes but the ingest rate does not.
-   */
-  long reserveDelayNanos(long processedBytes, long startedAtNanos, double deltasPerSecond) {
-    double overheadBytesPerSecond =
-        SPEED_MARGIN * deltasPerSecond * CompactionInput.INPUT_OVERHEAD_BYTES;
     resumeAtNanos +=
         Math.max(0, startedAtNanos - resumeAtNanos)
-            + (long) (1e9 * processedBytes / (bytesPerSecond + overheadBytesPerSecond));
+            + (long) (1e9 * processedBytes / bytesPerSecond);
     return Math.max(0, resumeAtNanos - clock.getMonotonicNanos());
   }
 

@@ -41,9 +41,6 @@ public final class Compactor {
   /** Each job needs space for its sorted runs and its new base. */
   private static final int MAX_JOBS_WHEN_SHORT_OF_SPACE = 2;
 
-  /** A job with more deltas takes seconds at the pacer's minimum rate, even if they are empty. */
-  private static final long MIN_BACKLOG_DELTA_COUNT = 4096;
-
   private final Platform platform;
   private final DeferredDeletionDisk disk;
   private final SpaceReclaimer reclaimer;
@@ -95,7 +92,8 @@ public final class Compactor {
                   writer.getDeltaBytesThrough(durableState.getRetention().floorEpoch()),
                   budget.getUsedBytes()
                       - durableState.deltas().byteCount()
-                      - reclaimer.getCountedBytes());
+                      - reclaimer.getCountedBytes(),
+                  budget.getDeltasPerSecond());
               startWork();
             });
   }
@@ -275,12 +273,7 @@ public final class Compactor {
           .schedule(
               budget.isAlmostFull()
                   ? 0
-                  : pacer.reserveDelayNanos(
-                      builder.getStepBytes(),
-                      previousStartNanos,
-                      builder.getDeltaCount() > MIN_BACKLOG_DELTA_COUNT
-                          ? budget.getDeltasPerSecond()
-                          : 0),
+                  : pacer.reserveDelayNanos(builder.getStepBytes(), previousStartNanos),
               this::runStep);
     }
 

@@ -5,8 +5,9 @@ import io.crosscut.protocol.message.GroupProtocol.ExpiryVote;
 import io.crosscut.standby.StoreWriter;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.StoreSnapshot;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 
 /**
  * The bytes that a new floor would free on one node, and those of the bases that it would rewrite.
@@ -24,7 +25,7 @@ public record ExpiryEstimate(long expiredBytes, long rewrittenBytes) {
   static ExpiryEstimate estimateFloor(StoreWriter writer, long floorEpoch) {
     DurableState durableState = writer.getDurableState();
     long expiredBytes = writer.getDeltaBytesThrough(floorEpoch);
-    long rewrittenBytes = 0;
+    Set<SequenceId> retainedGenerations = new HashSet<>();
     for (Map.Entry<SequenceId, StoreSnapshot> base : durableState.bases().entrySet()) {
       SequenceId generation = base.getKey().getDeltas();
       long baseEpoch = base.getKey().baseEpoch();
@@ -33,12 +34,20 @@ public record ExpiryEstimate(long expiredBytes, long rewrittenBytes) {
             durableState.getRetention().heldEpochs().contains(baseEpoch)
                 ? 0
                 : base.getValue().byteCount();
-      } else if (durableState
-          .findStartEpoch(generation, floorEpoch)
-          .equals(Optional.of(baseEpoch))) {
-        rewrittenBytes += base.getValue().byteCount();
+      } else {
+        retainedGenerations.add(generation);
       }
     }
+    long rewrittenBytes =
+        retainedGenerations.stream()
+            .flatMap(
+                generation ->
+                    durableState
+                        .findStartEpoch(generation, floorEpoch)
+                        .map(generation::getBaseAt)
+                        .stream())
+            .mapToLong(durableState::getBaseBytes)
+            .sum();
     return new ExpiryEstimate(expiredBytes, rewrittenBytes);
   }
 

@@ -95,6 +95,7 @@ public final class FrameStore implements Closeable {
     regions = new LogRegions(checkpoint.regions());
     log = recoverLog(segmentBytes, checkpoint.logPosition(), stored.isEmpty());
     log.disablePositionSync();
+    log.deferSegmentStarts();
     commit();
     checkpointPosition = checkpoint.logPosition();
     if (disk.getFreeBytes(directory) >= MIN_FREE_BYTES_FOR_FIRST_CHECKPOINT) {

@@ -2,7 +2,6 @@ package io.crosscut.standby.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.message.DecisionProtocol.Outcome;
 import io.crosscut.protocol.message.DecisionProtocol.PlaceHold;
@@ -21,7 +20,6 @@ class LeaseLimitTest {
   private CatalogState state = machine.createInitialState();
 
   @Test
-  @KnownBug(ids = "KB201", failure = "refusal of the only restore's lease")
   void releasedHoldsDoNotExhaustTheLeases() throws IOException {
     for (long epoch = 1; epoch <= OperationValidator.MAX_HOLD_COUNT; epoch++) {
       applyCommand(new CatalogCommand.Execute(0, new PlaceHold(epoch)));

@@ -19,7 +19,6 @@ final class ProtectionExpiryTest {
   private final SimulatedCatalog.Operator operator = catalog.startOperator();
 
   @Test
-  @KnownBug(ids = "KB154", failure = "hold within the grace period.*has expired")
   void lastCutBeforeAnOutageGetsAGracePeriod() {
     simulation.runFor(Duration.ofSeconds(10));
     catalog.primaryRunning = false;

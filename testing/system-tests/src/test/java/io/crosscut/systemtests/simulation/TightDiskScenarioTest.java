@@ -55,7 +55,7 @@ final class TightDiskScenarioTest extends Scenario {
 
     List<Duration> lossWindows = sampleLossWindowsWhileNotFull(Duration.ofSeconds(30));
 
-    // With these syncs the window has short peaks above 1 s, so no single sample decides.
+    assertThat(lossWindows.getLast()).isLessThan(Duration.ofSeconds(1));
     assertThat(lossWindows.stream().filter(window -> window.toSeconds() < 1).count())
         .as("samples with a loss window under 1 s")
         .isGreaterThanOrEqualTo(lossWindows.size() * 95L / 100);
