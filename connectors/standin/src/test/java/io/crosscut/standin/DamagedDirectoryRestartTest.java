@@ -1,5 +1,12 @@
 package io.crosscut.standin;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.crosscut.standinclient.StandinException.Code;
+import io.crosscut.standinclient.Row;
+import io.crosscut.standinclient.DatabaseClient;
+import io.crosscut.platform.storage.RecordLog;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -40,17 +47,12 @@ final class DamagedDirectoryRestartTest {
   }
 
   @Test
-  @KnownBug(ids = "KB136", failure = "restart after the overwrite.*cannot read the state store")
   void serverRestartsAfterADamagedObjectIsOverwritten() throws Exception {
     try (StandinClient client = cluster.startServers("objects").createClient()) {
       client.getObjectStore().put(0, "receipt", TestCluster.createRandomBytes(20_000)).get();
     }
     cluster.stopServer("objects");
-    try (Stream<Path> files = Files.list(cluster.getDirectory("objects").resolve("state"))) {
-      flipBit(
-          files.filter(file -> file.toString().endsWith(".blob")).findFirst().orElseThrow(),
-          10_000);
-    }
+    flipBit(findStateFile("objects", ".blob"), 10_000);
     StandinServer server = cluster.startServers("objects").getServer("objects");
     try (StandinClient client = cluster.createClient()) {
       CompletableFuture.anyOf(
@@ -61,27 +63,72 @@ final class DamagedDirectoryRestartTest {
     cluster.stopServer("objects");
 
     assertThat(catchThrowable(() -> cluster.startServers("objects")))
-        .as("failure of the restart after the overwrite")
-        .isNull();
-  }
+        .as("failure of the restart after the overwrite").isNull();
+assertThat(cluster.createClient().getObjectStore().get(0, "receipt").get().orElseThrow()).hasSize(1);
+}
+
+@Test
+void transferOfADamagedRowFailsAlone() throws Exception {
+DatabaseClient database = cluster.startServers("db-0").createClient().getDatabase();
+database.put(0, "damaged", TestCluster.createRandomBytes(20_000)).get();
+cluster.stopServer("db-0");
+flipBit(findStateFile("db-0", ".blob"), 10_000);
+cluster.startServers("db-0");
+database = cluster.createClient().getDatabase();
+
+TestCluster.assertFailsWith(database.insertAtomically(List.of(new Row(0, "damaged", new byte[1]))), Code.STORAGE_FAILURE);
+database.insertAtomically(List.of(new Row(0, "other", new byte[1]))).get();
+}
+
+@Test
+@KnownBug(ids = "KB136", failure = "restart with a damaged last message.*cannot read the state store")
+void queueStartsWithADamagedLastMessage() throws Exception {
+cluster.startServers("queue").createClient().getQueue().publish(TestCluster.TOPIC, "key", TestCluster.createRandomBytes(20_000)).get();
+cluster.stopServer("queue");
+flipBit(findStateFile("queue", ".blob"), 10_000);
+
+assertThat(catchThrowable(() -> cluster.startServers("queue"))).as("failure of the restart with a damaged last message").isNull();
+}
 
   @Test
-  @KnownBug(ids = "KB137", failure = "start at the named position.*after the end of its log")
-  void serverStartsAtTheDiscardPositionThatItNames() throws Exception {
-    Path dataDirectory = writeRowAndStopServer();
-    // A flush between two checkpoints stores applied entries that follow its checkpoint.
-    try (StateStore store = StateStore.open(dataDirectory, false)) {
-      store.getWriter().putCheckpoint(Checkpoint.START);
-      store.getWriter().flushStore();
-    }
-    flipBit(CommitLog.getLogDirectory(dataDirectory).resolve("0000000000000000000.log"), 20);
-    assertThatThrownBy(() -> startAndStopServer(null))
-        .hasMessageContaining("--discard-log-from 0'");
+  void serverSkipsDamagedEntriesThatItsStateHas() throws Exception {
+Path dataDirectory = writeRowAndStopServer();
+resetCheckpoint(dataDirectory);
+flipBit(getSegment(dataDirectory), 20);
 
-    assertThat(catchThrowable(() -> startAndStopServer(0L)))
-        .as("failure of the start at the named position")
-        .isNull();
-  }
+DatabaseClient database = cluster.startServers("db-0").createClient().getDatabase();
+database.put(0, "later", new byte[1]).get();
+cluster.restartServer("db-0");
+
+assertThat(database.scan(0, "", 9).get().entries()).extracting(Row::key).containsExactly("key", "later");
+}
+
+@ParameterizedTest
+@ValueSource(booleans = {false, true})
+void serverStartsAtTheDiscardPositionThatItNames(boolean isTruncated) throws Exception {
+Path dataDirectory = writeRowAndStopServer();
+resetCheckpoint(dataDirectory);
+long appliedPosition;
+try (StateStore store = StateStore.open(dataDirectory, false)) {
+appliedPosition = store.readAppliedCheckpoint().position();
+}
+try (RecordLog log = new RecordLog(cluster.disk, CommitLog.getLogDirectory(dataDirectory), 1 << 20, 0, _ -> {})) {
+log.append(new byte[100]);
+log.sync();
+}
+Path segment = getSegment(dataDirectory);
+byte[] content = Arrays.copyOf(Files.readAllBytes(segment), isTruncated ? 30 : (int) Files.size(segment));
+Arrays.fill(content, 20, content.length, (byte) 0);
+Files.write(segment, content);
+
+for (Long wrongPosition : new Long[] {null, 0L}) {
+assertThatThrownBy(() -> startAndStopServer(wrongPosition)).hasMessageContaining("--discard-log-from " + appliedPosition + "'");
+assertThat(segment).hasBinaryContent(content);
+}
+startAndStopServer(appliedPosition);
+
+assertThat(cluster.startServers("db-0").createClient().getDatabase().get(0, "key").get()).isPresent();
+}
 
   @Test
   @KnownBug(ids = "KB27", failure = "refusal of another cluster_id")
@@ -111,7 +158,25 @@ final class DamagedDirectoryRestartTest {
         .isNotNull();
   }
 
-  private Path writeRowAndStopServer() throws Exception {
+  /** A flush between two checkpoints stores applied entries that follow its checkpoint. */
+static void resetCheckpoint(Path dataDirectory) throws IOException {
+try (StateStore store = StateStore.open(dataDirectory, false)) {
+store.getWriter().putCheckpoint(Checkpoint.START);
+store.getWriter().flushStore();
+}
+}
+
+static Path getSegment(Path dataDirectory) {
+return CommitLog.getLogDirectory(dataDirectory).resolve("0000000000000000000.log");
+}
+
+private Path findStateFile(String name, String suffix) throws IOException {
+try (Stream<Path> files = Files.list(cluster.getDirectory(name).resolve("state"))) {
+return files.filter(file -> file.toString().endsWith(suffix)).findFirst().orElseThrow();
+}
+}
+
+private Path writeRowAndStopServer() throws Exception {
     try (StandinClient client = cluster.startServers("db-0").createClient()) {
       client.getDatabase().put(0, "key", new byte[100]).get();
     }
@@ -130,7 +195,7 @@ final class DamagedDirectoryRestartTest {
         .close();
   }
 
-  private static void flipBit(Path file, int offsetFromEnd) throws IOException {
+  static void flipBit(Path file, int offsetFromEnd) throws IOException {
     byte[] content = Files.readAllBytes(file);
     content[content.length - offsetFromEnd] ^= 1;
     Files.write(file, content);

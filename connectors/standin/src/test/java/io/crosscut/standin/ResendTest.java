@@ -1,5 +1,7 @@
 package io.crosscut.standin;
 
+import java.util.stream.Stream;
+import java.nio.file.Files;
 import static io.crosscut.standin.TestCluster.assertFailsWith;
 import static io.crosscut.standin.TestCluster.encodeText;
 import static io.crosscut.standin.TestCluster.waitUntil;
@@ -116,7 +118,43 @@ final class ResendTest {
   }
 
   @Test
-  void sealedWriteStaysRefusedAfterALaterWrite() throws Exception {
+void writeInASkippedEntryHasAnUnknownOutcome() throws Exception {
+putRow("acknowledged").join();
+proxy.dropReplies();
+CompletableFuture<WriteResult> committed = putRow("committed");
+proxy.awaitDroppedReply();
+cluster.stopServer(SERVER);
+DamagedDirectoryRestartTest.resetCheckpoint(cluster.getDirectory(SERVER));
+DamagedDirectoryRestartTest.flipBit(DamagedDirectoryRestartTest.getSegment(cluster.getDirectory(SERVER)), 20);
+cluster.startServers(SERVER);
+proxy.redirectConnections(getAddress(cluster, SERVER));
+
+assertFailsWith(committed, Code.SESSION_EXPIRED);
+assertThat(client.getDatabase().get(0, "key").join()).contains(encodeText("committed"));
+putRow("later").join();
+}
+
+@Test
+void unreadableSessionFailsOnlyItsResentWrites() throws Exception {
+proxy.dropReplies();
+// Their results fill a value file, which no other read needs.
+List<CompletableFuture<WriteResult>> committed = Stream.generate(() -> putRow("committed")).limit(2000).toList();
+for (int index = 0; index < committed.size(); index++) {
+proxy.awaitDroppedReply();
+}
+cluster.stopServer(SERVER);
+try (Stream<Path> files = Files.list(cluster.getDirectory(SERVER).resolve("state"))) {
+DamagedDirectoryRestartTest.flipBit(files.filter(file -> file.toString().endsWith(".blob")).findFirst().orElseThrow(), 100);
+}
+cluster.startServers(SERVER);
+proxy.redirectConnections(getAddress(cluster, SERVER));
+
+committed.forEach(write -> assertFailsWith(write, Code.SESSION_EXPIRED));
+putRow("later").join();
+}
+
+@Test
+void sealedWriteStaysRefusedAfterALaterWrite() throws Exception {
     StandinSource source = cluster.openSource(SERVER);
     source.setSealed(true);
     proxy.dropReplies();

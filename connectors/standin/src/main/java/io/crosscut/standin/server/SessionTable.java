@@ -1,5 +1,8 @@
 package io.crosscut.standin.server;
 
+import io.crosscut.standin.store.LogApplier;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.crosscut.standin.log.RequestIdentity;
 import io.crosscut.standin.server.SessionOutcomes.WriteOutcome;
 import io.crosscut.standin.store.SessionStore;
@@ -21,16 +24,19 @@ import org.jspecify.annotations.Nullable;
  * sessions that it has not deleted.
  */
 final class SessionTable {
-  private static final int MAX_CACHED_SESSIONS = 1024;
+  private static final Logger LOGGER = LoggerFactory.getLogger(SessionTable.class);
+private static final int MAX_CACHED_SESSIONS = 1024;
   private static final int MAX_CACHED_OUTCOMES = 2 * Limits.MAX_PENDING_REQUESTS;
 
   private final StateWriter writer;
   private final SessionStore store;
+private final LogApplier applier;
   private final SequencedMap<Long, Session> sessionsByRecency =
       new LinkedHashMap<>(16, 0.75f, true);
   private long outcomeCount;
 
-  SessionTable(StateStore state) throws IOException {
+  SessionTable(StateStore state, LogApplier applier) throws IOException {
+this.applier = applier;
     writer = state.getWriter();
     store = new SessionStore(state);
   }
@@ -51,11 +57,8 @@ final class SessionTable {
         && handshake.sentAfterPosition() < store.getExpiredPosition()) {
       throw new StandinException(
           StandinException.Code.SESSION_EXPIRED,
-          "the connection broke before the reply, and the server has deleted this client's results,"
-              + " because "
-              + SessionStore.GENERATION_SIZE
-              + " other sessions have written since; read whether the write was applied before"
-              + " repeating it");
+          "the connection broke before the reply, and the server no longer has this client's results, because they were damaged or "
++ SessionStore.GENERATION_SIZE + " other sessions have written since; read whether the write was applied before repeating it");
     }
     if (outcome == null
         && outcomes.hasOutcomeAfter(request.sequence())
@@ -97,7 +100,14 @@ final class SessionTable {
     store.rotateIfFull(position);
   }
 
-  private void storeIfDirty(long sessionId, Session session) throws IOException {
+  /** Deletes all results, for a checkpoint at {@code position} that skips part of the log. */
+void deleteSessions(long position) throws IOException {
+sessionsByRecency.clear();
+outcomeCount = 0;
+store.deleteSessions(position);
+}
+
+private void storeIfDirty(long sessionId, Session session) throws IOException {
     if (session.isDirty) {
       session.storedGeneration =
           store.putSession(sessionId, session.outcomes.encode(), session.storedGeneration);
@@ -108,16 +118,26 @@ final class SessionTable {
   private Session getSession(long sessionId) throws IOException {
     Session session = sessionsByRecency.get(sessionId);
     if (session == null) {
-      byte[] stored = store.findSession(sessionId);
-      session =
-          new Session(stored == null ? new SessionOutcomes() : SessionOutcomes.decode(stored));
+      session = new Session(readOutcomes(sessionId));
       sessionsByRecency.put(sessionId, session);
       outcomeCount += session.outcomes.getCount();
     }
     return session;
   }
 
-  private static final class Session {
+  /** An unreadable record counts as deleted, so only its resent writes fail. */
+private SessionOutcomes readOutcomes(long sessionId) throws IOException {
+try {
+byte[] stored = store.findSession(sessionId);
+return stored == null ? new SessionOutcomes() : SessionOutcomes.decode(stored);
+} catch (IOException e) {
+LOGGER.warn("the results of session {} are lost: {}", sessionId, e.getMessage());
+store.raiseExpiredPosition(applier.getAppliedPosition());
+return new SessionOutcomes();
+}
+}
+
+private static final class Session {
     final SessionOutcomes outcomes;
     boolean isDirty;
     long storedGeneration;

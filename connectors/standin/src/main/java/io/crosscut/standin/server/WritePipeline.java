@@ -1,5 +1,10 @@
 package io.crosscut.standin.server;
 
+import io.crosscut.standin.StandinConfig;
+import io.crosscut.platform.storage.DamagedLogException;
+import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.Clock;
@@ -28,7 +33,9 @@ import java.nio.ByteBuffer;
 
 /** Takes writes through deduplication, the commit log and the state store. One thread uses it. */
 public final class WritePipeline implements Closeable {
-  private final StateWriter stateWriter;
+  private static final Logger LOGGER = LoggerFactory.getLogger(WritePipeline.class);
+
+private final StateWriter stateWriter;
   private final LogApplier applier;
   private final SessionTable sessions;
   private final CommitLog log;
@@ -48,10 +55,16 @@ public final class WritePipeline implements Closeable {
       throws IOException {
     stateWriter = store.getWriter();
     this.applier = applier;
-    sessions = new SessionTable(store);
-    Checkpoint checkpoint = store.readCheckpoint();
-    checkpointPosition = checkpoint.position();
-    log = new CommitLog(config, name, clock, disk, controlBlocks, checkpoint, new Replayer());
+    sessions = new SessionTable(store, applier);
+CommitLog recovered;
+try {
+recovered = new CommitLog(config, name, clock, disk, controlBlocks, store.readCheckpoint(), new Replayer());
+} catch (DamagedLogException damage) {
+skipAppliedDamage(damage, disk, config.getSource(name, StandinConfig.class).dataDirectory(), store);
+recovered = new CommitLog(config, name, clock, disk, controlBlocks, store.readCheckpoint(), new Replayer());
+}
+log = recovered;
+checkpointPosition = store.readCheckpoint().position();
     if (applier.getAppliedPosition() > log.getCheckpoint().position()) {
       log.close();
       throw new CorruptDataException(
@@ -63,7 +76,24 @@ public final class WritePipeline implements Closeable {
     }
   }
 
-  /** Returns the log, for the methods that other threads may call. */
+  /**
+ * Moves the checkpoint past {@code damage} if {@code store} has applied the damaged entries.
+ *
+ * @throws DamagedLogException without any change, if the log is damaged after the applied entries
+ */
+private void skipAppliedDamage(DamagedLogException damage, Disk disk, Path dataDirectory, StateStore store) throws IOException {
+Checkpoint applied = store.readAppliedCheckpoint();
+if (damage.getPosition() >= applied.position()) {
+throw damage;
+}
+CommitLog.scanLog(disk, dataDirectory, applied, _ -> {});
+LOGGER.error("{}. The state store has every write up to position {}, so none is lost; run 'crosscut reseed' if the source is diverged", damage.getMessage(), applied.position());
+sessions.deleteSessions(applied.position());
+stateWriter.putCheckpoint(applied);
+stateWriter.flushStore();
+}
+
+/** Returns the log, for the methods that other threads may call. */
   public CommitLog getLog() {
     return log;
   }
@@ -89,7 +119,8 @@ public final class WritePipeline implements Closeable {
         }
         result = service.executeWrite(streamIndex, request, mutations);
       }
-    } catch (StandinException | IllegalArgumentException refusal) {
+    } catch (StandinException | IllegalArgumentException | IOException refusal) {
+// Nothing above writes a file, so an IOException is a failed read.
       return ClientConnection.startFailure(request.sequence(), refusal);
     }
     if (record.getSize() > 0) {

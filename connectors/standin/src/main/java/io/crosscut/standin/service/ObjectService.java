@@ -1,5 +1,7 @@
 package io.crosscut.standin.service;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.connector.source.BlobReference;
@@ -24,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The partitions of an object server. */
 public final class ObjectService implements Service {
-  private final StateStore store;
+  private static final Logger LOGGER = LoggerFactory.getLogger(ObjectService.class);
+
+private final StateStore store;
   private final BlobFiles blobs;
 
   /** Durable blobs without a record. Whoever removes one either commits or deletes it. */
@@ -38,7 +42,11 @@ public final class ObjectService implements Service {
     this.blobs = blobs;
     blobs.createDirectories();
     for (UUID blobId : blobs.listUploadIds()) {
-      blobs.endUpload(blobId, store.isBlobCommitted(blobId));
+      try {
+blobs.endUpload(blobId, store.isBlobCommitted(blobId));
+} catch (IOException e) {
+LOGGER.warn("the upload {} stays until a later start: {}", blobId, e.getMessage());
+}
     }
   }
 

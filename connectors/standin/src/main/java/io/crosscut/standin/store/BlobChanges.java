@@ -1,5 +1,7 @@
 package io.crosscut.standin.store;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationReader;
 import io.crosscut.connector.source.MutationVisitor;
@@ -29,9 +31,17 @@ final class BlobChanges implements MutationVisitor {
         throws IOException;
   }
 
-  private record Change(long position, byte[] storeKey, Optional<BlobReference> blob) {}
+  /** Finds the blob to which a stored key refers. */
+@FunctionalInterface
+interface BlobLookup {
+@Nullable BlobReference findBlob(byte[] storeKey) throws IOException;
+}
 
-  private final List<Change> changes = new ArrayList<>();
+private record Change(long position, byte[] storeKey, Optional<BlobReference> blob) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlobChanges.class);
+
+private final List<Change> changes = new ArrayList<>();
   private int streamIndex;
   private long position;
 
@@ -43,23 +53,34 @@ final class BlobChanges implements MutationVisitor {
   }
 
   /**
-   * Removes the changes and visits them in order. Call it before the batch is written to {@code
-   * store}.
+   * Removes the changes and visits them in order. Call it before the batch is written to the store of {@code lookup}.
    */
-  void drainChanges(StateStore store, ChangeVisitor visitor) throws IOException {
+  void drainChanges(BlobLookup lookup, ChangeVisitor visitor) throws IOException {
     Map<ByteBuffer, Optional<BlobReference>> blobsByKey = new HashMap<>();
     for (Change change : changes) {
       Optional<BlobReference> unwritten =
           blobsByKey.put(ByteBuffer.wrap(change.storeKey()), change.blob());
       visitor.visitChange(
           change.position(),
-          unwritten == null ? findStoredBlob(store, change.storeKey()) : unwritten.orElse(null),
+          unwritten == null ? lookup.findBlob(change.storeKey()) : unwritten.orElse(null),
           change.blob().orElse(null));
     }
     changes.clear();
   }
 
-  private static @Nullable BlobReference findStoredBlob(StateStore store, byte[] storeKey)
+  /**
+ * Acts like {@link #findStoredBlob}, but returns null if the value is unreadable. The record that replaces the value is already durable, so a failure would recur in every replay.
+ */
+static @Nullable BlobReference findReadableBlob(StateStore store, byte[] storeKey) {
+try {
+return findStoredBlob(store, storeKey);
+} catch (IOException e) {
+LOGGER.warn("replacing an unreadable object; its file in blobs/, if any, is not deleted: {}", e.getMessage());
+return null;
+}
+}
+
+static @Nullable BlobReference findStoredBlob(StateStore store, byte[] storeKey)
       throws IOException {
     byte[] value = store.findRawValue(storeKey);
     return value != null

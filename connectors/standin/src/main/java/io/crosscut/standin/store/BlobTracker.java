@@ -1,5 +1,7 @@
 package io.crosscut.standin.store;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.standin.log.LogRecord;
 import java.io.IOException;
@@ -12,7 +14,9 @@ import java.util.UUID;
  * entry has the total size of all earlier entries, so the size of any range takes two lookups.
  */
 final class BlobTracker implements LogRecord.Visitor {
-  static final byte[] TOTAL_BYTES_KEY =
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlobTracker.class);
+
+static final byte[] TOTAL_BYTES_KEY =
       StoreKeys.createKey(StoreKeys.SERVER_INDEX, StoreKeys.OBSOLETE_BYTES);
 
   /** The disk space that a file takes beyond its content, at most. */
@@ -40,7 +44,7 @@ final class BlobTracker implements LogRecord.Visitor {
   @Override
   public void finishBlock(long endPosition) throws IOException {
     changes.drainChanges(
-        store,
+key -> BlobChanges.findReadableBlob(store, key),
         (position, oldBlob, newBlob) -> {
           if (oldBlob != null) {
             addEntry(position, oldBlob);
@@ -64,7 +68,13 @@ final class BlobTracker implements LogRecord.Visitor {
   private void addEntry(long position, BlobReference blob) throws IOException {
     Long commitPosition = unwrittenCommitPositions.get(blob.id());
     if (commitPosition == null) {
-      commitPosition = store.readLong(StoreKeys.createBlobKey(blob.id()));
+      try {
+commitPosition = store.readLong(StoreKeys.createBlobKey(blob.id()));
+} catch (IOException e) {
+// Without the position, nothing shows whether the backup still needs the blob.
+LOGGER.warn("the obsolete blob {} is not deleted: {}", blob.id(), e.getMessage());
+return;
+}
     }
     long diskBytes = blob.size() + FILE_OVERHEAD_BYTES;
     store

@@ -175,7 +175,15 @@ public final class RestoredStore implements SourceWriter, Closeable {
     CompletionMarker.writeMarker(disk, dataDirectory, store);
   }
 
-  /** RocksDB reports an absent MANIFEST as an I/O error, not as damage. */
+  private @Nullable BlobReference findStoredBlob(byte[] storeKey) throws IOException {
+try {
+return BlobChanges.findStoredBlob(store, storeKey);
+} catch (IOException e) {
+throw classifyFailure(e);
+}
+}
+
+/** RocksDB reports an absent MANIFEST as an I/O error, not as damage. */
   private static void requireManifest(Disk disk, Path stateDirectory) throws IOException {
     List<String> names = disk.listNames(stateDirectory);
     if (names.contains("CURRENT")
@@ -226,7 +234,7 @@ public final class RestoredStore implements SourceWriter, Closeable {
       // Deleting first leaks no file. If a crash loses the batch, the restore applies it again.
       List<UUID> replacedBlobIds = new ArrayList<>();
       blobChanges.drainChanges(
-          store,
+RestoredStore.this::findStoredBlob,
           (_, oldBlob, _) -> {
             if (oldBlob != null) {
               replacedBlobIds.add(oldBlob.id());

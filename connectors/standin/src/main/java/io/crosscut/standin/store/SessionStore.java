@@ -39,7 +39,20 @@ public final class SessionStore {
     return expiredPosition;
   }
 
-  public byte @Nullable [] findSession(long sessionId) throws IOException {
+  /** Records that results of writes up to {@code position} may be absent. */
+public void raiseExpiredPosition(long position) throws IOException {
+expiredPosition = Math.max(expiredPosition, position);
+putGeneration();
+}
+
+/** Deletes all records. Call it in the batch of the checkpoint at {@code position}. */
+public void deleteSessions(long position) throws IOException {
+store.getWriter().deleteRawRange(StoreKeys.createSessionKey(generation - 1, 0), StoreKeys.createSessionKey(generation + 1, 0));
+sessionCount = 0;
+raiseExpiredPosition(position);
+}
+
+public byte @Nullable [] findSession(long sessionId) throws IOException {
     byte[] newer = store.findRawValue(StoreKeys.createSessionKey(generation, sessionId));
     return newer != null
         ? newer
@@ -50,7 +63,7 @@ public final class SessionStore {
   public long putSession(long sessionId, byte[] encodedSession, long previousGeneration)
       throws IOException {
     byte[] key = StoreKeys.createSessionKey(generation, sessionId);
-    if (previousGeneration != generation && store.findRawValue(key) == null) {
+    if (previousGeneration != generation && !hasReadableValue(key)) {
       sessionCount++;
       putGeneration();
     }
@@ -71,13 +84,21 @@ public final class SessionStore {
               StoreKeys.createSessionKey(generation, 0));
       generation++;
       sessionCount = 0;
-      expiredPosition = startPosition;
+      expiredPosition = Math.max(expiredPosition, startPosition);
       startPosition = position;
       putGeneration();
     }
   }
 
-  private void putGeneration() throws IOException {
+  private boolean hasReadableValue(byte[] key) {
+try {
+return store.findRawValue(key) != null;
+} catch (IOException _) {
+return false;
+}
+}
+
+private void putGeneration() throws IOException {
     store
         .getWriter()
         .putLongs(GENERATION_KEY, generation, sessionCount, startPosition, expiredPosition);

@@ -34,10 +34,10 @@ public final class UnappliedBlobs implements LogRecord.Visitor {
     CommitLog.replayLog(
         disk,
         dataDirectory,
-        store.readCheckpoint(),
+        store.readAppliedCheckpoint(),
         disk.exists(dataDirectory.resolve(BlobFiles.DIRECTORY_NAME)) ? blobs : _ -> {});
     blobs.changes.drainChanges(
-        store,
+key -> BlobChanges.findReadableBlob(store, key),
         (_, oldBlob, newBlob) -> {
           if (oldBlob != null) {
             blobs.replacedBlobs.add(oldBlob);
