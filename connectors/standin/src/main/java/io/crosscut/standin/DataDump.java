@@ -93,7 +93,8 @@ public final class DataDump {
     Path temporaryDirectory = Files.createTempDirectory("crosscut-dump-");
     try (StateStore store =
         LinkedStore.openCopy(directory, temporaryDirectory, !layout.isRestored())) {
-      CommitLog.scanLog(disk, directory, store.readAppliedCheckpoint(), layout.createApplier(store));
+      CommitLog.scanLog(
+          disk, directory, store.readAppliedCheckpoint(), layout.createApplier(store));
       BlobFiles blobs = new BlobFiles(disk, directory);
       for (int index = 0; index < layout.streams().size(); index++) {
         store.scanStream(

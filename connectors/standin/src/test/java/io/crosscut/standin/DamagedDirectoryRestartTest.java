@@ -1,25 +1,23 @@
 package io.crosscut.standin;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.crosscut.standinclient.StandinException.Code;
-import io.crosscut.standinclient.Row;
-import io.crosscut.standinclient.DatabaseClient;
-import io.crosscut.platform.storage.RecordLog;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.platform.storage.RecordLog;
 import io.crosscut.standin.log.Checkpoint;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.log.MappedControlBlockDirectory;
 import io.crosscut.standin.store.StateStore;
+import io.crosscut.standinclient.DatabaseClient;
+import io.crosscut.standinclient.Row;
 import io.crosscut.standinclient.StandinClient;
+import io.crosscut.standinclient.StandinException.Code;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server restarts on a data directory with damaged files. */
 @Timeout(180)
@@ -63,72 +63,92 @@ final class DamagedDirectoryRestartTest {
     cluster.stopServer("objects");
 
     assertThat(catchThrowable(() -> cluster.startServers("objects")))
-        .as("failure of the restart after the overwrite").isNull();
-assertThat(cluster.createClient().getObjectStore().get(0, "receipt").get().orElseThrow()).hasSize(1);
-}
+        .as("failure of the restart after the overwrite")
+        .isNull();
+    assertThat(cluster.createClient().getObjectStore().get(0, "receipt").get().orElseThrow())
+        .hasSize(1);
+  }
 
-@Test
-void transferOfADamagedRowFailsAlone() throws Exception {
-DatabaseClient database = cluster.startServers("db-0").createClient().getDatabase();
-database.put(0, "damaged", TestCluster.createRandomBytes(20_000)).get();
-cluster.stopServer("db-0");
-flipBit(findStateFile("db-0", ".blob"), 10_000);
-cluster.startServers("db-0");
-database = cluster.createClient().getDatabase();
+  @Test
+  void transferOfADamagedRowFailsAlone() throws Exception {
+    DatabaseClient database = cluster.startServers("db-0").createClient().getDatabase();
+    database.put(0, "damaged", TestCluster.createRandomBytes(20_000)).get();
+    cluster.stopServer("db-0");
+    flipBit(findStateFile("db-0", ".blob"), 10_000);
+    cluster.startServers("db-0");
+    database = cluster.createClient().getDatabase();
 
-TestCluster.assertFailsWith(database.insertAtomically(List.of(new Row(0, "damaged", new byte[1]))), Code.STORAGE_FAILURE);
-database.insertAtomically(List.of(new Row(0, "other", new byte[1]))).get();
-}
+    TestCluster.assertFailsWith(
+        database.insertAtomically(List.of(new Row(0, "damaged", new byte[1]))),
+        Code.STORAGE_FAILURE);
+    database.insertAtomically(List.of(new Row(0, "other", new byte[1]))).get();
+  }
 
-@Test
-@KnownBug(ids = "KB136", failure = "restart with a damaged last message.*cannot read the state store")
-void queueStartsWithADamagedLastMessage() throws Exception {
-cluster.startServers("queue").createClient().getQueue().publish(TestCluster.TOPIC, "key", TestCluster.createRandomBytes(20_000)).get();
-cluster.stopServer("queue");
-flipBit(findStateFile("queue", ".blob"), 10_000);
+  @Test
+  @KnownBug(
+      ids = "KB136",
+      failure = "restart with a damaged last message.*cannot read the state store")
+  void queueStartsWithADamagedLastMessage() throws Exception {
+    cluster
+        .startServers("queue")
+        .createClient()
+        .getQueue()
+        .publish(TestCluster.TOPIC, "key", TestCluster.createRandomBytes(20_000))
+        .get();
+    cluster.stopServer("queue");
+    flipBit(findStateFile("queue", ".blob"), 10_000);
 
-assertThat(catchThrowable(() -> cluster.startServers("queue"))).as("failure of the restart with a damaged last message").isNull();
-}
+    assertThat(catchThrowable(() -> cluster.startServers("queue")))
+        .as("failure of the restart with a damaged last message")
+        .isNull();
+  }
 
   @Test
   void serverSkipsDamagedEntriesThatItsStateHas() throws Exception {
-Path dataDirectory = writeRowAndStopServer();
-resetCheckpoint(dataDirectory);
-flipBit(getSegment(dataDirectory), 20);
+    Path dataDirectory = writeRowAndStopServer();
+    resetCheckpoint(dataDirectory);
+    flipBit(getSegment(dataDirectory), 20);
 
-DatabaseClient database = cluster.startServers("db-0").createClient().getDatabase();
-database.put(0, "later", new byte[1]).get();
-cluster.restartServer("db-0");
+    DatabaseClient database = cluster.startServers("db-0").createClient().getDatabase();
+    database.put(0, "later", new byte[1]).get();
+    cluster.restartServer("db-0");
 
-assertThat(database.scan(0, "", 9).get().entries()).extracting(Row::key).containsExactly("key", "later");
-}
+    assertThat(database.scan(0, "", 9).get().entries())
+        .extracting(Row::key)
+        .containsExactly("key", "later");
+  }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void serverStartsAtTheDiscardPositionThatItNames(boolean isTruncated) throws Exception {
-Path dataDirectory = writeRowAndStopServer();
-resetCheckpoint(dataDirectory);
-long appliedPosition;
-try (StateStore store = StateStore.open(dataDirectory, false)) {
-appliedPosition = store.readAppliedCheckpoint().position();
-}
-try (RecordLog log = new RecordLog(cluster.disk, CommitLog.getLogDirectory(dataDirectory), 1 << 20, 0, _ -> {})) {
-log.append(new byte[100]);
-log.sync();
-}
-Path segment = getSegment(dataDirectory);
-byte[] content = Arrays.copyOf(Files.readAllBytes(segment), isTruncated ? 30 : (int) Files.size(segment));
-Arrays.fill(content, 20, content.length, (byte) 0);
-Files.write(segment, content);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverStartsAtTheDiscardPositionThatItNames(boolean isTruncated) throws Exception {
+    Path dataDirectory = writeRowAndStopServer();
+    resetCheckpoint(dataDirectory);
+    long appliedPosition;
+    try (StateStore store = StateStore.open(dataDirectory, false)) {
+      appliedPosition = store.readAppliedCheckpoint().position();
+    }
+    try (RecordLog log =
+        new RecordLog(
+            cluster.disk, CommitLog.getLogDirectory(dataDirectory), 1 << 20, 0, _ -> {})) {
+      log.append(new byte[100]);
+      log.sync();
+    }
+    Path segment = getSegment(dataDirectory);
+    byte[] content =
+        Arrays.copyOf(Files.readAllBytes(segment), isTruncated ? 30 : (int) Files.size(segment));
+    Arrays.fill(content, 20, content.length, (byte) 0);
+    Files.write(segment, content);
 
-for (Long wrongPosition : new Long[] {null, 0L}) {
-assertThatThrownBy(() -> startAndStopServer(wrongPosition)).hasMessageContaining("--discard-log-from " + appliedPosition + "'");
-assertThat(segment).hasBinaryContent(content);
-}
-startAndStopServer(appliedPosition);
+    for (Long wrongPosition : new Long[] {null, 0L}) {
+      assertThatThrownBy(() -> startAndStopServer(wrongPosition))
+          .hasMessageContaining("--discard-log-from " + appliedPosition + "'");
+      assertThat(segment).hasBinaryContent(content);
+    }
+    startAndStopServer(appliedPosition);
 
-assertThat(cluster.startServers("db-0").createClient().getDatabase().get(0, "key").get()).isPresent();
-}
+    assertThat(cluster.startServers("db-0").createClient().getDatabase().get(0, "key").get())
+        .isPresent();
+  }
 
   @Test
   @KnownBug(ids = "KB27", failure = "refusal of another cluster_id")
@@ -159,24 +179,24 @@ assertThat(cluster.startServers("db-0").createClient().getDatabase().get(0, "key
   }
 
   /** A flush between two checkpoints stores applied entries that follow its checkpoint. */
-static void resetCheckpoint(Path dataDirectory) throws IOException {
-try (StateStore store = StateStore.open(dataDirectory, false)) {
-store.getWriter().putCheckpoint(Checkpoint.START);
-store.getWriter().flushStore();
-}
-}
+  static void resetCheckpoint(Path dataDirectory) throws IOException {
+    try (StateStore store = StateStore.open(dataDirectory, false)) {
+      store.getWriter().putCheckpoint(Checkpoint.START);
+      store.getWriter().flushStore();
+    }
+  }
 
-static Path getSegment(Path dataDirectory) {
-return CommitLog.getLogDirectory(dataDirectory).resolve("0000000000000000000.log");
-}
+  static Path getSegment(Path dataDirectory) {
+    return CommitLog.getLogDirectory(dataDirectory).resolve("0000000000000000000.log");
+  }
 
-private Path findStateFile(String name, String suffix) throws IOException {
-try (Stream<Path> files = Files.list(cluster.getDirectory(name).resolve("state"))) {
-return files.filter(file -> file.toString().endsWith(suffix)).findFirst().orElseThrow();
-}
-}
+  private Path findStateFile(String name, String suffix) throws IOException {
+    try (Stream<Path> files = Files.list(cluster.getDirectory(name).resolve("state"))) {
+      return files.filter(file -> file.toString().endsWith(suffix)).findFirst().orElseThrow();
+    }
+  }
 
-private Path writeRowAndStopServer() throws Exception {
+  private Path writeRowAndStopServer() throws Exception {
     try (StandinClient client = cluster.startServers("db-0").createClient()) {
       client.getDatabase().put(0, "key", new byte[100]).get();
     }

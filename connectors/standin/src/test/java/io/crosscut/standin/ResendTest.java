@@ -1,7 +1,5 @@
 package io.crosscut.standin;
 
-import java.util.stream.Stream;
-import java.nio.file.Files;
 import static io.crosscut.standin.TestCluster.assertFailsWith;
 import static io.crosscut.standin.TestCluster.encodeText;
 import static io.crosscut.standin.TestCluster.waitUntil;
@@ -18,12 +16,14 @@ import io.crosscut.standinclient.wire.Reply;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,43 +118,46 @@ final class ResendTest {
   }
 
   @Test
-void writeInASkippedEntryHasAnUnknownOutcome() throws Exception {
-putRow("acknowledged").join();
-proxy.dropReplies();
-CompletableFuture<WriteResult> committed = putRow("committed");
-proxy.awaitDroppedReply();
-cluster.stopServer(SERVER);
-DamagedDirectoryRestartTest.resetCheckpoint(cluster.getDirectory(SERVER));
-DamagedDirectoryRestartTest.flipBit(DamagedDirectoryRestartTest.getSegment(cluster.getDirectory(SERVER)), 20);
-cluster.startServers(SERVER);
-proxy.redirectConnections(getAddress(cluster, SERVER));
+  void writeInASkippedEntryHasAnUnknownOutcome() throws Exception {
+    putRow("acknowledged").join();
+    proxy.dropReplies();
+    CompletableFuture<WriteResult> committed = putRow("committed");
+    proxy.awaitDroppedReply();
+    cluster.stopServer(SERVER);
+    DamagedDirectoryRestartTest.resetCheckpoint(cluster.getDirectory(SERVER));
+    DamagedDirectoryRestartTest.flipBit(
+        DamagedDirectoryRestartTest.getSegment(cluster.getDirectory(SERVER)), 20);
+    cluster.startServers(SERVER);
+    proxy.redirectConnections(getAddress(cluster, SERVER));
 
-assertFailsWith(committed, Code.SESSION_EXPIRED);
-assertThat(client.getDatabase().get(0, "key").join()).contains(encodeText("committed"));
-putRow("later").join();
-}
+    assertFailsWith(committed, Code.SESSION_EXPIRED);
+    assertThat(client.getDatabase().get(0, "key").join()).contains(encodeText("committed"));
+    putRow("later").join();
+  }
 
-@Test
-void unreadableSessionFailsOnlyItsResentWrites() throws Exception {
-proxy.dropReplies();
-// Their results fill a value file, which no other read needs.
-List<CompletableFuture<WriteResult>> committed = Stream.generate(() -> putRow("committed")).limit(2000).toList();
-for (int index = 0; index < committed.size(); index++) {
-proxy.awaitDroppedReply();
-}
-cluster.stopServer(SERVER);
-try (Stream<Path> files = Files.list(cluster.getDirectory(SERVER).resolve("state"))) {
-DamagedDirectoryRestartTest.flipBit(files.filter(file -> file.toString().endsWith(".blob")).findFirst().orElseThrow(), 100);
-}
-cluster.startServers(SERVER);
-proxy.redirectConnections(getAddress(cluster, SERVER));
+  @Test
+  void unreadableSessionFailsOnlyItsResentWrites() throws Exception {
+    proxy.dropReplies();
+    // Their results fill a value file, which no other read needs.
+    List<CompletableFuture<WriteResult>> committed =
+        Stream.generate(() -> putRow("committed")).limit(2000).toList();
+    for (int index = 0; index < committed.size(); index++) {
+      proxy.awaitDroppedReply();
+    }
+    cluster.stopServer(SERVER);
+    try (Stream<Path> files = Files.list(cluster.getDirectory(SERVER).resolve("state"))) {
+      DamagedDirectoryRestartTest.flipBit(
+          files.filter(file -> file.toString().endsWith(".blob")).findFirst().orElseThrow(), 100);
+    }
+    cluster.startServers(SERVER);
+    proxy.redirectConnections(getAddress(cluster, SERVER));
 
-committed.forEach(write -> assertFailsWith(write, Code.SESSION_EXPIRED));
-putRow("later").join();
-}
+    committed.forEach(write -> assertFailsWith(write, Code.SESSION_EXPIRED));
+    putRow("later").join();
+  }
 
-@Test
-void sealedWriteStaysRefusedAfterALaterWrite() throws Exception {
+  @Test
+  void sealedWriteStaysRefusedAfterALaterWrite() throws Exception {
     StandinSource source = cluster.openSource(SERVER);
     source.setSealed(true);
     proxy.dropReplies();

@@ -1,10 +1,8 @@
 package io.crosscut.standin.server;
 
-import io.crosscut.standin.store.LogApplier;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.crosscut.standin.log.RequestIdentity;
 import io.crosscut.standin.server.SessionOutcomes.WriteOutcome;
+import io.crosscut.standin.store.LogApplier;
 import io.crosscut.standin.store.SessionStore;
 import io.crosscut.standin.store.StateStore;
 import io.crosscut.standin.store.StateWriter;
@@ -17,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The results of the writes that clients may still retry: a bounded write-back cache over the state
@@ -25,18 +25,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionTable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionTable.class);
-private static final int MAX_CACHED_SESSIONS = 1024;
+  private static final int MAX_CACHED_SESSIONS = 1024;
   private static final int MAX_CACHED_OUTCOMES = 2 * Limits.MAX_PENDING_REQUESTS;
 
   private final StateWriter writer;
   private final SessionStore store;
-private final LogApplier applier;
+  private final LogApplier applier;
   private final SequencedMap<Long, Session> sessionsByRecency =
       new LinkedHashMap<>(16, 0.75f, true);
   private long outcomeCount;
 
   SessionTable(StateStore state, LogApplier applier) throws IOException {
-this.applier = applier;
+    this.applier = applier;
     writer = state.getWriter();
     store = new SessionStore(state);
   }
@@ -57,8 +57,11 @@ this.applier = applier;
         && handshake.sentAfterPosition() < store.getExpiredPosition()) {
       throw new StandinException(
           StandinException.Code.SESSION_EXPIRED,
-          "the connection broke before the reply, and the server no longer has this client's results, because they were damaged or "
-+ SessionStore.GENERATION_SIZE + " other sessions have written since; read whether the write was applied before repeating it");
+          "the connection broke before the reply, and the server no longer has this client's"
+              + " results, because they were damaged or "
+              + SessionStore.GENERATION_SIZE
+              + " other sessions have written since; read whether the write was applied before"
+              + " repeating it");
     }
     if (outcome == null
         && outcomes.hasOutcomeAfter(request.sequence())
@@ -101,13 +104,13 @@ this.applier = applier;
   }
 
   /** Deletes all results, for a checkpoint at {@code position} that skips part of the log. */
-void deleteSessions(long position) throws IOException {
-sessionsByRecency.clear();
-outcomeCount = 0;
-store.deleteSessions(position);
-}
+  void deleteSessions(long position) throws IOException {
+    sessionsByRecency.clear();
+    outcomeCount = 0;
+    store.deleteSessions(position);
+  }
 
-private void storeIfDirty(long sessionId, Session session) throws IOException {
+  private void storeIfDirty(long sessionId, Session session) throws IOException {
     if (session.isDirty) {
       session.storedGeneration =
           store.putSession(sessionId, session.outcomes.encode(), session.storedGeneration);
@@ -126,18 +129,18 @@ private void storeIfDirty(long sessionId, Session session) throws IOException {
   }
 
   /** An unreadable record counts as deleted, so only its resent writes fail. */
-private SessionOutcomes readOutcomes(long sessionId) throws IOException {
-try {
-byte[] stored = store.findSession(sessionId);
-return stored == null ? new SessionOutcomes() : SessionOutcomes.decode(stored);
-} catch (IOException e) {
-LOGGER.warn("the results of session {} are lost: {}", sessionId, e.getMessage());
-store.raiseExpiredPosition(applier.getAppliedPosition());
-return new SessionOutcomes();
-}
-}
+  private SessionOutcomes readOutcomes(long sessionId) throws IOException {
+    try {
+      byte[] stored = store.findSession(sessionId);
+      return stored == null ? new SessionOutcomes() : SessionOutcomes.decode(stored);
+    } catch (IOException e) {
+      LOGGER.warn("the results of session {} are lost: {}", sessionId, e.getMessage());
+      store.raiseExpiredPosition(applier.getAppliedPosition());
+      return new SessionOutcomes();
+    }
+  }
 
-private static final class Session {
+  private static final class Session {
     final SessionOutcomes outcomes;
     boolean isDirty;
     long storedGeneration;

@@ -1,17 +1,14 @@
 package io.crosscut.standin.server;
 
-import io.crosscut.standin.StandinConfig;
-import io.crosscut.platform.storage.DamagedLogException;
-import java.nio.file.Path;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.storage.DamagedLogException;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.Checkpoint;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.log.ControlBlockDirectory;
@@ -30,12 +27,15 @@ import io.crosscut.standinclient.wire.Request;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes writes through deduplication, the commit log and the state store. One thread uses it. */
 public final class WritePipeline implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WritePipeline.class);
 
-private final StateWriter stateWriter;
+  private final StateWriter stateWriter;
   private final LogApplier applier;
   private final SessionTable sessions;
   private final CommitLog log;
@@ -56,15 +56,20 @@ private final StateWriter stateWriter;
     stateWriter = store.getWriter();
     this.applier = applier;
     sessions = new SessionTable(store, applier);
-CommitLog recovered;
-try {
-recovered = new CommitLog(config, name, clock, disk, controlBlocks, store.readCheckpoint(), new Replayer());
-} catch (DamagedLogException damage) {
-skipAppliedDamage(damage, disk, config.getSource(name, StandinConfig.class).dataDirectory(), store);
-recovered = new CommitLog(config, name, clock, disk, controlBlocks, store.readCheckpoint(), new Replayer());
-}
-log = recovered;
-checkpointPosition = store.readCheckpoint().position();
+    CommitLog recovered;
+    try {
+      recovered =
+          new CommitLog(
+              config, name, clock, disk, controlBlocks, store.readCheckpoint(), new Replayer());
+    } catch (DamagedLogException damage) {
+      skipAppliedDamage(
+          damage, disk, config.getSource(name, StandinConfig.class).dataDirectory(), store);
+      recovered =
+          new CommitLog(
+              config, name, clock, disk, controlBlocks, store.readCheckpoint(), new Replayer());
+    }
+    log = recovered;
+    checkpointPosition = store.readCheckpoint().position();
     if (applier.getAppliedPosition() > log.getCheckpoint().position()) {
       log.close();
       throw new CorruptDataException(
@@ -77,23 +82,29 @@ checkpointPosition = store.readCheckpoint().position();
   }
 
   /**
- * Moves the checkpoint past {@code damage} if {@code store} has applied the damaged entries.
- *
- * @throws DamagedLogException without any change, if the log is damaged after the applied entries
- */
-private void skipAppliedDamage(DamagedLogException damage, Disk disk, Path dataDirectory, StateStore store) throws IOException {
-Checkpoint applied = store.readAppliedCheckpoint();
-if (damage.getPosition() >= applied.position()) {
-throw damage;
-}
-CommitLog.scanLog(disk, dataDirectory, applied, _ -> {});
-LOGGER.error("{}. The state store has every write up to position {}, so none is lost; run 'crosscut reseed' if the source is diverged", damage.getMessage(), applied.position());
-sessions.deleteSessions(applied.position());
-stateWriter.putCheckpoint(applied);
-stateWriter.flushStore();
-}
+   * Moves the checkpoint past {@code damage} if {@code store} has applied the damaged entries.
+   *
+   * @throws DamagedLogException without any change, if the log is damaged after the applied entries
+   */
+  private void skipAppliedDamage(
+      DamagedLogException damage, Disk disk, Path dataDirectory, StateStore store)
+      throws IOException {
+    Checkpoint applied = store.readAppliedCheckpoint();
+    if (damage.getPosition() >= applied.position()) {
+      throw damage;
+    }
+    CommitLog.scanLog(disk, dataDirectory, applied, _ -> {});
+    LOGGER.error(
+        "{}. The state store has every write up to position {}, so none is lost; run 'crosscut"
+            + " reseed' if the source is diverged",
+        damage.getMessage(),
+        applied.position());
+    sessions.deleteSessions(applied.position());
+    stateWriter.putCheckpoint(applied);
+    stateWriter.flushStore();
+  }
 
-/** Returns the log, for the methods that other threads may call. */
+  /** Returns the log, for the methods that other threads may call. */
   public CommitLog getLog() {
     return log;
   }
@@ -120,7 +131,7 @@ stateWriter.flushStore();
         result = service.executeWrite(streamIndex, request, mutations);
       }
     } catch (StandinException | IllegalArgumentException | IOException refusal) {
-// Nothing above writes a file, so an IOException is a failed read.
+      // Nothing above writes a file, so an IOException is a failed read.
       return ClientConnection.startFailure(request.sequence(), refusal);
     }
     if (record.getSize() > 0) {

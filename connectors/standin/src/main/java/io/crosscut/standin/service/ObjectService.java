@@ -1,7 +1,5 @@
 package io.crosscut.standin.service;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.connector.source.BlobReference;
@@ -23,12 +21,14 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The partitions of an object server. */
 public final class ObjectService implements Service {
   private static final Logger LOGGER = LoggerFactory.getLogger(ObjectService.class);
 
-private final StateStore store;
+  private final StateStore store;
   private final BlobFiles blobs;
 
   /** Durable blobs without a record. Whoever removes one either commits or deletes it. */
@@ -43,10 +43,10 @@ private final StateStore store;
     blobs.createDirectories();
     for (UUID blobId : blobs.listUploadIds()) {
       try {
-blobs.endUpload(blobId, store.isBlobCommitted(blobId));
-} catch (IOException e) {
-LOGGER.warn("the upload {} stays until a later start: {}", blobId, e.getMessage());
-}
+        blobs.endUpload(blobId, store.isBlobCommitted(blobId));
+      } catch (IOException e) {
+        LOGGER.warn("the upload {} stays until a later start: {}", blobId, e.getMessage());
+      }
     }
   }
 

@@ -29,7 +29,8 @@ public interface Service extends Closeable {
   /**
    * Writes the mutations of {@code request}, if it has an effect, and returns its result. Called on
    * the commit thread; the store does not show the earlier writes of the same group commit yet. To
-   * refuse, throws {@link StandinException} or {@link IllegalArgumentException} without any change, or {@link IOException} if it cannot read the store.
+   * refuse, throws {@link StandinException} or {@link IllegalArgumentException} without any change,
+   * or {@link IOException} if it cannot read the store.
    */
   long executeWrite(int streamIndex, Request request, MutationWriter mutations) throws IOException;
 

@@ -1,7 +1,5 @@
 package io.crosscut.standin.store;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationReader;
 import io.crosscut.connector.source.MutationVisitor;
@@ -13,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The keys that an unwritten batch changes, from which follow the blobs that it leaves without a
@@ -32,16 +32,16 @@ final class BlobChanges implements MutationVisitor {
   }
 
   /** Finds the blob to which a stored key refers. */
-@FunctionalInterface
-interface BlobLookup {
-@Nullable BlobReference findBlob(byte[] storeKey) throws IOException;
-}
+  @FunctionalInterface
+  interface BlobLookup {
+    @Nullable BlobReference findBlob(byte[] storeKey) throws IOException;
+  }
 
-private record Change(long position, byte[] storeKey, Optional<BlobReference> blob) {}
+  private record Change(long position, byte[] storeKey, Optional<BlobReference> blob) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BlobChanges.class);
 
-private final List<Change> changes = new ArrayList<>();
+  private final List<Change> changes = new ArrayList<>();
   private int streamIndex;
   private long position;
 
@@ -53,7 +53,8 @@ private final List<Change> changes = new ArrayList<>();
   }
 
   /**
-   * Removes the changes and visits them in order. Call it before the batch is written to the store of {@code lookup}.
+   * Removes the changes and visits them in order. Call it before the batch is written to the store
+   * of {@code lookup}.
    */
   void drainChanges(BlobLookup lookup, ChangeVisitor visitor) throws IOException {
     Map<ByteBuffer, Optional<BlobReference>> blobsByKey = new HashMap<>();
@@ -69,18 +70,21 @@ private final List<Change> changes = new ArrayList<>();
   }
 
   /**
- * Acts like {@link #findStoredBlob}, but returns null if the value is unreadable. The record that replaces the value is already durable, so a failure would recur in every replay.
- */
-static @Nullable BlobReference findReadableBlob(StateStore store, byte[] storeKey) {
-try {
-return findStoredBlob(store, storeKey);
-} catch (IOException e) {
-LOGGER.warn("replacing an unreadable object; its file in blobs/, if any, is not deleted: {}", e.getMessage());
-return null;
-}
-}
+   * Acts like {@link #findStoredBlob}, but returns null if the value is unreadable. The record that
+   * replaces the value is already durable, so a failure would recur in every replay.
+   */
+  static @Nullable BlobReference findReadableBlob(StateStore store, byte[] storeKey) {
+    try {
+      return findStoredBlob(store, storeKey);
+    } catch (IOException e) {
+      LOGGER.warn(
+          "replacing an unreadable object; its file in blobs/, if any, is not deleted: {}",
+          e.getMessage());
+      return null;
+    }
+  }
 
-static @Nullable BlobReference findStoredBlob(StateStore store, byte[] storeKey)
+  static @Nullable BlobReference findStoredBlob(StateStore store, byte[] storeKey)
       throws IOException {
     byte[] value = store.findRawValue(storeKey);
     return value != null

@@ -1,13 +1,13 @@
 package io.crosscut.standin.store;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.standin.log.LogRecord;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lists the blob of each object that a record deletes or overwrites, in that record's batch. An
@@ -16,7 +16,7 @@ import java.util.UUID;
 final class BlobTracker implements LogRecord.Visitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlobTracker.class);
 
-static final byte[] TOTAL_BYTES_KEY =
+  static final byte[] TOTAL_BYTES_KEY =
       StoreKeys.createKey(StoreKeys.SERVER_INDEX, StoreKeys.OBSOLETE_BYTES);
 
   /** The disk space that a file takes beyond its content, at most. */
@@ -44,7 +44,7 @@ static final byte[] TOTAL_BYTES_KEY =
   @Override
   public void finishBlock(long endPosition) throws IOException {
     changes.drainChanges(
-key -> BlobChanges.findReadableBlob(store, key),
+        key -> BlobChanges.findReadableBlob(store, key),
         (position, oldBlob, newBlob) -> {
           if (oldBlob != null) {
             addEntry(position, oldBlob);
@@ -69,12 +69,12 @@ key -> BlobChanges.findReadableBlob(store, key),
     Long commitPosition = unwrittenCommitPositions.get(blob.id());
     if (commitPosition == null) {
       try {
-commitPosition = store.readLong(StoreKeys.createBlobKey(blob.id()));
-} catch (IOException e) {
-// Without the position, nothing shows whether the backup still needs the blob.
-LOGGER.warn("the obsolete blob {} is not deleted: {}", blob.id(), e.getMessage());
-return;
-}
+        commitPosition = store.readLong(StoreKeys.createBlobKey(blob.id()));
+      } catch (IOException e) {
+        // Without the position, nothing shows whether the backup still needs the blob.
+        LOGGER.warn("the obsolete blob {} is not deleted: {}", blob.id(), e.getMessage());
+        return;
+      }
     }
     long diskBytes = blob.size() + FILE_OVERHEAD_BYTES;
     store

@@ -1,7 +1,7 @@
 package io.crosscut.standin.store;
 
-import io.crosscut.standin.log.Checkpoint;
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.standin.log.Checkpoint;
 import io.crosscut.standin.log.LogRecord;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ public final class LogApplier implements LogRecord.Visitor {
   private final StateWriter writer;
   private final @Nullable BlobTracker blobTracker;
   private long appliedPosition;
-private HybridTimestamp lastTimestamp = HybridTimestamp.ZERO;
+  private HybridTimestamp lastTimestamp = HybridTimestamp.ZERO;
 
   /** Without {@code hasBlobs}, no record needs a lookup of the value that it replaces. */
   public LogApplier(StateStore store, boolean hasBlobs) throws IOException {
@@ -35,7 +35,7 @@ private HybridTimestamp lastTimestamp = HybridTimestamp.ZERO;
   @Override
   public void visitRecord(LogRecord record) throws IOException {
     if (record.position() > appliedPosition) {
-lastTimestamp = record.timestamp();
+      lastTimestamp = record.timestamp();
       writer.addRecord(record.streamIndex(), record.bytes(), record.offset(), record.length());
       if (blobTracker != null) {
         blobTracker.visitRecord(record);

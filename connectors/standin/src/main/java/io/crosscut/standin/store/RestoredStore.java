@@ -176,14 +176,14 @@ public final class RestoredStore implements SourceWriter, Closeable {
   }
 
   private @Nullable BlobReference findStoredBlob(byte[] storeKey) throws IOException {
-try {
-return BlobChanges.findStoredBlob(store, storeKey);
-} catch (IOException e) {
-throw classifyFailure(e);
-}
-}
+    try {
+      return BlobChanges.findStoredBlob(store, storeKey);
+    } catch (IOException e) {
+      throw classifyFailure(e);
+    }
+  }
 
-/** RocksDB reports an absent MANIFEST as an I/O error, not as damage. */
+  /** RocksDB reports an absent MANIFEST as an I/O error, not as damage. */
   private static void requireManifest(Disk disk, Path stateDirectory) throws IOException {
     List<String> names = disk.listNames(stateDirectory);
     if (names.contains("CURRENT")
@@ -234,7 +234,7 @@ throw classifyFailure(e);
       // Deleting first leaks no file. If a crash loses the batch, the restore applies it again.
       List<UUID> replacedBlobIds = new ArrayList<>();
       blobChanges.drainChanges(
-RestoredStore.this::findStoredBlob,
+          RestoredStore.this::findStoredBlob,
           (_, oldBlob, _) -> {
             if (oldBlob != null) {
               replacedBlobIds.add(oldBlob.id());

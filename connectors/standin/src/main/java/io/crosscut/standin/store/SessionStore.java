@@ -40,19 +40,23 @@ public final class SessionStore {
   }
 
   /** Records that results of writes up to {@code position} may be absent. */
-public void raiseExpiredPosition(long position) throws IOException {
-expiredPosition = Math.max(expiredPosition, position);
-putGeneration();
-}
+  public void raiseExpiredPosition(long position) throws IOException {
+    expiredPosition = Math.max(expiredPosition, position);
+    putGeneration();
+  }
 
-/** Deletes all records. Call it in the batch of the checkpoint at {@code position}. */
-public void deleteSessions(long position) throws IOException {
-store.getWriter().deleteRawRange(StoreKeys.createSessionKey(generation - 1, 0), StoreKeys.createSessionKey(generation + 1, 0));
-sessionCount = 0;
-raiseExpiredPosition(position);
-}
+  /** Deletes all records. Call it in the batch of the checkpoint at {@code position}. */
+  public void deleteSessions(long position) throws IOException {
+    store
+        .getWriter()
+        .deleteRawRange(
+            StoreKeys.createSessionKey(generation - 1, 0),
+            StoreKeys.createSessionKey(generation + 1, 0));
+    sessionCount = 0;
+    raiseExpiredPosition(position);
+  }
 
-public byte @Nullable [] findSession(long sessionId) throws IOException {
+  public byte @Nullable [] findSession(long sessionId) throws IOException {
     byte[] newer = store.findRawValue(StoreKeys.createSessionKey(generation, sessionId));
     return newer != null
         ? newer
@@ -91,14 +95,14 @@ public byte @Nullable [] findSession(long sessionId) throws IOException {
   }
 
   private boolean hasReadableValue(byte[] key) {
-try {
-return store.findRawValue(key) != null;
-} catch (IOException _) {
-return false;
-}
-}
+    try {
+      return store.findRawValue(key) != null;
+    } catch (IOException _) {
+      return false;
+    }
+  }
 
-private void putGeneration() throws IOException {
+  private void putGeneration() throws IOException {
     store
         .getWriter()
         .putLongs(GENERATION_KEY, generation, sessionCount, startPosition, expiredPosition);

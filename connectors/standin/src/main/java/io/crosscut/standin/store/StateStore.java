@@ -179,21 +179,23 @@ public final class StateStore implements Closeable {
   }
 
   /**
- * Returns the end of the applied records, which is at or after {@link #readCheckpoint}. The stored sessions may lack the results in between.
- */
-public Checkpoint readAppliedCheckpoint() throws IOException {
-Checkpoint checkpoint = readCheckpoint();
-byte[] value = findRawValue(LogApplier.POSITION_KEY);
-if (value == null || StoreKeys.decodeLong(value) <= checkpoint.position()) {
-return checkpoint;
-}
-ByteBuffer input = ByteBuffer.wrap(value);
-long position = input.getLong();
-// Earlier releases store no timestamp.
-return new Checkpoint(position, input.hasRemaining() ? HybridTimestamp.readFrom(input) : checkpoint.timestamp());
-}
+   * Returns the end of the applied records, which is at or after {@link #readCheckpoint}. The
+   * stored sessions may lack the results in between.
+   */
+  public Checkpoint readAppliedCheckpoint() throws IOException {
+    Checkpoint checkpoint = readCheckpoint();
+    byte[] value = findRawValue(LogApplier.POSITION_KEY);
+    if (value == null || StoreKeys.decodeLong(value) <= checkpoint.position()) {
+      return checkpoint;
+    }
+    ByteBuffer input = ByteBuffer.wrap(value);
+    long position = input.getLong();
+    // Earlier releases store no timestamp.
+    return new Checkpoint(
+        position, input.hasRemaining() ? HybridTimestamp.readFrom(input) : checkpoint.timestamp());
+  }
 
-/** Returns whether any applied record has referred to {@code blobId}. */
+  /** Returns whether any applied record has referred to {@code blobId}. */
   public boolean isBlobCommitted(UUID blobId) throws IOException {
     return findRawValue(StoreKeys.createBlobKey(blobId)) != null;
   }

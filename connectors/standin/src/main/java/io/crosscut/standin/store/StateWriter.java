@@ -66,10 +66,10 @@ public final class StateWriter implements Closeable {
 
   /** Stores the position up to which all records and all sessions were passed to this writer. */
   public void putCheckpoint(Checkpoint checkpoint) throws IOException {
-putCheckpoint(StoreKeys.createKey(StoreKeys.SERVER_INDEX, StoreKeys.CHECKPOINT), checkpoint);
-}
+    putCheckpoint(StoreKeys.createKey(StoreKeys.SERVER_INDEX, StoreKeys.CHECKPOINT), checkpoint);
+  }
 
-void putCheckpoint(byte[] key, Checkpoint checkpoint) throws IOException {
+  void putCheckpoint(byte[] key, Checkpoint checkpoint) throws IOException {
     byte[] value = new byte[Long.BYTES + HybridTimestamp.BYTES];
     checkpoint.timestamp().writeTo(ByteBuffer.wrap(value).putLong(checkpoint.position()));
     putRawValue(key, value);

@@ -37,7 +37,7 @@ public final class UnappliedBlobs implements LogRecord.Visitor {
         store.readAppliedCheckpoint(),
         disk.exists(dataDirectory.resolve(BlobFiles.DIRECTORY_NAME)) ? blobs : _ -> {});
     blobs.changes.drainChanges(
-key -> BlobChanges.findReadableBlob(store, key),
+        key -> BlobChanges.findReadableBlob(store, key),
         (_, oldBlob, newBlob) -> {
           if (oldBlob != null) {
             blobs.replacedBlobs.add(oldBlob);
