@@ -1,5 +1,6 @@
 package io.crosscut.standby.store;
 
+import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -98,7 +99,7 @@ final class DeltaAssembler {
     partCount = state.partCount();
     corruptEpochs = requireNonNullElse(state.corruptEpochs(), IntervalSet.EMPTY);
     state.manifests().forEach(manifest -> manifests.put(manifest.getManifestSet(), manifest));
-    addSets(state.sets(), 0);
+    addSets(state.sets(), _ -> true);
   }
 
   SavedState saveState() {
@@ -212,7 +213,7 @@ final class DeltaAssembler {
           .intactFrames()
           .forEach(
               (set, frames) ->
-                  addSets(List.of(new SavedSet(set, frames, newestMarker.epoch())), 0));
+                  addSets(List.of(new SavedSet(set, frames, newestMarker.epoch())), _ -> true));
       if (check.manifest() != null) {
         manifests.put(check.manifest().getManifestSet(), check.manifest());
       }
@@ -244,9 +245,23 @@ final class DeltaAssembler {
    * commits the upload.
    */
   void discardFramesBefore(long position) {
+    retainFrames(framePosition -> framePosition >= position);
+  }
+
+  /** Returns the positions of the frames that belong to no complete delta, in increasing order. */
+  List<Long> listFramePositions() {
+    return openSets.values().stream()
+        .flatMap(set -> set.frames.values().stream())
+        .map(FrameLocation::position)
+        .sorted()
+        .toList();
+  }
+
+  /** Removes those of {@link #listFramePositions} that fail {@code positionFilter}. */
+  void retainFrames(LongPredicate positionFilter) {
     List<SavedSet> sets = saveSets();
     openSets.clear();
-    addSets(sets, position);
+    addSets(sets, positionFilter);
     manifests.keySet().retainAll(openSets.keySet());
   }
 
@@ -297,10 +312,10 @@ final class DeltaAssembler {
         .toList();
   }
 
-  private void addSets(List<SavedSet> sets, long minPosition) {
+  private void addSets(List<SavedSet> sets, LongPredicate positionFilter) {
     for (SavedSet set : sets) {
       set.frames().stream()
-          .filter(frame -> frame.position() >= minPosition)
+          .filter(frame -> positionFilter.test(frame.position()))
           .forEach(frame -> getOrCreateSet(set.id()).addFrame(frame, set.touchedAtEpoch()));
     }
   }

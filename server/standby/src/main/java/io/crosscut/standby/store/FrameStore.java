@@ -325,6 +325,14 @@ public final class FrameStore implements Closeable {
               }
             },
             damage::add);
+    RecoveredDataCheck check =
+        new RecoveredDataCheck(
+            new StoreReader(disk, _ -> directory), assemblers, state.watermark().epoch());
+    if (check.discardUnreadableData(!damage.isEmpty()) && damage.isEmpty()) {
+      LOGGER.error(
+          "the store in {} is damaged before its checkpoint; the lost part will be fetched from the peers",
+          directory);
+    }
     if (!damage.isEmpty()) {
       LOGGER.error(
           "{}; the lost part will be fetched from the peers", damage.getFirst().getMessage());

@@ -1,5 +1,6 @@
 package io.crosscut.standby.store;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.connector.source.Dependency;
@@ -52,7 +53,7 @@ public final class StoreReader implements Closeable {
   private static final int BASE_READ_AHEAD_BYTES = 768 << 10;
 
   private final Disk disk;
-  private final StoreLayout layout;
+  private final Function<SequenceId, Path> storeLocator;
   private final Map<Path, StoreFiles> stores = new LinkedHashMap<>();
 
   /** A large delta is read in many requests. */
@@ -61,8 +62,13 @@ public final class StoreReader implements Closeable {
   private boolean bypassesCache;
 
   public StoreReader(Disk disk, StoreLayout layout) {
+    this(disk, layout::getStoreDirectory);
+  }
+
+  /** {@code storeLocator} returns the directory of the store that has a sequence. */
+  StoreReader(Disk disk, Function<SequenceId, Path> storeLocator) {
     this.disk = disk;
-    this.layout = layout;
+    this.storeLocator = storeLocator;
   }
 
   /** See {@link LogReader#bypassCache}. Call it before the first read. */
@@ -163,6 +169,26 @@ public final class StoreReader implements Closeable {
         intactFrames);
   }
 
+  boolean isDeltaEntryReadable(SequenceId sequence, long epoch) throws IOException {
+    try {
+      var _ = readDeltaEntry(sequence, epoch);
+      return true;
+    } catch (IOException e) {
+      var _ = describeDamage(e);
+      return false;
+    }
+  }
+
+  boolean isFrameReadable(SequenceId sequence, long position) throws IOException {
+    try {
+      var _ = readFrame(sequence, position);
+      return true;
+    } catch (IOException e) {
+      var _ = describeDamage(e);
+      return false;
+    }
+  }
+
   /** Scans the log after the preceding delta, because a peer may lack one of these frames. */
   private Map<FrameSetId, List<FrameLocation>> findUnlistedFrames(SequenceId sequence, long epoch)
       throws IOException {
@@ -259,17 +285,17 @@ public final class StoreReader implements Closeable {
   }
 
   private StoreFiles getFiles(SequenceId sequence) {
-    return stores.computeIfAbsent(layout.getStoreDirectory(sequence), this::createFiles);
+    return stores.computeIfAbsent(storeLocator.apply(sequence), directory -> createFiles(directory, sequence.isBase()));
   }
 
-  private StoreFiles createFiles(Path storeDirectory) {
+  private StoreFiles createFiles(Path storeDirectory, boolean isBase) {
     LogReader log = new LogReader(disk, StoreLayout.getLogDirectory(storeDirectory));
     DeltaIndex index = new DeltaIndex(disk, storeDirectory);
     if (bypassesCache) {
       index.bypassReadCache();
       // The frames of a base are adjacent, and those of a delta are not.
       log.bypassCache(
-          storeDirectory.equals(layout.getDeltaDirectory()) ? 0 : BASE_READ_AHEAD_BYTES);
+          isBase ? BASE_READ_AHEAD_BYTES : 0);
     }
     return new StoreFiles(log, index);
   }

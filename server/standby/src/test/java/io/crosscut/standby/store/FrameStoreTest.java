@@ -199,6 +199,34 @@ class FrameStoreTest {
     assertThat(getContent(openStore("a")).findChainEnd(0)).isEqualTo(40);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "true, 40", "false, 40"})
+  void forgetsCheckpointedDataThatTheLogHasLost(boolean truncates, int erasedDeltaCount)
+      throws IOException {
+    List<Frame> last = createDelta(erasedDeltaCount + 2, 5, List.of(BLOB));
+    int intactBytes;
+    try (FrameStore store = createStoreWithDeltas("a", 1)) {
+      store.setSegmentBytes(1 << 20);
+      intactBytes = (int) Files.size(listSegments("a").getLast());
+      for (long epoch = 2; epoch < erasedDeltaCount + 2; epoch++) {
+        storeFrames(store, createDelta(epoch, 5, List.of()));
+      }
+      storeFrames(store, last.subList(0, 2));
+      store.writeCheckpoint();
+    }
+    Path segment = listSegments("a").getLast();
+    byte[] content = Files.readAllBytes(segment);
+    Arrays.fill(content, intactBytes, content.length, (byte) 0);
+    Files.write(segment, Arrays.copyOf(content, truncates ? intactBytes : content.length));
+
+    FrameStore reopened = openStore("a");
+    storeFrames(reopened, last.subList(2, last.size()));
+
+    assertThat(getContent(reopened).getStoredEpochs()).isEqualTo(IntervalSet.ofRange(1, 1));
+    assertThat(storeFrames(reopened, last)).isEqualTo(erasedDeltaCount == 0 ? 2 : 1);
+    assertThat(scrubStore("a", reopened)).isEmpty();
+  }
+
   @Test
   void flippedBitInTheLastSegmentLosesOneFrameAndMakesTheDiskOld() throws IOException {
     try (FrameStore store = createStoreWithDeltas("a", 3)) {
