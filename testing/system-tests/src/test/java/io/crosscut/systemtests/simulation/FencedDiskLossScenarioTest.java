@@ -1,5 +1,14 @@
 package io.crosscut.systemtests.simulation;
 
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.standby.store.FrameStore;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.frame.StreamChains;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.connector.source.LogPosition;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +22,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 
 /**
  * Standby 1 loses its disk between a promotion's fence and its commit, and adopts a cut that only
@@ -26,12 +34,15 @@ final class FencedDiskLossScenarioTest extends StandbyGroupScenario {
   private CompletableFuture<Promotion> promotion = new CompletableFuture<>();
   private CompletableFuture<WatermarkReader.Reading> reading = new CompletableFuture<>();
 
-  @Test
-  void promotionIncludesACutThatIsAnnouncedAfterItsFence() throws IOException {
+  /** The fence has two rounds, and the second chooses the final cut. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void promotionIncludesACutThatIsAnnouncedAfterItsFence(int answeredRoundCount) throws IOException {
     startStandbys(1, STANDBYS);
     storeAnnouncedCuts(STANDBYS, 0, Retention.NONE);
     startStandbys(1, STANDBYS);
     storeAnnouncedCuts(List.of("standby-2"), 1, Retention.NONE);
+    storeFirstDelta("standby-2");
     simulation
         .getNetwork()
         .setLatency(List.of("operator"), STANDBYS, OPERATOR_LATENCY, Duration.ZERO);
@@ -41,7 +52,7 @@ final class FencedDiskLossScenarioTest extends StandbyGroupScenario {
         () -> STANDBYS.stream().limit(2).allMatch(name -> createReport(name).timeline() == 2),
         TIMEOUT);
     // The replies to the fence have arrived, and the next request has not.
-    simulation.runFor(OPERATOR_LATENCY.multipliedBy(3).dividedBy(2));
+    simulation.runFor(OPERATOR_LATENCY.multipliedBy(4L * answeredRoundCount - 1).dividedBy(2));
     operator.pause();
 
     simulation.getHost("standby-1").wipeDisk();
@@ -53,6 +64,28 @@ final class FencedDiskLossScenarioTest extends StandbyGroupScenario {
     assertThat(promotion.join().finalWatermark().epoch())
         .as("the final cut includes the announced cut")
         .isGreaterThanOrEqualTo(announcedEpoch);
+  }
+
+  /** Gives the stopped node the data of cut 1, without which no promotion can choose it. */
+  private void storeFirstDelta(String name) throws IOException {
+    long[] chains = {0};
+    DeltaManifest manifest =
+        new DeltaManifest(
+            new MarkerEntry(1, new LogPosition(0, 0).toMarker(1, 1), null, 0),
+            1,
+            0,
+            0,
+            List.of(),
+            StreamChains.combineChains(chains),
+            chains,
+            DeltaManifest.Context.NONE,
+            null);
+    try (FrameStore store = openStore(name)) {
+      for (SourceHistory source : Topology.fromConfig(createConfig(1)).sources()) {
+        store.appendFrame(manifest.toFrame(source.getCurrentSequence()));
+      }
+      store.commit();
+    }
   }
 
   private SimulatedProcess startPromotion() {

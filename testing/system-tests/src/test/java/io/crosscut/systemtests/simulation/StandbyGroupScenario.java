@@ -76,6 +76,13 @@ abstract class StandbyGroupScenario {
     return standbys.get(name).createReport(true);
   }
 
+  FrameStore openStore(String name) throws IOException {
+    return new FrameStore(
+        simulation.getHost(name).getDisk().openDirectly(),
+        SimulatedClusters.getDataDirectory(name),
+        1 << 20);
+  }
+
   /** Powers {@code names} off, and stores that they have announced the cuts up to {@code epoch}. */
   void storeAnnouncedCuts(List<String> names, long epoch, Retention retention) throws IOException {
     for (String name : names) {
@@ -84,10 +91,7 @@ abstract class StandbyGroupScenario {
       names.forEach(peer -> peerWatermarks.put(peer, epoch));
       peerWatermarks.remove(name);
       try (FrameStore store =
-          new FrameStore(
-              simulation.getHost(name).getDisk().openDirectly(),
-              SimulatedClusters.getDataDirectory(name),
-              1 << 20)) {
+openStore(name)) {
         store.appendMetadata(
             new NodeState(
                 1, new Watermark(1, IntervalSet.ofRange(1, epoch), null), false, peerWatermarks),
