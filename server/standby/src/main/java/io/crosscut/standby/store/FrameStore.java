@@ -330,7 +330,8 @@ public final class FrameStore implements Closeable {
             new StoreReader(disk, _ -> directory), assemblers, state.watermark().epoch());
     if (check.discardUnreadableData(!damage.isEmpty()) && damage.isEmpty()) {
       LOGGER.error(
-          "the store in {} is damaged before its checkpoint; the lost part will be fetched from the peers",
+          "the store in {} is damaged before its checkpoint; the lost part will be fetched from the"
+              + " peers",
           directory);
     }
     if (!damage.isEmpty()) {

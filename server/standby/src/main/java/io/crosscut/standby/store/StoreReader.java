@@ -1,6 +1,5 @@
 package io.crosscut.standby.store;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.connector.source.Dependency;
@@ -30,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Reads a standby's stores on one thread, concurrently with their writers. Callers ask only for
@@ -285,7 +285,8 @@ public final class StoreReader implements Closeable {
   }
 
   private StoreFiles getFiles(SequenceId sequence) {
-    return stores.computeIfAbsent(storeLocator.apply(sequence), directory -> createFiles(directory, sequence.isBase()));
+    return stores.computeIfAbsent(
+        storeLocator.apply(sequence), directory -> createFiles(directory, sequence.isBase()));
   }
 
   private StoreFiles createFiles(Path storeDirectory, boolean isBase) {
@@ -294,8 +295,7 @@ public final class StoreReader implements Closeable {
     if (bypassesCache) {
       index.bypassReadCache();
       // The frames of a base are adjacent, and those of a delta are not.
-      log.bypassCache(
-          isBase ? BASE_READ_AHEAD_BYTES : 0);
+      log.bypassCache(isBase ? BASE_READ_AHEAD_BYTES : 0);
     }
     return new StoreFiles(log, index);
   }

@@ -1,8 +1,8 @@
 package io.crosscut.systemtests.simulation;
 
-import io.crosscut.client.HybridTimestamp;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.client.HybridTimestamp;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;

@@ -1,27 +1,27 @@
 package io.crosscut.systemtests.simulation;
 
-import io.crosscut.protocol.topology.SourceHistory;
-import io.crosscut.standby.store.FrameStore;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.crosscut.protocol.topology.Topology;
-import io.crosscut.protocol.marker.MarkerEntry;
-import io.crosscut.protocol.frame.StreamChains;
-import io.crosscut.protocol.frame.DeltaManifest;
-import io.crosscut.connector.source.LogPosition;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.WatermarkReader;
 import io.crosscut.admin.decision.DecisionSession;
+import io.crosscut.connector.source.LogPosition;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.StreamChains;
+import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
 import io.crosscut.simulation.SimulatedProcess;
+import io.crosscut.standby.store.FrameStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Standby 1 loses its disk between a promotion's fence and its commit, and adopts a cut that only
@@ -37,7 +37,8 @@ final class FencedDiskLossScenarioTest extends StandbyGroupScenario {
   /** The fence has two rounds, and the second chooses the final cut. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void promotionIncludesACutThatIsAnnouncedAfterItsFence(int answeredRoundCount) throws IOException {
+  void promotionIncludesACutThatIsAnnouncedAfterItsFence(int answeredRoundCount)
+      throws IOException {
     startStandbys(1, STANDBYS);
     storeAnnouncedCuts(STANDBYS, 0, Retention.NONE);
     startStandbys(1, STANDBYS);

@@ -90,8 +90,7 @@ abstract class StandbyGroupScenario {
       Map<String, Long> peerWatermarks = new TreeMap<>();
       names.forEach(peer -> peerWatermarks.put(peer, epoch));
       peerWatermarks.remove(name);
-      try (FrameStore store =
-openStore(name)) {
+      try (FrameStore store = openStore(name)) {
         store.appendMetadata(
             new NodeState(
                 1, new Watermark(1, IntervalSet.ofRange(1, epoch), null), false, peerWatermarks),
