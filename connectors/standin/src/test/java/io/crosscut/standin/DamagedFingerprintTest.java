@@ -7,7 +7,6 @@ import io.crosscut.client.CausalToken;
 import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.LostWrites;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.storage.LogReader;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standinclient.StandinClient;
@@ -85,8 +84,7 @@ final class DamagedFingerprintTest {
   }
 
   @Test
-  @KnownBug(ids = "KB14", failure = "losses of a service that lacks the row")
-  void damagedFingerprintArchiveConcealsNoLoss() throws Exception {
+  void proofWithoutAnArchivedFingerprintIsLeftToTheStandbys() throws Exception {
     String token = loseRowAndTrimLog();
     cluster.stopServer(NAME);
     Path archive = dataDirectory.resolve("fingerprints");
@@ -98,9 +96,10 @@ final class DamagedFingerprintTest {
     cluster.startServers(NAME);
 
     assertThat(presentToken(token))
-        .filteredOn(loss -> !loss.isUnconfirmed())
         .as("losses of a service that lacks the row")
-        .hasSize(1);
+        .filteredOn(loss -> loss.position() == getProof(token).position())
+        .singleElement()
+        .matches(LostWrites::isUnconfirmed);
   }
 
   /** Returns the token of a row that a rollback lost without a change of the run id. */

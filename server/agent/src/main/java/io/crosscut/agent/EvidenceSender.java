@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the standbys what they need to prove a loss: the key of the source's proofs and, once a
@@ -28,16 +27,13 @@ final class EvidenceSender {
 
   private final SourceContext context;
   private final ReplicaGroups groups;
-  private final @Nullable MarkerEntry startEntry;
   private boolean isReading;
 
   private EvidenceSender(SourceContext context, ReplicaGroups groups) {
     this.context = context;
     this.groups = groups;
-    startEntry = context.journal().getLastEntry();
   }
 
-  /** The source thread must not use the journal yet. */
   static void startSender(SourceContext context, ReplicaGroups groups) {
     context
         .platform()
@@ -50,7 +46,7 @@ final class EvidenceSender {
       return;
     }
     isReading = true;
-    Optional<Marker> finalMarker =
+    Optional<MarkerEntry> finalMarker =
         groups.listConnectedGroups().stream()
             .flatMap(group -> group.getLinks().stream())
             .flatMap(link -> link.findFinalMarker().stream())
@@ -69,7 +65,7 @@ final class EvidenceSender {
   }
 
   /** Runs on the source thread. */
-  private List<Message> readMessages(Optional<Marker> finalMarker) throws IOException {
+  private List<Message> readMessages(Optional<MarkerEntry> finalMarker) throws IOException {
     if (finalMarker.isEmpty()) {
       return context.source().findEpochKey().stream().<Message>map(ShareEpochKey::new).toList();
     }
@@ -77,31 +73,48 @@ final class EvidenceSender {
       return List.of(
           new LateEvidence(
               readForkProofs(finalMarker.get()),
-              context.source().listLostWrites().stream().map(LostWrites::toProof).toList()));
+              context.source().listLostWrites().stream().map(LostWrites::toProof).toList(),
+              groups.getProcess().location));
     } catch (SourceDivergedException | SourceTrimmedException unreadable) {
       return List.of();
     }
   }
 
   /** See {@link LateEvidence#forkProofs}. */
-  private List<Proof> readForkProofs(Marker finalMarker) throws IOException {
+  private List<Proof> readForkProofs(MarkerEntry finalMarker) throws IOException {
     List<Proof> proofs = new ArrayList<>();
-    if (SourceInspection.containsMarker(context.source(), finalMarker)) {
+    if (hasPlacedMarker(finalMarker)) {
       return proofs;
     }
     Marker tail = context.source().readTail();
     long closedEpoch = Math.max(0, context.journal().getFirstEpoch() - 1);
     long epoch = context.source().getHighestEpoch();
-    if (startEntry != null) {
-      proofs.add(createProof(startEntry.marker(), epoch, closedEpoch));
+    MarkerEntry lastEntry = context.journal().getLastEntry();
+    if (lastEntry != null) {
+      proofs.add(createProof(lastEntry.marker(), epoch, closedEpoch));
       // Rule 6: every write after a marker is acknowledged with a later epoch.
-      closedEpoch = startEntry.marker().epoch();
+      closedEpoch = lastEntry.marker().epoch();
     }
     proofs.add(createProof(tail, epoch, closedEpoch));
     return proofs;
   }
 
-  private static Proof createProof(@Nullable Marker marker, long epoch, long closedEpoch) {
+  /**
+   * Returns whether {@code entry} was placed in this log, so that no cut depends on a later write.
+   * The clone of an idle source has the marker's position too, but not its journal entry.
+   */
+  private boolean hasPlacedMarker(MarkerEntry entry) throws IOException {
+    try {
+      context.createGuard().verifyMarker(entry.marker().epoch(), entry.computeHash());
+    } catch (SourceTrimmedException journalLost) {
+      // The service's own directory records the placement.
+    } catch (SourceDivergedException different) {
+      return false;
+    }
+    return SourceInspection.containsMarker(context.source(), entry.marker());
+  }
+
+  private static Proof createProof(Marker marker, long epoch, long closedEpoch) {
     LogPosition position = LogPosition.fromMarker(marker);
     return new Proof(position.offset(), position.fingerprint(), epoch, closedEpoch, 0);
   }

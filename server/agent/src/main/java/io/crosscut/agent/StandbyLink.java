@@ -3,13 +3,13 @@ package io.crosscut.agent;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.PartialSetTable;
 import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
 import io.crosscut.protocol.message.CatalogProtocol.Deltas;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
@@ -76,7 +76,7 @@ final class StandbyLink {
   private Listener listener = new Listener() {};
   private @Nullable SequenceId sequence;
   private @Nullable AgentReport lastReport;
-  private @Nullable Marker finalMarker;
+  private @Nullable MarkerEntry finalMarker;
   private @Nullable LateEvidence lateEvidence;
   private long acknowledgedAtNanos;
   private long deliveredAtNanos;
@@ -167,7 +167,7 @@ final class StandbyLink {
   }
 
   /** Returns the last {@link FinalMarker} that the node has sent. */
-  Optional<Marker> findFinalMarker() {
+  Optional<MarkerEntry> findFinalMarker() {
     return Optional.ofNullable(finalMarker);
   }
 
@@ -307,8 +307,8 @@ final class StandbyLink {
         lastVerdicts = Map.entry(id, answer);
       } else if (message instanceof TimelineSealed) {
         timelineSealed = true;
-      } else if (message instanceof FinalMarker(Marker marker)) {
-        finalMarker = marker;
+      } else if (message instanceof FinalMarker(MarkerEntry entry)) {
+        finalMarker = entry;
       } else {
         ballot.onMessage(message);
       }

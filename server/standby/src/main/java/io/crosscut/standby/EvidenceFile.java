@@ -7,19 +7,21 @@ import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.EventLoop;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Worker;
+import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.platform.storage.MirroredFile;
 import io.crosscut.protocol.message.EvidenceProtocol.ProvenLoss;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A standby's durable evidence of lost writes. Other standbys have the same evidence, so a failure
- * to read or write the file stops nothing.
+ * A standby's durable evidence of lost writes. Other standbys have the same evidence, so damage or
+ * a failed write stops nothing.
  */
 final class EvidenceFile {
   /** An authentic proof that a cut lacks. */
@@ -40,8 +42,10 @@ final class EvidenceFile {
   private final MirroredFile<StoredEvidence> file;
   private StoredEvidence content = new StoredEvidence(List.of(), List.of(), List.of());
   private boolean isStoring;
+  private boolean isFailing;
+  private List<Runnable> waiters = new ArrayList<>();
 
-  EvidenceFile(Platform platform, Path dataDirectory) {
+  EvidenceFile(Platform platform, Path dataDirectory) throws IOException {
     loop = platform.loop();
     worker = loop.createWorker("evidence");
     file =
@@ -49,7 +53,7 @@ final class EvidenceFile {
             platform.disk(), dataDirectory.resolve("evidence"), FORMAT, StoredEvidence.class);
     try {
       content = file.readValue().orElse(content);
-    } catch (IOException e) {
+    } catch (CorruptDataException e) {
       LOGGER.warn("{}; the agents and the other standbys rebuild it", e.getMessage());
     }
     if (file.exists()) {
@@ -79,6 +83,15 @@ final class EvidenceFile {
     setContent(new StoredEvidence(content.keys(), content.proofs(), losses));
   }
 
+  /** Runs {@code callback} once the present content is durable, or a write has failed. */
+  void runWhenStored(Runnable callback) {
+    if (isStoring && !isFailing) {
+      waiters.add(callback);
+    } else {
+      callback.run();
+    }
+  }
+
   private void setContent(StoredEvidence updated) {
     content = updated;
     if (!isStoring) {
@@ -89,17 +102,28 @@ final class EvidenceFile {
   private void storeContent() {
     isStoring = true;
     StoredEvidence stored = content;
+    List<Runnable> coveredWaiters = takeWaiters();
     worker.submit(
         () -> tryWriteContent(stored),
         isWritten -> {
-          if (!isWritten) {
-            loop.schedule(RETRY_DELAY_NANOS, this::storeContent);
-          } else if (stored.equals(content)) {
-            isStoring = false;
-          } else {
+          isFailing = !isWritten;
+          if (isWritten && !stored.equals(content)) {
             storeContent();
+          } else {
+            coveredWaiters.addAll(takeWaiters());
+            isStoring = isFailing;
           }
+          if (isFailing) {
+            loop.schedule(RETRY_DELAY_NANOS, this::storeContent);
+          }
+          coveredWaiters.forEach(Runnable::run);
         });
+  }
+
+  private List<Runnable> takeWaiters() {
+    List<Runnable> taken = waiters;
+    waiters = new ArrayList<>();
+    return taken;
   }
 
   private boolean tryWriteContent(StoredEvidence stored) {

@@ -1,13 +1,13 @@
 package io.crosscut.standby;
 
 import io.crosscut.connector.source.EpochKey;
-import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.ProofAuthenticator;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
 import io.crosscut.protocol.message.CatalogProtocol.Deltas;
@@ -19,8 +19,10 @@ import io.crosscut.protocol.message.EvidenceProtocol.LateEvidence;
 import io.crosscut.protocol.message.EvidenceProtocol.ShareLosses;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.standby.store.DurableState;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +41,7 @@ final class EvidenceService {
   private final EvidenceFile file;
   private final AbsentProofs absentProofs;
   private final ProvenLosses losses;
-  private final Map<SequenceId, Marker> finalMarkers = new HashMap<>();
+  private final Map<SequenceId, MarkerEntry> finalMarkers = new HashMap<>();
 
   /** {@code sender} passes a message to the peers and the catalog nodes. */
   EvidenceService(
@@ -48,7 +50,8 @@ final class EvidenceService {
       Path dataDirectory,
       StoreWriter writer,
       ReadService readService,
-      Consumer<ShareLosses> sender) {
+      Consumer<ShareLosses> sender)
+      throws IOException {
     this.clusterId = clusterId;
     this.writer = writer;
     this.readService = readService;
@@ -87,7 +90,7 @@ final class EvidenceService {
       return _ -> {};
     }
     SequenceId sequence = source.getSequenceAt(finalEpoch);
-    Marker marker = finalMarkers.get(sequence);
+    MarkerEntry marker = finalMarkers.get(sequence);
     if (marker != null) {
       connection.send(new FinalMarker(marker));
     } else {
@@ -95,13 +98,17 @@ final class EvidenceService {
           new ReadDeltas(sequence, finalEpoch, 1),
           answer -> {
             if (answer instanceof Deltas(List<Delta> deltas) && !deltas.isEmpty()) {
-              finalMarkers.put(sequence, deltas.getFirst().manifest().markerEntry().marker());
+              finalMarkers.put(sequence, deltas.getFirst().manifest().markerEntry());
             }
           });
     }
     return message -> {
-      if (message instanceof LateEvidence(List<Proof> forkProofs, List<Proof> lostProofs)) {
-        checkLateProofs(new CheckProofs(sequence, finalEpoch, forkProofs), this::recordFork);
+      if (message
+          instanceof
+          LateEvidence(List<Proof> forkProofs, List<Proof> lostProofs, String location)) {
+        checkLateProofs(
+            new CheckProofs(sequence, finalEpoch, forkProofs),
+            (query, answer) -> recordFork(query, answer, source, location));
         checkLateProofs(
             new CheckProofs(sequence, finalEpoch, lostProofs),
             (query, answer) -> {
@@ -125,15 +132,27 @@ final class EvidenceService {
     }
   }
 
-  /** A log without the final marker has writes of its own if the cut lacks its tail. */
-  private void recordFork(CheckProofs query, Verdicts answer) {
+  /**
+   * A log without the final marker has writes of its own if the cut lacks its tail. If the writer
+   * has reported the copy on {@code location}, that break already precedes its first write.
+   */
+  private void recordFork(
+      CheckProofs query, Verdicts answer, SourceHistory source, String location) {
     if (answer.verdicts().getLast() == Verdict.ABSENT) {
+      Proof proof = query.proofs().get(answer.verdicts().lastIndexOf(Verdict.MATCHES) + 1);
+      long closedEpoch =
+          source
+              .findCopyBreak(HistoryBreak.describeCopyWrites(location))
+              .map(reported -> Math.max(reported.lastClosedEpoch(), proof.savedEpoch()))
+              .orElse(proof.savedEpoch());
       losses.recordProof(
-          query, query.proofs().get(answer.verdicts().lastIndexOf(Verdict.MATCHES) + 1));
+          query, new Proof(proof.position(), proof.fingerprint(), proof.epoch(), closedEpoch, 0));
     }
   }
 
-  private void recordVerdicts(CheckProofs query, Verdicts answer) {
+  /** Delays {@code reply} until the evidence is durable, because the caller may then exit. */
+  private void recordVerdicts(CheckProofs query, Verdicts answer, Runnable reply) {
+    boolean hasEvidence = false;
     for (int index = 0; index < answer.verdicts().size(); index++) {
       Proof proof = query.proofs().get(index);
       Verdict verdict = answer.verdicts().get(index);
@@ -146,8 +165,14 @@ final class EvidenceService {
         }
         if (isAuthentic) {
           recordAuthenticProof(query, answer, index);
+          hasEvidence |= verdict == Verdict.ABSENT;
         }
       }
+    }
+    if (hasEvidence) {
+      file.runWhenStored(reply);
+    } else {
+      reply.run();
     }
   }
 

@@ -11,6 +11,7 @@ import io.crosscut.protocol.message.EvidenceProtocol.ShareLosses;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standby.store.DurableState;
 import java.util.List;
 import java.util.OptionalLong;
@@ -88,6 +89,16 @@ final class ProvenLosses {
         .toList();
   }
 
+  /** Returns the oldest last closed cut of the losses that no operator has acknowledged. */
+  long findClosedEpoch() {
+    return CutFlags.NONE
+        .addOverdueBreaks(listBreaks(), writer.getRetention())
+        .listUnacknowledged()
+        .stream()
+        .mapToLong(flag -> flag.historyBreak().lastClosedEpoch())
+        .reduce(Topology.MAX_EPOCH, Math::min);
+  }
+
   private List<ProvenLoss> listOpenLosses() {
     return file.getContent().losses().stream().filter(this::isOpen).toList();
   }
@@ -132,7 +143,11 @@ final class ProvenLosses {
             source -> findFinalEpoch(state, source).orElse(Long.MAX_VALUE) > loss.lastClosedEpoch())
         .filter(
             source ->
-                source.breaks().stream().noneMatch(known -> explainsLoss(known, source, loss)))
+                Stream.concat(
+                        source.breaks().stream(),
+                        state.getRetention().getPolicy().unreportedBreaks().stream())
+                    .filter(known -> known.source().equals(loss.source()))
+                    .noneMatch(known -> explainsLoss(known, source, loss)))
         .isPresent();
   }
 

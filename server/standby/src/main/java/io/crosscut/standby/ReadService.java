@@ -41,7 +41,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -106,7 +105,7 @@ public final class ReadService {
 
   private final Clock clock;
   private final StoreWriter writer;
-  private BiConsumer<CheckProofs, Verdicts> verdictListener = (_, _) -> {};
+  private VerdictListener verdictListener = (_, _, reply) -> reply.run();
   private final Scrubber scrubber;
   private final List<ReaderThread> threads;
 
@@ -250,7 +249,6 @@ public final class ReadService {
         },
         answers -> {
           Verdicts answer = answers.isEmpty() ? noVerdicts : answers.getFirst();
-          verdictListener.accept(query, answer);
           if (query.isDependencyCheck()) {
             durableState
                 .getTopology()
@@ -258,7 +256,7 @@ public final class ReadService {
                 .ifPresent(
                     source -> missingDependencies.recordVerdicts(query, answer.verdicts(), source));
           }
-          callback.accept(answer);
+          verdictListener.onVerdicts(query, answer, () -> callback.accept(answer));
         });
   }
 
@@ -310,8 +308,12 @@ public final class ReadService {
     return missingDependencies;
   }
 
-  /** Calls {@code listener} before each reply of {@link #checkProofs}. */
-  void setVerdictListener(BiConsumer<CheckProofs, Verdicts> listener) {
+  /** Receives each answer of {@link #checkProofs}, which {@code reply} then sends. */
+  interface VerdictListener {
+    void onVerdicts(CheckProofs query, Verdicts answer, Runnable reply);
+  }
+
+  void setVerdictListener(VerdictListener listener) {
     verdictListener = listener;
   }
 

@@ -195,7 +195,8 @@ public final class Standby {
             config,
             self,
             hello,
-            new StandbyCatalogHost(writer, gate, compactor, agents, groups, losses));
+            new StandbyCatalogHost(
+                writer, gate, compactor, agents, groups, losses, evidence.getLosses()));
     backupIdFile.bindDirectory(catalog.getLogGroupId());
     reportService =
         new ReportService(

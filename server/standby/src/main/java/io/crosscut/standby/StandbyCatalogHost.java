@@ -18,7 +18,8 @@ record StandbyCatalogHost(
     Compactor compactor,
     AgentService agents,
     GroupService groups,
-    LossDetector losses)
+    LossDetector losses,
+    ProvenLosses provenLosses)
     implements CatalogHost {
   @Override
   public int getTimeline() {
@@ -57,7 +58,7 @@ record StandbyCatalogHost(
 
   @Override
   public long findClosedEpoch() {
-    return groups.findClosedEpoch();
+    return Math.min(groups.findClosedEpoch(), provenLosses.findClosedEpoch());
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.platform.Clock;
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
@@ -88,7 +89,10 @@ final class UnreportedBreaks {
           .mapToLong(reporter -> computeLastClosedEpoch(reporter, source))
           .min()
           .ifPresent(
-              epoch -> breaks.add(HistoryBreak.createFromCopy(source.getName(), 1, epoch, DETAIL)));
+              epoch ->
+                  breaks.add(
+                      HistoryBreak.createFromCopy(
+                          source.getName(), CutFlags.CLAIM_REPORT_EPOCH, epoch, DETAIL)));
     }
     return breaks;
   }

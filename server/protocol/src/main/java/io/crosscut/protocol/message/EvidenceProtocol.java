@@ -1,8 +1,8 @@
 package io.crosscut.protocol.message;
 
 import io.crosscut.connector.source.EpochKey;
-import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Proof;
+import io.crosscut.protocol.marker.MarkerEntry;
 import java.util.List;
 
 /**
@@ -17,18 +17,20 @@ public sealed interface EvidenceProtocol extends ProtocolMessage {
    * From a standby to an agent of an ended timeline, before the refusal: its source's marker in the
    * final cut.
    */
-  record FinalMarker(Marker marker) implements EvidenceProtocol {}
+  record FinalMarker(MarkerEntry entry) implements EvidenceProtocol {}
 
   /**
    * From an agent that has received a {@link FinalMarker}, at the start of each later connection.
    * The proofs need no MAC.
    *
-   * @param forkProofs empty if the log contains the final marker; otherwise some of its positions,
-   *     in increasing order up to its tail. If the cut has all earlier ones, each write that it
-   *     lacks follows the proof's {@code savedEpoch}
+   * @param forkProofs empty if the log and the journal contain the final marker; otherwise log
+   *     positions, in increasing order up to its tail. If the cut has all earlier ones, each write
+   *     that it lacks follows the proof's {@code savedEpoch}
    * @param lostProofs the proofs of clients that the log lacks
+   * @param location see {@link WriterProtocol.Candidate#location}
    */
-  record LateEvidence(List<Proof> forkProofs, List<Proof> lostProofs) implements EvidenceProtocol {}
+  record LateEvidence(List<Proof> forkProofs, List<Proof> lostProofs, String location)
+      implements EvidenceProtocol {}
 
   /**
    * A cut lacks writes of {@code source} that an authentic proof names.

@@ -297,12 +297,14 @@ public final class Dialer {
         handleRefusal(sender, reason);
         return;
       }
-      refusal = null;
       if (message instanceof Ping(long sentAtNanos)) {
+        // Other messages can precede a refusal.
+        refusal = null;
         roundTripNanos = lastReceivedAtNanos - sentAtNanos;
         liveness = Liveness.CONFIRMED;
         cancelReplacement();
       } else if (message instanceof Welcome welcome) {
+        refusal = null;
         protocolVersion = welcome.protocolVersion();
       } else if (!(message instanceof Heartbeat)) {
         listener.onMessage(message);

@@ -4,6 +4,8 @@ import io.crosscut.simulation.SimulatedClusters;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A payment's row is lost while the link is down, so only the coordinators receive its tail. */
 final class LinkOutageEvidenceScenarioTest extends PaymentScenario {
@@ -45,6 +47,45 @@ final class LinkOutageEvidenceScenarioTest extends PaymentScenario {
     loseRowAndRestartCoordinators();
 
     assertCutsAreClosedOrFlagged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesOfACloneAreFlaggedAfterManyConnectionsOfTheAgent(boolean restartsAgent) {
+    writePaymentToStoppedClone();
+    reconnectAgentRepeatedly(restartsAgent);
+    restartInTurn(region.coordinatorHosts);
+    simulation.getNetwork().healAll();
+
+    assertCutsAreClosedOrFlagged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackIsDetectedAfterManyConnectionsOfTheAgent(boolean restartsAgent) {
+    restartInTurn(List.of(databaseAgent.name));
+    writePaymentAndLoseRow();
+    reconnectAgentRepeatedly(restartsAgent);
+    restartInTurn(region.coordinatorHosts);
+    simulation.getNetwork().healAll();
+
+    assertCutsAreClosedOrFlagged();
+  }
+
+  /** Makes more connections, each with another tail, than a witness keeps claims. */
+  private void reconnectAgentRepeatedly(boolean restartsAgent) {
+    for (int count = 0; count < 20; count++) {
+      writeRow();
+      if (restartsAgent) {
+        databaseAgent.getProcess().kill();
+        databaseAgent.startIfStopped();
+      } else {
+        simulation
+            .getNetwork()
+            .resetConnections(List.of(databaseHost.getName()), region.coordinatorHosts);
+      }
+      simulation.runFor(SECOND);
+    }
   }
 
   private void writePaymentToStoppedClone() {

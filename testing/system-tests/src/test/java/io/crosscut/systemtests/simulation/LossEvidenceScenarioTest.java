@@ -2,22 +2,14 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.admin.ProofReader;
-import io.crosscut.admin.SavedHistory;
-import io.crosscut.admin.WatermarkReader;
-import io.crosscut.admin.wait.TokenEvaluator;
-import io.crosscut.client.CausalToken;
 import io.crosscut.client.WriteProof;
-import io.crosscut.client.wait.WaitResult;
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
-import io.crosscut.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,7 +32,7 @@ final class LossEvidenceScenarioTest extends PaymentScenario {
   @Test
   void proofThatArrivesWhileTheAgentIsDownFlagsTheCuts() {
     databaseAgent.getProcess().kill();
-    presentProof();
+    presentProof(row);
     databaseAgent.startIfStopped();
 
     assertCutsAreClosedOrFlagged();
@@ -49,7 +41,7 @@ final class LossEvidenceScenarioTest extends PaymentScenario {
   @Test
   void proofSurvivesDamageOfItsFile() throws IOException {
     databaseAgent.getProcess().kill();
-    presentProof();
+    presentProof(row);
     Path path = getDatabaseDirectory().resolve("lost-writes");
     try (DiskFile file = databaseHost.getDisk().openDirectly().openForReading(path)) {
       // One flipped bit would be corrected.
@@ -121,7 +113,7 @@ final class LossEvidenceScenarioTest extends PaymentScenario {
     operator.reseedSource(database);
     simulation.runFor(FAULT_DURATION);
     rollBackAndReseed(database);
-    presentProof();
+    presentProof(row);
 
     assertCutsAreClosedOrFlagged();
   }
@@ -133,43 +125,5 @@ final class LossEvidenceScenarioTest extends PaymentScenario {
     region.nodes.forEach(SimulatedNode::startIfStopped);
     reseedWhenDiverged(source);
     assertThat(tryAwaitNewCut()).as("a cut follows the reseed").isTrue();
-  }
-
-  private void presentProof() {
-    region
-        .getService(database.name)
-        .checkProofs(List.of(row.replyProof), (contained, _) -> assertThat(contained).isEmpty());
-    simulation.runFor(SECOND);
-  }
-
-  /** Evaluates a token with {@code proofs} once, as {@code crosscut wait} does. */
-  private void requireRefusedWait(List<WriteProof> proofs) {
-    SimulatedProcess process = simulation.getHost("application").startProcess("wait", _ -> {});
-    WatermarkReader reader = new WatermarkReader(process.getPlatform(), region.config);
-    simulation.runFor(SECOND);
-    WatermarkReader.Reading reading = system.getLatestReading();
-    CompletableFuture<WaitResult> result =
-        TokenEvaluator.evaluateTokens(
-                List.of(
-                    new CausalToken(
-                        region.config.clusterId(),
-                        1,
-                        row.replyClock,
-                        /* isComplete= */ true,
-                        proofs)),
-                new SavedHistory(
-                    reading.watermark(),
-                    system.checker.expected.getTopology(),
-                    reading.getRetention(),
-                    reading.getLostCuts(),
-                    reading.createFlags(system.checker.expected.getTopology())),
-                new ProofReader(_ -> reader.getNodes()))
-            .getFirst();
-    system.runUntil("the wait has ended", result::isDone, TIMEOUT);
-    assertThat(result.join().state())
-        .as("result of the wait")
-        .isEqualTo(WaitResult.State.HISTORY_BREAK);
-    simulation.runFor(SECOND);
-    process.kill();
   }
 }

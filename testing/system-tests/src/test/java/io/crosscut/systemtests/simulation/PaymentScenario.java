@@ -1,20 +1,30 @@
 package io.crosscut.systemtests.simulation;
 
+import io.crosscut.protocol.message.SessionProtocol.Hello;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.admin.ProofReader;
+import io.crosscut.admin.SavedHistory;
+import io.crosscut.admin.WatermarkReader;
+import io.crosscut.admin.wait.TokenEvaluator;
+import io.crosscut.client.CausalToken;
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.WriteProof;
+import io.crosscut.client.wait.WaitResult;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
+import io.crosscut.simulation.SimulatedProcess;
 import io.crosscut.standin.StandinConfig;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Schedules without model clients, in which the test sends every write and presents every proof. A
@@ -153,7 +163,7 @@ abstract class PaymentScenario extends Scenario {
   /** Allows {@link #TIMEOUT} for the evidence to arrive, and checks every restorable cut. */
   void assertCutsAreClosedOrFlagged() {
     simulation.runFor(TIMEOUT);
-    CutFlags flags = system.getLatestReading().createFlags(system.checker.expected.getTopology());
+    CutFlags flags = getFlags();
     IntervalSet unclosedEpochs = IntervalSet.EMPTY;
     for (IntervalSet.Range range : system.checker.getRestorableCuts().listRanges()) {
       for (long epoch = range.first(); epoch <= range.last(); epoch++) {
@@ -165,6 +175,49 @@ abstract class PaymentScenario extends Scenario {
       }
     }
     assertThat(unclosedEpochs.listRanges()).as(UNCLOSED_CUTS).isEmpty();
+  }
+
+  /** Evaluates a token with {@code proofs} once, as {@code crosscut wait} does. */
+  void requireRefusedWait(List<WriteProof> proofs) {
+    SimulatedProcess process = simulation.getHost("application").startProcess("wait", _ -> {});
+    int group = getHistory(database).placement().getGroup();
+    WatermarkReader reader = new WatermarkReader(process.getPlatform(), Hello.createOperator(region.config), system.checker.standbysByGroup.get(group));
+    simulation.runFor(SECOND);
+    WatermarkReader.Reading reading = system.getLatestReading();
+    CompletableFuture<WaitResult> result =
+        TokenEvaluator.evaluateTokens(
+                List.of(
+                    new CausalToken(
+                        region.config.clusterId(),
+                        1,
+                        row.replyClock,
+                        /* isComplete= */ true,
+                        proofs)),
+                new SavedHistory(
+                    reading.watermark(),
+                    system.checker.expected.getTopology(),
+                    reading.getRetention(),
+                    reading.getLostCuts(),
+                    reading.createFlags(system.checker.expected.getTopology())),
+                new ProofReader(_ -> reader.getNodes()))
+            .getFirst();
+    system.runUntil("the wait has ended", result::isDone, TIMEOUT);
+    assertThat(result.join().state())
+        .as("result of the wait")
+        .isEqualTo(WaitResult.State.HISTORY_BREAK);
+    process.kill();
+  }
+
+  /** Presents the proof of {@code write} to the database, which must not confirm it. */
+  void presentProof(Write write) {
+    region
+        .getService(database.name)
+        .checkProofs(List.of(write.replyProof), (contained, _) -> assertThat(contained).isEmpty());
+    simulation.runFor(SECOND);
+  }
+
+  CutFlags getFlags() {
+    return system.getLatestReading().createFlags(system.checker.expected.getTopology());
   }
 
   private boolean isInCut(long epoch, ExpectedSource source, Write write) {

@@ -72,7 +72,9 @@ final class TokenChecker {
     }
     List<CompletableFuture<WaitResult>> results =
         TokenEvaluator.evaluateTokens(
-            samples.stream().map(Sample::token).toList(), history, reader);
+            samples.stream().map(sample -> removeEvidence(sample.token())).toList(),
+            history,
+            reader);
     for (int index = 0; index < samples.size(); index++) {
       Sample sample = samples.get(index);
       CompletableFuture<WaitResult> result = results.get(index);
@@ -86,6 +88,29 @@ final class TokenChecker {
                     platform.loop().execute(() -> checkResult(sample, history, result.join())));
       }
     }
+  }
+
+  /** Removes the MACs that no client presents either; see {@link ExpectedSource#receivesMacs}. */
+  private CausalToken removeEvidence(CausalToken token) {
+    return new CausalToken(
+        token.clusterId(),
+        token.timeline(),
+        token.timestamp(),
+        token.isComplete(),
+        token.proofs().stream()
+            .map(
+                proof ->
+                    checker.expected.getSource(token.timeline(), proof.source()).receivesMacs()
+                        ? proof
+                        : new WriteProof(
+                            proof.source(),
+                            proof.position(),
+                            proof.fingerprint(),
+                            proof.epoch(),
+                            proof.savedEpoch(),
+                            0,
+                            proof.connectionId()))
+            .toList());
   }
 
   /** Returns the oldest and the newest missing write of each lineage. */
