@@ -109,7 +109,4 @@ In two more cases the proof arrives, and nothing is left to compare it with:
   continued c and was lost by the later rollback. The log between c and the proof is gone in both, and one fingerprint does not reveal its predecessors. A proof
   would need the fingerprint of each unsaved marker, of which an outage has any number. Flagging both is the first option of [A later break](#a-later-break).
 
-These could be closed, for a token that no running client has:
-
-- A wait that gets `UNKNOWN` forwards nothing, although the service may still have the fingerprint. Each old healthy token would cost the agent an fsync.
-- A wait compares no proof of a token that is incomplete, precedes a reseed, or is beyond a final cut. After a rollback nearly all of those proofs are absent, so 16 would not be a sufficient sample.
+The standbys have since got the key, and [store such evidence themselves](kb10-refused-wait-flags-nothing.md).

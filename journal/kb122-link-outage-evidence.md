@@ -8,6 +8,8 @@
 
 **Fix.** Witnesses store every claim until the writer has compared it, or a later claim's log contains it. Letting a restarted agent replace the last writer would not cover a clone.
 
-**Test.** Two cases of `LinkOutageEvidenceScenarioTest` were expected failures before.
+The first fix let eight reconnections of the agent evict a stored claim, because the agent never recorded which claims its log contained. It now does.
+
+**Test.** Two cases of `LinkOutageEvidenceScenarioTest` were expected failures before. Four more reconnect or restart the agent 20 times.
 
 **Cost.** A new field in `writers`. A witness keeps eight such claims of an agent.

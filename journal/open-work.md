@@ -16,7 +16,6 @@ The patches are in [unlanded/](unlanded). Most are based on `reverted`. None has
 |---|---|
 | `failover` | KB4, KB7, KB8, KB29, KB40, KB189, KB200 |
 | `proofs` | KB11, KB12, KB21: writes carry their dependencies' proofs. With it, standby traffic grows with the sources that each client uses (KB211) |
-| `evidence` | KB10, KB13 to KB15, KB24, KB50 |
 | `expiry` | Parts of expiry and leases, and the original assertion of the tight-disk test |
 | `reverted` | KB17, KB19, KB20, KB22, KB32, KB142, KB144, KB151, KB167 and others. With it, seed 13 fails P1 for an unknown cause: cuts count as saved that only one disk of group 2 has. With `evidence`, seed 57 failed likewise |
 
