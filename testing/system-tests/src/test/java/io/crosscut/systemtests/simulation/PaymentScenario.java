@@ -1,6 +1,5 @@
 package io.crosscut.systemtests.simulation;
 
-import io.crosscut.protocol.message.SessionProtocol.Hello;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.ProofReader;
@@ -15,6 +14,7 @@ import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CutFlags;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.simulation.SimulatedProcess;
@@ -181,7 +181,11 @@ abstract class PaymentScenario extends Scenario {
   void requireRefusedWait(List<WriteProof> proofs) {
     SimulatedProcess process = simulation.getHost("application").startProcess("wait", _ -> {});
     int group = getHistory(database).placement().getGroup();
-    WatermarkReader reader = new WatermarkReader(process.getPlatform(), Hello.createOperator(region.config), system.checker.standbysByGroup.get(group));
+    WatermarkReader reader =
+        new WatermarkReader(
+            process.getPlatform(),
+            Hello.createOperator(region.config),
+            system.checker.standbysByGroup.get(group));
     simulation.runFor(SECOND);
     WatermarkReader.Reading reading = system.getLatestReading();
     CompletableFuture<WaitResult> result =
