@@ -1,15 +1,12 @@
 package io.crosscut.client.net;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /**
  * Resolves host names for Crosscut's own clients, and is not for applications. While the lookups of
@@ -56,21 +53,6 @@ public final class HostAddresses {
     return results.computeIfAbsent(host, this::startLookup).copy();
   }
 
-  /**
-   * Waits for the result of {@link #resolveHost}.
-   *
-   * @param host a name or an IP literal
-   * @return the address
-   * @throws IOException if no lookup has succeeded yet
-   */
-  public InetAddress awaitAddress(String host) throws IOException {
-    try {
-      return resolveHost(host).join();
-    } catch (CompletionException e) {
-      throw new IOException("cannot resolve '" + host + "'", e.getCause());
-    }
-  }
-
   private CompletableFuture<InetAddress> startLookup(String host) {
     CompletableFuture<InetAddress> result = new CompletableFuture<>();
     InetAddress lastAddress = lastAddresses.get(host);
@@ -92,9 +74,10 @@ public final class HostAddresses {
             "crosscut-resolver-" + host);
     thread.setDaemon(true);
     thread.start();
-    return lastAddress == null
-        ? result
-        : result.completeOnTimeout(lastAddress, FALLBACK_DELAY_MS, MILLISECONDS);
+    if (lastAddress != null) {
+      ClientThreads.scheduleTimeout(result, FALLBACK_DELAY_MS, () -> result.complete(lastAddress));
+    }
+    return result;
   }
 
   private synchronized void recordAddress(String host, InetAddress address) {

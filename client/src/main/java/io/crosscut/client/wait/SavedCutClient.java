@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.client.CausalToken;
 import io.crosscut.client.InvalidTokenException;
+import io.crosscut.client.net.ClientThreads;
 import io.crosscut.client.wait.NotSavedException.Reason;
 import java.io.IOException;
 import java.net.URI;
@@ -16,7 +17,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 
 /**
  * Waits until the writes that a causal token covers are in an announced cut, so that they survive
@@ -26,8 +26,7 @@ import java.util.concurrent.Executor;
  * thread-safe. Share one instance: concurrent waits then share their requests.
  */
 public final class SavedCutClient {
-  private static final Executor RETRY_EXECUTOR =
-      CompletableFuture.delayedExecutor(200, MILLISECONDS);
+  private static final long RETRY_DELAY_MS = 200;
 
   private final UUID clusterId;
   private final List<StandbyPoller> standbys;
@@ -118,20 +117,21 @@ public final class SavedCutClient {
 
     CompletableFuture<SavedCut> startPolling(Duration timeout) {
       long timeoutMs = MILLISECONDS.convert(timeout);
-      CompletableFuture<SavedCut> result =
-          verdict
-              .completeOnTimeout(
+      ClientThreads.scheduleTimeout(
+          verdict,
+          timeoutMs,
+          () ->
+              verdict.complete(
                   new WaitResult(
                       WaitResult.State.PENDING,
                       "no standby confirmed epoch "
                           + token.timestamp().epoch()
                           + " within "
                           + timeoutMs
-                          + " ms"),
-                  timeoutMs,
-                  MILLISECONDS)
-              // Asynchronous, because a caller's callback must not block the JDK's timer thread.
-              .thenComposeAsync(this::convertVerdict);
+                          + " ms")));
+      // Asynchronous, because a caller's callback must not delay the other tokens of a batch.
+      CompletableFuture<SavedCut> result =
+          verdict.thenComposeAsync(this::convertVerdict, ClientThreads::executeTask);
       CompletableFuture<SavedCut> unused =
           result.whenComplete((cut, failure) -> verdict.cancel(false));
       standbys.forEach(this::pollStandby);
@@ -151,7 +151,8 @@ public final class SavedCutClient {
                       detailsByAddress.put(
                           standby.getAddress(),
                           requireNonNullElse(failure.getCause(), failure).toString());
-                      RETRY_EXECUTOR.execute(() -> pollStandby(standby));
+                      ClientThreads.scheduleTask(
+                          RETRY_DELAY_MS, MILLISECONDS, () -> pollStandby(standby));
                     } else if (result.state() == WaitResult.State.PENDING) {
                       detailsByAddress.put(standby.getAddress(), result.detail());
                       pollStandby(standby);

@@ -2,6 +2,7 @@ package io.crosscut.client.wait;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.crosscut.client.net.ClientThreads;
 import io.crosscut.client.net.HostAddresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +21,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -35,6 +37,7 @@ final class StandbyHttpClient {
   /** Those of every content so far, so that an older file undoes no revocation. */
   private final Set<CRL> revocationLists = new HashSet<>();
 
+  private final HostProxySelector proxySelector = new HostProxySelector();
   private String trustText;
   private HttpClient client;
   private boolean isClientOutdated;
@@ -50,8 +53,13 @@ final class StandbyHttpClient {
   CompletableFuture<HttpResponse<String>> sendRequest(HttpRequest request) {
     return HostAddresses.SYSTEM
         .resolveHost(request.uri().getHost())
-        // Asynchronous, because reading trustFile must not block the JDK's timer thread.
-        .thenComposeAsync(address -> sendResolvedRequest(replaceHost(request, address)));
+        .thenApplyAsync(
+            address -> {
+              HttpRequest resolved = replaceHost(request, address);
+              proxySelector.recordResolution(request.uri(), resolved.uri());
+              return sendResolvedRequest(resolved);
+            },
+            ClientThreads::executeTask);
   }
 
   private static HttpRequest replaceHost(HttpRequest request, InetAddress address) {
@@ -65,19 +73,22 @@ final class StandbyHttpClient {
         .build();
   }
 
-  private CompletableFuture<HttpResponse<String>> sendResolvedRequest(HttpRequest request) {
+  /**
+   * Blocks, because {@link HttpClient#sendAsync} completes on the common pool with any executor.
+   */
+  private HttpResponse<String> sendResolvedRequest(HttpRequest request) {
     HttpClient sender = getCurrentClient();
-    return sender
-        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
-        .thenApply(
-            response -> {
-              if (!sender.equals(getCurrentClient())) {
-                throw new IllegalStateException(
-                    "trustFile " + trustFile + " changed during the request");
-              }
-              requireUnexpiredCertificate(response);
-              return response;
-            });
+    HttpResponse<String> response;
+    try {
+      response = sender.send(request, HttpResponse.BodyHandlers.ofString());
+    } catch (IOException | InterruptedException e) {
+      throw new CompletionException(e);
+    }
+    if (!sender.equals(getCurrentClient())) {
+      throw new IllegalStateException("trustFile " + trustFile + " changed during the request");
+    }
+    requireUnexpiredCertificate(response);
+    return response;
   }
 
   /** A certificate can expire after its handshake. A new client then makes a new handshake. */
@@ -109,6 +120,7 @@ final class StandbyHttpClient {
     try {
       return HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
+          .proxy(proxySelector)
           .sslContext(StandbyTrustManager.createContext(clusterId, pemText, revocationLists))
           .build();
     } catch (GeneralSecurityException e) {

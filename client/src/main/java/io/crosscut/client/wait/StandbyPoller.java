@@ -3,6 +3,7 @@ package io.crosscut.client.wait;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.crosscut.client.CausalToken;
+import io.crosscut.client.net.ClientThreads;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -76,8 +77,10 @@ final class StandbyPoller {
   private synchronized void scheduleSend() {
     if (!isSendScheduled && !queuedBatches.isEmpty() && openRequestCount < MAX_OPEN_REQUEST_COUNT) {
       isSendScheduled = true;
-      CompletableFuture.delayedExecutor(nextSendNanos - System.nanoTime(), NANOSECONDS)
-          .execute(() -> takeBatches().forEach(this::sendBatch));
+      ClientThreads.scheduleTask(
+          nextSendNanos - System.nanoTime(),
+          NANOSECONDS,
+          () -> takeBatches().forEach(this::sendBatch));
     }
   }
 

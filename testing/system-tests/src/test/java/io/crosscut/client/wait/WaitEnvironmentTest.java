@@ -6,7 +6,6 @@ import io.crosscut.client.CausalContext;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
 import io.crosscut.client.net.HostAddresses;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Address;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
@@ -46,7 +45,7 @@ final class WaitEnvironmentTest {
 
   @BeforeEach
   void bindStandby() throws IOException {
-    standby = new ServerSocket(0, 8, HostAddresses.SYSTEM.awaitAddress(HOST));
+    standby = new ServerSocket(0, 8, HostAddresses.SYSTEM.resolveHost(HOST).join());
     Address address = new Address(HOST, standby.getLocalPort());
     CertificateAuthority.issueMissing(
         ClusterConfig.createWithDefaults(
@@ -67,7 +66,6 @@ final class WaitEnvironmentTest {
   }
 
   @Test
-  @KnownBug(ids = "KB148", failure = "wait beside a busy common pool")
   void waitTimesOutWhileTheCommonPoolIsBusy() throws Exception {
     int threadCount = ForkJoinPool.getCommonPoolParallelism();
     // The pool can have up to 256 spare threads.
@@ -100,7 +98,6 @@ final class WaitEnvironmentTest {
 
   /** The JDK's selector exempts all loopback addresses, so this one exempts only {@link #HOST}. */
   @Test
-  @KnownBug(ids = "KB149", failure = "receiver of the connection.*proxy")
   void hostThatIsExemptFromTheProxyIsContactedDirectly() throws Exception {
     ProxySelector previousSelector = ProxySelector.getDefault();
     try (ServerSocket proxy = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
