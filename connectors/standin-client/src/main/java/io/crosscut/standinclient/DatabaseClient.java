@@ -37,12 +37,12 @@ public final class DatabaseClient {
     return get(getShard(key), key);
   }
 
-  /** Reads a row. Waits if a transfer in progress is inserting it. */
+  /** Reads a row. Waits if a transfer in progress is inserting it, for up to the outage timeout. */
   public CompletableFuture<Optional<byte[]>> get(int shard, String key) {
     return transport.sendRequest(
         Operation.GET_ROW,
         getStream(shard),
-        arguments -> arguments.writeKey(key),
+        arguments -> arguments.writeKey(key).writeInt(transport.sessions().getOutageTimeoutMs()),
         reply -> reply.readBoolean() ? Optional.of(reply.readValue()) : Optional.empty());
   }
 
@@ -85,7 +85,10 @@ public final class DatabaseClient {
     return transport.sendRequest(
         Operation.SCAN_ROWS,
         getStream(shard),
-        arguments -> Page.writeRange(arguments, startKey, maxCount),
+        arguments -> {
+          Page.writeRange(arguments, startKey, maxCount);
+          arguments.writeInt(transport.sessions().getOutageTimeoutMs());
+        },
         reply -> Page.decode(reply, () -> new Row(shard, reply.readKey(), reply.readValue())));
   }
 

@@ -1,15 +1,15 @@
 package io.crosscut.standinclient;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.crosscut.client.CausalContext;
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.net.ClientThreads;
 import io.crosscut.standinclient.wire.Reply.TokenRefusal;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Lets a process continue after a service has refused an import of its context. The forged
@@ -29,19 +29,21 @@ record ImportReplacer(
 
   private CompletableFuture<HybridTimestamp> readClocks(List<String> sources) {
     CausalContext replies = new CausalContext(directory.getClusterId(), directory.getTimeline());
-    return CompletableFuture.allOf(
+    CompletableFuture<Void> checks =
+        CompletableFuture.allOf(
             sessions.stream()
                 .map(session -> session.checkProofs(replies, List.of()))
-                .toArray(CompletableFuture<?>[]::new))
-        .orTimeout(TIMEOUT_MS, MILLISECONDS)
-        .thenApply(
-            unused -> {
-              Set<String> unreadSources = new HashSet<>(sources);
-              replies.listProofs().forEach(proof -> unreadSources.remove(proof.source()));
-              if (sources.isEmpty() || !unreadSources.isEmpty()) {
-                throw new IllegalStateException("no clock was read of " + unreadSources);
-              }
-              return replies.getTimestamp();
-            });
+                .toArray(CompletableFuture<?>[]::new));
+    ClientThreads.scheduleTimeout(
+        checks, TIMEOUT_MS, () -> checks.completeExceptionally(new TimeoutException()));
+    return checks.thenApply(
+        unused -> {
+          Set<String> unreadSources = new HashSet<>(sources);
+          replies.listProofs().forEach(proof -> unreadSources.remove(proof.source()));
+          if (sources.isEmpty() || !unreadSources.isEmpty()) {
+            throw new IllegalStateException("no clock was read of " + unreadSources);
+          }
+          return replies.getTimestamp();
+        });
   }
 }

@@ -2,10 +2,12 @@ package io.crosscut.standinclient;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.crosscut.client.CausalContext;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
+import io.crosscut.client.net.ClientThreads;
 import io.crosscut.client.net.HostAddresses;
 import io.crosscut.standinclient.SentRequests.SentRequest;
 import io.crosscut.standinclient.StandinException.Code;
@@ -22,6 +24,7 @@ import io.crosscut.standinclient.wire.Reply;
 import io.crosscut.standinclient.wire.Request;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -60,6 +63,11 @@ final class ServerSession implements Closeable {
   private static final int CONNECT_TIMEOUT_MS = 2_000;
   private static final int READ_TIMEOUT_MS = Limits.MAX_POLL_TIMEOUT_MS + 2_000;
   private static final int RECONNECT_DELAY_MS = 25;
+  private static final int TICK_MS = 250;
+
+  /** A silent server gets at least this long, which is four of its heartbeat intervals. */
+  private static final int MIN_SILENCE_MS = 1_000;
+
   private static final SecureRandom SESSION_IDS = new SecureRandom();
 
   private final AtomicLong callCount = new AtomicLong();
@@ -85,7 +93,10 @@ final class ServerSession implements Closeable {
   private boolean isThreadRunning;
   private boolean isClosed;
 
-  /** When the server last answered, or the oldest pending request of the application was made. */
+  /**
+   * When the server last made progress on the application's requests, or the oldest pending one was
+   * made.
+   */
   private volatile long lastContactNanos;
 
   /**
@@ -231,8 +242,8 @@ final class ServerSession implements Closeable {
     } else if (failure instanceof StandinException refusal
         && streams.isTemporaryRefusal(stream, refusal)
         && !hasTimedOut(startedAtNanos)) {
-      CompletableFuture.delayedExecutor(RECONNECT_DELAY_MS, MILLISECONDS)
-          .execute(() -> openStream(stream, startedAtNanos));
+      ClientThreads.scheduleTask(
+          RECONNECT_DELAY_MS, MILLISECONDS, () -> openStream(stream, startedAtNanos));
     } else {
       removeDeferredRequests(stream)
           .forEach(request -> request.result().completeExceptionally(failure));
@@ -256,7 +267,7 @@ final class ServerSession implements Closeable {
       request.result().completeExceptionally(createClosedError());
       return;
     }
-    if (connection == null && sentRequests.countRequests() == 0) {
+    if (sentRequests.countRequests() == 0) {
       lastContactNanos = System.nanoTime();
     }
     sentRequests.add(request);
@@ -319,11 +330,16 @@ final class ServerSession implements Closeable {
     ReplyObserver observer = new ReplyObserver();
     try {
       awaitEnd(
+          channel,
           channel.receiveFrames(
               frame -> {
                 Reply reply = observer.decodeFrame(frame);
                 if (reply.sequence() == ProofFrame.SEQUENCE) {
                   source = observer.observeProof(reply);
+                  return true;
+                }
+                if (reply.sequence() == Reply.HEARTBEAT_SEQUENCE) {
+                  recordHeartbeat();
                   return true;
                 }
                 if (reply.sequence() == ImportCheck.SEQUENCE) {
@@ -341,7 +357,6 @@ final class ServerSession implements Closeable {
                 return true;
               }));
     } finally {
-      lastContactNanos = System.nanoTime();
       synchronized (this) {
         connection = null;
         lastSentSequence = sentRequests.getLastSequence();
@@ -414,23 +429,69 @@ final class ServerSession implements Closeable {
   }
 
   /**
-   * Keeps an idle connection open, and ends one on which requests get no reply for a whole timeout.
+   * Keeps an idle connection open. Ends one on which requests get no reply for the outage timeout,
+   * or for {@link #READ_TIMEOUT_MS}, because a new connection may work.
    */
-  private void awaitEnd(Future<Void> reception) throws IOException {
+  private void awaitEnd(FrameChannel channel, Future<Void> reception) throws IOException {
     OptionalLong previousCount = OptionalLong.empty();
-    while (true) {
+    boolean wasSilent = false;
+    for (long tickCount = 1; ; tickCount++) {
+      long previousBytes = channel.getReceivedBytes();
       try {
-        reception.get(READ_TIMEOUT_MS, MILLISECONDS);
+        reception.get(TICK_MS, MILLISECONDS);
         return;
       } catch (ExecutionException | InterruptedException e) {
         throw new IOException(e.getMessage(), e);
       } catch (TimeoutException e) {
-        OptionalLong count = findReplyCountIfPending();
-        if (count.isPresent() && count.equals(previousCount)) {
-          throw new IOException("no reply within " + READ_TIMEOUT_MS + " ms", e);
+        if (channel.hasPartialFrame() && channel.getReceivedBytes() > previousBytes) {
+          recordHeartbeat();
         }
-        previousCount = count;
+        // Twice, because after a pause of this process the replies may not have been read yet.
+        boolean isSilent = isServerSilent();
+        if (isSilent && wasSilent) {
+          throw new IOException("no reply", e);
+        }
+        wasSilent = isSilent;
+        if (tickCount % (READ_TIMEOUT_MS / TICK_MS) == 0) {
+          OptionalLong count = findReplyCountIfPending();
+          if (count.isPresent() && count.equals(previousCount)) {
+            throw new IOException("no reply within " + READ_TIMEOUT_MS + " ms", e);
+          }
+          previousCount = count;
+        }
       }
+    }
+  }
+
+  private synchronized void recordHeartbeat() {
+    replyCount++;
+    lastContactNanos = System.nanoTime();
+  }
+
+  private synchronized boolean isServerSilent() {
+    return sentRequests.countRequests() > 0
+        && getSilenceMs() > Math.max(MIN_SILENCE_MS, MILLISECONDS.convert(outageTimeout));
+  }
+
+  private long getSilenceMs() {
+    return NANOSECONDS.toMillis(System.nanoTime() - lastContactNanos);
+  }
+
+  /** Shortens {@code timeoutMs} to the rest of the outage timeout. */
+  private int limitTimeout(int timeoutMs) {
+    return (int)
+        Math.min(
+            timeoutMs,
+            Math.max(MIN_SILENCE_MS, MILLISECONDS.convert(outageTimeout) - getSilenceMs()));
+  }
+
+  private InetAddress resolveAddress() throws IOException {
+    try {
+      return HostAddresses.SYSTEM
+          .resolveHost(address.getHostString())
+          .get(limitTimeout(READ_TIMEOUT_MS), MILLISECONDS);
+    } catch (ExecutionException | InterruptedException | TimeoutException e) {
+      throw new IOException("cannot resolve '" + address.getHostString() + "'", e);
     }
   }
 
@@ -440,10 +501,9 @@ final class ServerSession implements Closeable {
 
   private void completeHandshake(Socket socket) throws IOException {
     socket.connect(
-        new InetSocketAddress(
-            HostAddresses.SYSTEM.awaitAddress(address.getHostString()), address.getPort()),
-        CONNECT_TIMEOUT_MS);
-    socket.setSoTimeout(READ_TIMEOUT_MS);
+        new InetSocketAddress(resolveAddress(), address.getPort()),
+        limitTimeout(CONNECT_TIMEOUT_MS));
+    socket.setSoTimeout(limitTimeout(READ_TIMEOUT_MS));
     ServiceDirectory directory = streams.getDirectory();
     long position =
         new Handshake(
@@ -503,7 +563,12 @@ final class ServerSession implements Closeable {
       return null;
     }
     replyCount++;
-    return sentRequests.remove(sequence);
+    SentRequest sent = sentRequests.remove(sequence);
+    // A server whose disk hangs still checks proofs.
+    if (sent != null && !sent.request().stream().equals(ProofFrame.CHECK_STREAM)) {
+      lastContactNanos = System.nanoTime();
+    }
+    return sent;
   }
 
   private void failPendingRequests(StandinException failure) {

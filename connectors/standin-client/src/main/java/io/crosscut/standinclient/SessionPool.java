@@ -1,6 +1,7 @@
 package io.crosscut.standinclient;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.client.CausalContext;
 import java.io.Closeable;
@@ -20,6 +21,7 @@ final class SessionPool implements Closeable {
   private final Set<ServerSession> dedicatedSessions = ConcurrentHashMap.newKeySet();
   private final ImportReplacer importReplacer;
   private final ProofRefresher refresher;
+  private final TransactionWindows transactionWindows = new TransactionWindows();
   private volatile boolean isClosed;
 
   SessionPool(ServiceDirectory directory, CausalContext context, Duration outageTimeout) {
@@ -46,6 +48,14 @@ final class SessionPool implements Closeable {
 
   ServiceDirectory getDirectory() {
     return streams.getDirectory();
+  }
+
+  int getOutageTimeoutMs() {
+    return (int) Math.min(Integer.MAX_VALUE, MILLISECONDS.convert(outageTimeout));
+  }
+
+  TransactionWindows getTransactionWindows() {
+    return transactionWindows;
   }
 
   ServerSession getSession(String stream) {

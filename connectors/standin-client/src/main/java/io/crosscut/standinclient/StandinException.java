@@ -8,10 +8,14 @@ public final class StandinException extends RuntimeException {
     INVALID_REQUEST,
     /**
      * A transfer's key exists, or a transfer in progress has locked the key. Also the answer to a
-     * resent write that the server had refused before it applied a later write of the client.
+     * resent write, other than a transfer, that the server had refused before it applied a later
+     * write of the client, if it has restarted since.
      */
     CONFLICT,
-    /** The client has too many unanswered requests, and did not send this one. */
+    /**
+     * Too many requests of the client, or too many waiting reads or transfers of the server, are
+     * unfinished.
+     */
     OVERLOADED,
     /** The server discarded an upload, because its connection ended. */
     UPLOAD_LOST,
@@ -25,7 +29,8 @@ public final class StandinException extends RuntimeException {
     STORAGE_FAILURE,
     /**
      * The server did not answer within the outage timeout, or its address now leads to a server
-     * that cannot tell the outcome of a resent write. A write may have been applied.
+     * that cannot tell the outcome of a resent write. A write may have been applied. Also a read
+     * that has waited that long for a transfer.
      */
     UNAVAILABLE,
     /**

@@ -1,6 +1,7 @@
 package io.crosscut.standinclient;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.standinclient.wire.FrameWriter;
@@ -8,24 +9,29 @@ import io.crosscut.standinclient.wire.Limits;
 import io.crosscut.standinclient.wire.Operation;
 import io.crosscut.standinclient.wire.Request;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /**
  * Two-phase commit with presumed abort. The first shard is the decision shard, and is prepared
  * before the others. A decision to commit succeeds only while that prepare exists, and an abort
  * deletes it, so the driver and any recovering server agree without an abort record. Every step is
- * idempotent.
+ * idempotent. A server presumes a driver dead after 3 s. One that was only slow starts again, with
+ * a lease that is long enough.
  */
 public final class TransactionDriver {
   private record Decision(boolean isCommitted, WriteResult record) {}
 
   private static final int MAX_ATTEMPTS = 10;
+  private static final int LEASE_FACTOR = 3;
 
   private final Transport transport;
 
@@ -57,30 +63,43 @@ public final class TransactionDriver {
           .add(new Row(row.shard(), row.key(), row.value().clone()));
     }
     // Refuses invalid arguments before any shard is prepared.
-    rowsByShard.forEach(
-        (shard, shardRows) ->
-            writePrepare(
-                Request.startFrame(Operation.PREPARE, HybridTimestamp.ZERO, getStream(shard)),
-                new UUID(0, 0),
-                0,
-                shardRows));
-    return runAttempt(rowsByShard, 1);
+    long byteCount = 0;
+    Set<ServerSession> servers = new HashSet<>();
+    for (Map.Entry<Integer, List<Row>> shard : rowsByShard.entrySet()) {
+      String stream = getStream(shard.getKey());
+      FrameWriter frame = Request.startFrame(Operation.PREPARE, HybridTimestamp.ZERO, stream);
+      writePrepare(frame, new UUID(0, 0), 0, shard.getValue(), 0);
+      byteCount += frame.getSize();
+      servers.add(transport.sessions().getSession(stream));
+    }
+    return transport
+        .sessions()
+        .getTransactionWindows()
+        .submitTransaction(servers, byteCount, () -> runAttempt(rowsByShard, 1, 0));
   }
 
   private CompletableFuture<WriteResult> runAttempt(
-      Map<Integer, List<Row>> rowsByShard, int attempt) {
+      Map<Integer, List<Row>> rowsByShard, int attempt, int leaseMs) {
+    long startNanos = System.nanoTime();
+    Set<Integer> preparedShards = ConcurrentHashMap.newKeySet();
     UUID id = UUID.randomUUID();
     List<Integer> shards = List.copyOf(rowsByShard.keySet());
     int decisionShard = shards.get(0);
     List<Integer> otherShards = shards.subList(1, shards.size());
     Function<Integer, CompletableFuture<?>> preparer =
         shard ->
-            transport.sendWrite(
-                Operation.PREPARE,
-                getStream(shard),
-                arguments ->
-                    writePrepare(
-                        arguments, id, decisionShard, requireNonNull(rowsByShard.get(shard))));
+            transport
+                .sendWrite(
+                    Operation.PREPARE,
+                    getStream(shard),
+                    arguments ->
+                        writePrepare(
+                            arguments,
+                            id,
+                            decisionShard,
+                            requireNonNull(rowsByShard.get(shard)),
+                            leaseMs))
+                .thenRun(() -> preparedShards.add(shard));
     return preparer
         .apply(decisionShard)
         .thenCompose(
@@ -88,7 +107,7 @@ public final class TransactionDriver {
                 sendToShards(otherShards, preparer)
                     .exceptionallyCompose(
                         failure ->
-                            abortTransaction(id, shards)
+                            abortTransaction(id, shards, preparedShards)
                                 .handle(
                                     (aborted, abortFailure) -> {
                                       throw failure instanceof CompletionException wrapped
@@ -108,10 +127,19 @@ public final class TransactionDriver {
                       aborted -> {
                         if (attempt == MAX_ATTEMPTS) {
                           throw new StandinException(
-                              StandinException.Code.CONFLICT,
-                              "the transfer timed out and was aborted " + attempt + " times");
+                              StandinException.Code.OVERLOADED,
+                              "the transfer timed out and was aborted "
+                                  + attempt
+                                  + " times; check the servers and their network, and repeat it");
                         }
-                        return runAttempt(rowsByShard, attempt + 1);
+                        long durationMs = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+                        return runAttempt(
+                            rowsByShard,
+                            attempt + 1,
+                            (int)
+                                Math.min(
+                                    Integer.MAX_VALUE,
+                                    LEASE_FACTOR * Math.max(durationMs, leaseMs)));
                       });
             });
   }
@@ -127,9 +155,18 @@ public final class TransactionDriver {
         .exceptionally(failure -> null);
   }
 
-  /** Aborts a transaction whose decision to commit was never requested. */
-  private CompletableFuture<Void> abortTransaction(UUID id, List<Integer> shards) {
-    return resolvePrepares(id, shards, false);
+  /**
+   * Aborts a transaction whose decision to commit was never requested. It waits only for {@code
+   * preparedShards}, because another shard may have just used up the outage timeout.
+   */
+  private CompletableFuture<Void> abortTransaction(
+      UUID id, List<Integer> shards, Set<Integer> preparedShards) {
+    return sendToShards(
+        shards,
+        shard -> {
+          CompletableFuture<Void> abort = resolvePrepares(id, List.of(shard), false);
+          return preparedShards.contains(shard) ? abort : CompletableFuture.allOf();
+        });
   }
 
   private CompletableFuture<Decision> decideOutcome(
@@ -175,11 +212,12 @@ public final class TransactionDriver {
   }
 
   private static void writePrepare(
-      FrameWriter arguments, UUID id, int decisionShard, List<Row> rows) {
+      FrameWriter arguments, UUID id, int decisionShard, List<Row> rows, int leaseMs) {
     arguments
         .writeUuid(id)
         .writeInt(decisionShard)
-        .writeList(rows, row -> arguments.writeKey(row.key()).writeValue(row.value()));
+        .writeList(rows, row -> arguments.writeKey(row.key()).writeValue(row.value()))
+        .writeInt(leaseMs);
   }
 
   private String getStream(int shard) {

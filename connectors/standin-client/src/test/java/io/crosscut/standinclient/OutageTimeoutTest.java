@@ -2,7 +2,6 @@ package io.crosscut.standinclient;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Timeout;
 final class OutageTimeoutTest {
   /** The kernel completes the TCP handshake of a paused server, as it does for this socket. */
   @Test
-  @KnownBug(ids = "KB147", failure = "write to a paused server")
   void writeToAPausedServerFailsAfterTheOutageTimeout() throws IOException {
     try (ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
         StandinClient client =

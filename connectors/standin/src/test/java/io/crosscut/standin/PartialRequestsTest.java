@@ -2,7 +2,6 @@ package io.crosscut.standin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.ResourceStack;
 import io.crosscut.protocol.config.ConfigFiles;
@@ -14,9 +13,9 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +26,6 @@ final class PartialRequestsTest {
 
   /** Each client has sent only the length of a request of 4 MiB. Together they exceed the heap. */
   @Test
-  @KnownBug(ids = "KB43", failure = "output of the server.*OutOfMemoryError")
   void partialRequestsDoNotExhaustTheHeap(@TempDir Path directory) throws Exception {
     Path configFile = directory.resolve("crosscut.toml");
     try (TestCluster cluster = new TestCluster(directory);
@@ -52,11 +50,15 @@ final class PartialRequestsTest {
       } catch (IOException _) {
         // The server has closed a connection or has exited.
       }
-      server.waitFor(Duration.ofMinutes(1));
+      // This write gets its memory only after the stalled requests have lost theirs.
+      CompletableFuture<?> write =
+          cluster.createClient().getDatabase().put(0, "key", new byte[1 << 20]);
+      CompletableFuture.anyOf(write, server.onExit()).get();
 
       assertThat(Files.readString(directory.resolve("db-0.out")))
           .as("output of the server")
           .doesNotContain("OutOfMemoryError");
+      assertThat(write).isCompleted();
     }
   }
 }

@@ -76,7 +76,8 @@ final class ReplyDroppingProxy implements Closeable {
       byte[] body = input.readNBytes(input.readInt());
       if (dropsReplies) {
         Reply reply = Reply.decode(new FrameReader(body));
-        if (reply.sequence() != ProofFrame.SEQUENCE) {
+        if (reply.sequence() != ProofFrame.SEQUENCE
+            && reply.sequence() != Reply.HEARTBEAT_SEQUENCE) {
           droppedReplies.add(reply);
         }
       } else {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.platform.Address;
 import io.crosscut.platform.ResourceStack;
+import io.crosscut.standinclient.Row;
 import io.crosscut.standinclient.ServiceDirectory;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.StandinException.Code;
@@ -171,7 +172,26 @@ final class ResendTest {
 
     second.join();
     assertThat(client.getDatabase().get(0, "key").join()).contains(encodeText("second"));
-    assertFailsWith(first, Code.CONFLICT);
+    assertFailsWith(first, Code.SEALED);
+  }
+
+  @Test
+  void transferWhoseRefusalWasLostReportsNoConflict() throws Exception {
+    StandinSource source = cluster.openSource(SERVER);
+    source.setSealed(true);
+    proxy.dropReplies();
+    CompletableFuture<WriteResult> transfer =
+        client.getDatabase().insertAtomically(List.of(new Row(0, "new", new byte[1])));
+    assertThat(proxy.awaitDroppedReply().failure().getCode()).isEqualTo(Code.SEALED);
+    source.setSealed(false);
+    CompletableFuture<WriteResult> later = putRow("later");
+    assertThat(proxy.awaitDroppedReply().failure()).isNull();
+    cluster.restartServer(SERVER);
+    proxy.redirectConnections(getAddress(cluster, SERVER));
+
+    later.join();
+    transfer.join();
+    assertThat(client.getDatabase().get(0, "new").join()).isPresent();
   }
 
   @Test

@@ -27,12 +27,21 @@ public final class FrameChannel implements Closeable {
   public interface Handler {
     /** Returns whether the handler takes a further frame. An exception closes the channel. */
     boolean acceptFrame(FrameReader frame);
+
+    /** Returns whether the next frame may be allocated. If not, the reception ends before it. */
+    default boolean admitFrame(int length) {
+      return true;
+    }
   }
 
   private record Reception(Handler handler, CompletableFuture<Void> end) {}
 
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int MAX_READS_PER_PASS = 16;
+  private static final int FRAME_OVERHEAD_BYTES = 96;
+
+  /** In a heap of up to 2 GB, G1 gives whole regions of this size to an array of half as much. */
+  private static final int REGION_BYTES = 1 << 20;
 
   private final FrameLoop loop;
   private final SocketChannel socket;
@@ -40,27 +49,37 @@ public final class FrameChannel implements Closeable {
   private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
 
   // The loop uses these while the key is interested in reads, and otherwise receiveFrames does.
-  private final ByteBuffer input = ByteBuffer.allocate(BUFFER_BYTES).flip();
-  private byte @Nullable [] body;
+  private final ByteBuffer input;
+  private volatile byte @Nullable [] body;
   private int receivedBodyBytes;
   private volatile @Nullable Reception reception;
+  private final AtomicLong receivedBytes = new AtomicLong();
+  private volatile long lastReceiveNanos = System.nanoTime();
 
   private final Object writeLock = new Object();
 
   // Guarded by writeLock.
-  private ByteBuffer output = ByteBuffer.allocate(BUFFER_BYTES);
+  private ByteBuffer output;
   private final Deque<ByteBuffer> writingFrames = new ArrayDeque<>();
   private int copiedFrameBytes;
   private boolean wasSocketFull;
 
   // Guarded by this. Small frames are copied while they are in the sender's cache; queuedFrames
   // follow them.
-  private ByteBuffer stagedBytes = ByteBuffer.allocate(BUFFER_BYTES);
+  private ByteBuffer stagedBytes;
   private final List<ByteBuffer> queuedFrames = new ArrayList<>();
   private final AtomicLong unwrittenBytes = new AtomicLong();
 
   /** Takes ownership of a connected socket. */
   public FrameChannel(FrameLoop loop, SocketChannel socket) throws IOException {
+    this(loop, socket, BUFFER_BYTES);
+  }
+
+  /** Uses three buffers of {@code bufferBytes}. */
+  public FrameChannel(FrameLoop loop, SocketChannel socket, int bufferBytes) throws IOException {
+    input = ByteBuffer.allocate(bufferBytes).flip();
+    output = ByteBuffer.allocate(bufferBytes);
+    stagedBytes = ByteBuffer.allocate(bufferBytes);
     this.loop = loop;
     this.socket = socket;
     key = socket.configureBlocking(false).register(loop.getSelector(), 0, this);
@@ -102,12 +121,15 @@ public final class FrameChannel implements Closeable {
   /** Adds a frame for {@link #flushFrames}, and returns whether it is the first. */
   public synchronized boolean queueFrame(ByteBuffer frame) {
     boolean isFirst = stagedBytes.position() == 0 && queuedFrames.isEmpty();
-    if (queuedFrames.isEmpty() && frame.limit() <= stagedBytes.remaining()) {
+    if (isClosed()) {
+      return false;
+    } else if (queuedFrames.isEmpty() && frame.limit() <= stagedBytes.remaining()) {
       copyBytes(frame, 0, frame.limit(), stagedBytes);
+      unwrittenBytes.addAndGet(frame.limit());
     } else {
       queuedFrames.add(frame);
+      unwrittenBytes.addAndGet(estimateHeapBytes(frame.capacity()));
     }
-    unwrittenBytes.addAndGet(frame.limit());
     return isFirst;
   }
 
@@ -136,6 +158,31 @@ public final class FrameChannel implements Closeable {
     }
   }
 
+  /** Returns the heap that a frame takes whose array has {@code capacityBytes}. */
+  public static int estimateHeapBytes(int capacityBytes) {
+    int byteCount = capacityBytes + FRAME_OVERHEAD_BYTES;
+    return byteCount < REGION_BYTES / 2
+        ? byteCount
+        : (byteCount + REGION_BYTES - 1) / REGION_BYTES * REGION_BYTES;
+  }
+
+  public long getReceivedBytes() {
+    return receivedBytes.get();
+  }
+
+  /** Returns the {@link System#nanoTime} of the last received byte. */
+  public long getLastReceiveNanos() {
+    return lastReceiveNanos;
+  }
+
+  /** Returns whether only a part of a frame has arrived. */
+  public boolean hasPartialFrame() {
+    return body != null;
+  }
+
+  /**
+   * Returns the heap of the unwritten frames. A frame counts whole until its last byte is copied.
+   */
   public long getUnwrittenBytes() {
     return unwrittenBytes.get();
   }
@@ -176,8 +223,12 @@ public final class FrameChannel implements Closeable {
       if (!mayHaveInput || readCount == MAX_READS_PER_PASS) {
         return true;
       }
-      if (socket.read(input.compact()) < 0) {
+      int byteCount = socket.read(input.compact());
+      if (byteCount < 0) {
         throw new EOFException("the peer closed the connection");
+      } else if (byteCount > 0) {
+        receivedBytes.addAndGet(byteCount);
+        lastReceiveNanos = System.nanoTime();
       }
       mayHaveInput = !input.hasRemaining();
       input.flip();
@@ -187,7 +238,14 @@ public final class FrameChannel implements Closeable {
 
   private boolean deliverFrames(Handler handler) throws IOException {
     while (body != null || input.remaining() >= Integer.BYTES) {
-      byte[] current = body != null ? body : FrameReader.allocateBody(input.getInt());
+      byte[] current = body;
+      if (current == null) {
+        if (!handler.admitFrame(
+            FrameReader.checkLength(input.getInt(input.position()), Limits.MAX_FRAME_BYTES))) {
+          return false;
+        }
+        current = new byte[input.getInt()];
+      }
       int byteCount = Math.min(input.remaining(), current.length - receivedBodyBytes);
       input.get(current, receivedBodyBytes, byteCount);
       receivedBodyBytes += byteCount;
@@ -195,7 +253,9 @@ public final class FrameChannel implements Closeable {
         body = current;
         break;
       }
-      body = null;
+      if (body != null) {
+        body = null;
+      }
       receivedBodyBytes = 0;
       if (!handler.acceptFrame(new FrameReader(current))) {
         return false;
@@ -210,7 +270,9 @@ public final class FrameChannel implements Closeable {
       output = stagedBytes;
       stagedBytes = empty;
     } else if (stagedBytes.position() > 0) {
-      writingFrames.add(ByteBuffer.allocate(stagedBytes.position()).put(stagedBytes.flip()));
+      int byteCount = stagedBytes.position();
+      writingFrames.add(ByteBuffer.allocate(byteCount).put(stagedBytes.flip()));
+      unwrittenBytes.addAndGet(estimateHeapBytes(byteCount) - byteCount);
       stagedBytes.clear();
     }
     writingFrames.addAll(queuedFrames);
@@ -229,8 +291,9 @@ public final class FrameChannel implements Closeable {
       int byteCount = Math.min(output.remaining(), frame.limit() - copiedFrameBytes);
       copyBytes(frame, copiedFrameBytes, byteCount, output);
       copiedFrameBytes += byteCount;
+      unwrittenBytes.addAndGet(byteCount);
       if (copiedFrameBytes == frame.limit()) {
-        writingFrames.removeFirst();
+        unwrittenBytes.addAndGet(-estimateHeapBytes(writingFrames.removeFirst().capacity()));
         copiedFrameBytes = 0;
       }
     }
@@ -259,8 +322,12 @@ public final class FrameChannel implements Closeable {
     if (current != null) {
       current.end().completeExceptionally(requireNonNull(failure.get()));
     }
-    synchronized (this) {
-      notifyAll();
+    synchronized (writeLock) {
+      writingFrames.clear();
+      synchronized (this) {
+        queuedFrames.clear();
+        notifyAll();
+      }
     }
   }
 

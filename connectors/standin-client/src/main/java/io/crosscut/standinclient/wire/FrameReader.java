@@ -28,17 +28,20 @@ public final class FrameReader {
 
   /** Blocks until a whole frame has arrived. */
   public static FrameReader readFrame(DataInputStream input) throws IOException {
-    byte[] body = allocateBody(input.readInt());
+    return readFrame(input, Limits.MAX_FRAME_BYTES);
+  }
+
+  static FrameReader readFrame(DataInputStream input, int maxLength) throws IOException {
+    byte[] body = new byte[checkLength(input.readInt(), maxLength)];
     input.readFully(body);
     return new FrameReader(body);
   }
 
-  static byte[] allocateBody(int length) throws IOException {
-    if (length <= 0 || length > Limits.MAX_FRAME_BYTES) {
-      throw new IOException(
-          "frame length " + length + " is outside the range 1 to " + Limits.MAX_FRAME_BYTES);
+  static int checkLength(int length, int maxLength) throws IOException {
+    if (length <= 0 || length > maxLength) {
+      throw new IOException("frame length " + length + " is outside the range 1 to " + maxLength);
     }
-    return new byte[length];
+    return length;
   }
 
   public int getSize() {
@@ -57,7 +60,7 @@ public final class FrameReader {
     return value;
   }
 
-  boolean hasRemaining() {
+  public boolean hasRemaining() {
     return buffer.hasRemaining();
   }
 

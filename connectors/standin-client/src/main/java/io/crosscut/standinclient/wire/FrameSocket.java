@@ -19,7 +19,11 @@ public final class FrameSocket implements Closeable {
   }
 
   public FrameReader readFrame() throws IOException {
-    return FrameReader.readFrame(new DataInputStream(socket.getInputStream()));
+    return readFrame(Limits.MAX_FRAME_BYTES);
+  }
+
+  public FrameReader readFrame(int maxLength) throws IOException {
+    return FrameReader.readFrame(new DataInputStream(socket.getInputStream()), maxLength);
   }
 
   /** Writes frames from {@link FrameWriter#toFrame}. */

@@ -9,11 +9,17 @@ import java.util.List;
 public enum Operation {
   /** List of (key, has value, value). */
   WRITE_ROWS(Kind.WRITE),
-  /** Key: is found, value. */
+  /** Key, optional timeout in ms for a lock: is found, value. */
   GET_ROW(Kind.READ),
-  /** Start key, max count: list of (key, value), has next, next key. */
+  /**
+   * Start key, max count, optional timeout in ms for locks: list of (key, value), has next, next
+   * key.
+   */
   SCAN_ROWS(Kind.READ),
-  /** Transaction id, decision shard, list of (key, value). */
+  /**
+   * Transaction id, decision shard, list of (key, value), and optionally the ms for which the
+   * server leaves the prepare to a connected driver.
+   */
   PREPARE(Kind.WRITE),
   /** Transaction id, requests commit, list of other shards. The result is 1 if it is committed. */
   DECIDE(Kind.WRITE),
@@ -82,7 +88,11 @@ public enum Operation {
    * steps of a transfer or an upload, which are correct at any later time.
    */
   public boolean keepsCallOrder() {
-    return this != DECIDE && this != RESOLVE && this != DELETE_DECISION && this != COMMIT_UPLOAD;
+    return this != PREPARE
+        && this != DECIDE
+        && this != RESOLVE
+        && this != DELETE_DECISION
+        && this != COMMIT_UPLOAD;
   }
 
   @SuppressWarnings("EnumOrdinal") // The ordinal is the documented wire code.

@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 public record Reply(
     long sequence, HybridTimestamp clock, @Nullable StandinException failure, FrameReader fields) {
   /**
+   * The sequence of a reply without fields, which shows that a server is working on a request that
+   * takes long. Clients that request proofs get it, and earlier releases ignore it.
+   */
+  public static final long HEARTBEAT_SEQUENCE = -4;
+
+  /**
    * The refusal of a write whose {@code token} is forged.
    *
    * @param sources the names of all sources of the cluster; empty from a server that omits them

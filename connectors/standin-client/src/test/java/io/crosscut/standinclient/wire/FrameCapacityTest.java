@@ -2,7 +2,6 @@ package io.crosscut.standinclient.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -11,7 +10,6 @@ import org.junit.jupiter.api.Test;
 final class FrameCapacityTest {
   /** A server limits its unsent replies by {@link FrameChannel#getUnwrittenBytes}. */
   @Test
-  @KnownBug(ids = "KB139", failure = "heap bytes of a queued frame")
   void unwrittenBytesBoundTheHeapOfQueuedFrames() throws IOException {
     ByteBuffer frame =
         Reply.startSuccess(1)

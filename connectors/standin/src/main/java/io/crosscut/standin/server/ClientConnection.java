@@ -27,24 +27,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's connection. The server's {@link FrameLoop} queues its writes and starts a virtual
- * thread per read. Its own thread does what blocks: uploads and back pressure.
+ * One client's connection. The server's {@link FrameLoop} queues its writes and schedules its
+ * reads. Its own thread does what blocks: uploads and back pressure.
  */
 final class ClientConnection {
-  @FunctionalInterface
-  private interface PendingRead {
-    Service.Read awaitRead() throws IOException, InterruptedException;
-  }
-
-  private static final int MAX_WAITING_READS = 16_384;
-  private static final int MAX_RUNNING_READS = 8;
 
   /** A client that does not read its replies is not served beyond this. */
   private static final int MAX_UNSENT_BYTES = 8 << 20;
@@ -56,8 +45,8 @@ final class ClientConnection {
   private final FrameChannel socket;
   private final Handshake handshake;
   private final Runnable backlogListener;
-  private final Semaphore waitingReadPermits = new Semaphore(MAX_WAITING_READS);
-  private final Semaphore runningReadPermits = new Semaphore(MAX_RUNNING_READS);
+  private final ReadScheduler reads;
+  private final RequestReceiver receiver;
 
   /**
    * The streams that refused a write for lack of admission. They stay closed until the client opens
@@ -80,11 +69,18 @@ final class ClientConnection {
   private final StreamChecksum checksum = new StreamChecksum();
 
   ClientConnection(
-      ServerContext server, FrameChannel socket, Handshake handshake, Runnable backlogListener) {
+      ServerContext server,
+      FrameChannel socket,
+      Handshake handshake,
+      RequestMemory requestMemory,
+      WaitingReads waitingReads,
+      Runnable backlogListener) {
     this.backlogListener = backlogListener;
     this.server = server;
     this.socket = socket;
     this.handshake = handshake;
+    reads = new ReadScheduler(waitingReads, this::executeRead);
+    receiver = new RequestReceiver(socket, requestMemory, reads::hasWaiters, this::sendHeartbeat);
   }
 
   /** Serves requests until the connection fails, then waits for its reads to stop. */
@@ -93,7 +89,8 @@ final class ClientConnection {
             server.service() instanceof ObjectService objects
                 ? objects.createUploadReceiver()
                 : null;
-        ExecutorService readThreads = Executors.newVirtualThreadPerTaskExecutor()) {
+        reads;
+        receiver) {
       try {
         FrameWriter acceptance =
             Reply.startSuccess(0).writeLong(server.log().getCheckpoint().position());
@@ -103,44 +100,43 @@ final class ClientConnection {
         socket.flushFrames();
         while (true) {
           awaitCapacity();
-          socket.receiveFrames(frame -> acceptRequest(Request.decode(frame), readThreads)).get();
+          receiver.receiveFrames(frame -> acceptRequest(Request.decode(frame)));
           if (pendingUpload != null) {
-            dispatchRequest(pendingUpload, uploads, readThreads);
+            dispatchRequest(pendingUpload, uploads);
             pendingUpload = null;
           }
         }
       } finally {
         socket.close();
-        readThreads.shutdownNow();
       }
     }
   }
 
   /** Returns false if the connection's thread must continue. */
-  private boolean acceptRequest(Request request, Executor readThreads) {
+  private boolean acceptRequest(Request request) {
     if (request.operation().getKind() == Operation.Kind.UPLOAD) {
       pendingUpload = request;
       return false;
     }
-    dispatchRequest(request, null, readThreads);
+    dispatchRequest(request, null);
     return socket.getUnwrittenBytes() <= MAX_UNSENT_BYTES
-        && waitingReadPermits.availablePermits() > 0
+        && reads.hasCapacity()
         && server.commitThread().hasCapacity();
   }
 
   private void awaitCapacity() throws InterruptedException {
-    socket.awaitBacklogAtMost(MAX_UNSENT_BYTES);
-    waitingReadPermits.acquire();
-    waitingReadPermits.release();
     server.commitThread().awaitCapacity();
+    // Before the waits that depend on this client.
+    receiver.releaseMemory();
+    socket.awaitBacklogAtMost(MAX_UNSENT_BYTES);
+    reads.awaitCapacity();
   }
 
-  private void dispatchRequest(
-      Request request, @Nullable UploadReceiver uploads, Executor readThreads) {
+  private void dispatchRequest(Request request, @Nullable UploadReceiver uploads) {
     try {
       if (request.operation() == Operation.OPEN_STREAM
           && request.stream().equals(ProofFrame.CHECK_STREAM)) {
-        startRead(request, readThreads, () -> reply -> checkProofs(request.arguments(), reply));
+        reads.submitRead(request, reply -> checkProofs(request.arguments(), reply));
         return;
       }
       if (request.operation() == Operation.OPEN_STREAM
@@ -201,8 +197,7 @@ final class ClientConnection {
                     streamIndex,
                     request.raiseToken(verifiedImport),
                     dependencies.takeDependencies());
-        case READ ->
-            startRead(request, readThreads, () -> server.service().awaitRead(streamIndex, request));
+        case READ -> reads.submitRead(request, server.service().prepareRead(streamIndex, request));
         case UPLOAD -> {
           if (uploads == null) {
             throw Service.createUnsupportedError(request);
@@ -251,29 +246,22 @@ final class ClientConnection {
         .forEach(reply::writeBoolean);
   }
 
-  private void startRead(Request request, Executor readThreads, PendingRead pendingRead) {
-    waitingReadPermits.acquireUninterruptibly();
-    readThreads.execute(() -> executeRead(request, pendingRead));
-  }
-
-  private void executeRead(Request request, PendingRead pendingRead) {
+  private void executeRead(long sequence, Service.Read read) {
     try {
-      Service.Read read = pendingRead.awaitRead();
-      runningReadPermits.acquire();
-      try {
-        socket.awaitBacklogAtMost(MAX_UNSENT_BYTES);
-        FrameWriter reply = Reply.startSuccess(request.sequence());
+      socket.awaitBacklogAtMost(MAX_UNSENT_BYTES);
+      if (!isClosed()) {
+        FrameWriter reply = Reply.startSuccess(sequence);
         read.writeReply(reply);
         sendReplies(List.of(reply));
-      } finally {
-        runningReadPermits.release();
       }
-    } catch (IOException | RuntimeException e) {
-      sendReplies(List.of(startFailure(request.sequence(), e)));
-    } catch (InterruptedException connectionClosed) {
-      Thread.currentThread().interrupt();
-    } finally {
-      waitingReadPermits.release();
+    } catch (IOException | RuntimeException | InterruptedException e) {
+      sendReplies(List.of(startFailure(sequence, e)));
+    }
+  }
+
+  private void sendHeartbeat() {
+    if (handshake.requestsProofs() && socket.getUnwrittenBytes() == 0) {
+      sendReplies(List.of(Reply.startSuccess(Reply.HEARTBEAT_SEQUENCE)));
     }
   }
 
@@ -284,7 +272,7 @@ final class ClientConnection {
   void sendReplies(List<FrameWriter> replies) {
     queueReplies(replies);
     socket.flushFrames();
-    if (getUnsentBytes() > BACKLOG_BYTES) {
+    if (socket.getUnwrittenBytes() > BACKLOG_BYTES) {
       backlogListener.run();
     }
   }
@@ -306,19 +294,26 @@ final class ClientConnection {
   }
 
   static FrameWriter startFailure(long sequence, Exception cause) {
-    return Reply.startFailure(
-        sequence,
-        switch (cause) {
-          case StandinException failure -> failure;
-          case IllegalArgumentException _ ->
-              new StandinException(
-                  StandinException.Code.INVALID_REQUEST, String.valueOf(cause.getMessage()));
-          default -> new StandinException(StandinException.Code.STORAGE_FAILURE, cause.toString());
-        });
+    return Reply.startFailure(sequence, toFailure(cause));
   }
 
+  static StandinException toFailure(Exception cause) {
+    return switch (cause) {
+      case StandinException failure -> failure;
+      case IllegalArgumentException _ ->
+          new StandinException(
+              StandinException.Code.INVALID_REQUEST, String.valueOf(cause.getMessage()));
+      default -> new StandinException(StandinException.Code.STORAGE_FAILURE, cause.toString());
+    };
+  }
+
+  /** Includes the reads that cannot run until the client takes its replies. */
   long getUnsentBytes() {
-    return isClosed() ? 0 : socket.getUnwrittenBytes();
+    return isClosed() ? 0 : socket.getUnwrittenBytes() + reads.getRunnableBytes();
+  }
+
+  boolean isClientActive() {
+    return receiver.isClientActive();
   }
 
   Handshake getHandshake() {

@@ -28,6 +28,10 @@ public final class CommitThread implements Closeable {
       List<Dependency> dependencies) {}
 
   private static final int MAX_QUEUED_BYTES = 4 << 20;
+
+  /** The records of a group stay in memory, and a short request can commit a large prepare. */
+  private static final int MAX_GROUP_BYTES = 16 << 20;
+
   private static final long DEPENDENCY_BYTES = 128;
 
   /** Trades latency for fewer fsyncs and wake-ups; see journal/standin-commit-path.md. */
@@ -141,13 +145,25 @@ public final class CommitThread implements Closeable {
         pipeline.getLog().addDependencies(write.dependencies());
         FrameWriter reply =
             pipeline.executeWrite(
-                service, connection.getHandshake(), write.streamIndex(), write.request());
+                service,
+                connection.getHandshake(),
+                connection::isClientActive,
+                write.streamIndex(),
+                write.request());
         replies.computeIfAbsent(connection, _ -> new ArrayList<>()).add(reply);
       }
+      if (pipeline.getUncommittedBytes() >= MAX_GROUP_BYTES) {
+        commitAndReply(replies);
+      }
     }
+    commitAndReply(replies);
+  }
+
+  private void commitAndReply(Map<ClientConnection, List<FrameWriter>> replies) throws IOException {
     pipeline.commitWrites();
     service.finishCommit();
     replies.forEach(ClientConnection::sendReplies);
+    replies.clear();
   }
 
   /**

@@ -34,6 +34,12 @@ public final class ConnectionListener implements Closeable {
   private static final int RESERVED_FILE_COUNT = 1024;
 
   private static final long MAX_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final int MAX_HANDSHAKE_BYTES = 1024;
+
+  /** Further connections get small buffers, so that all buffers together stay below 150 MB. */
+  private static final int MAX_LARGE_BUFFER_CONNECTIONS = 256;
+
+  private static final int SMALL_BUFFER_BYTES = 16 << 10;
   private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
   private static final int ACCEPT_RETRY_DELAY_MS = 100;
   private static final long CLOSE_POLL_INTERVAL_NANOS = 100_000;
@@ -43,6 +49,9 @@ public final class ConnectionListener implements Closeable {
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().name("standin-connection-", 0).factory());
+  private final RequestMemory requestMemory =
+      new RequestMemory(Runtime.getRuntime().maxMemory() / 8);
+  private final WaitingReads waitingReads = new WaitingReads(Runtime.getRuntime().maxMemory() / 8);
   private final ConnectionBudget<Socket> budget;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Map<Long, ClientConnection> connectionsBySession = new ConcurrentHashMap<>();
@@ -122,8 +131,12 @@ public final class ConnectionListener implements Closeable {
     ClientConnection connection =
         new ClientConnection(
             server,
-            new FrameChannel(server.loop(), socket.getChannel()),
+            sockets.size() <= MAX_LARGE_BUFFER_CONNECTIONS
+                ? new FrameChannel(server.loop(), socket.getChannel())
+                : new FrameChannel(server.loop(), socket.getChannel(), SMALL_BUFFER_BYTES),
             handshake,
+            requestMemory,
+            waitingReads,
             this::enforceUnsentLimit);
     long sessionId = handshake.sessionId();
     ClientConnection previous = connectionsBySession.put(sessionId, connection);
@@ -163,7 +176,7 @@ public final class ConnectionListener implements Closeable {
   }
 
   private Handshake readHandshake(FrameSocket frames) throws IOException {
-    Handshake handshake = Handshake.decode(frames.readFrame());
+    Handshake handshake = Handshake.decode(frames.readFrame(MAX_HANDSHAKE_BYTES));
     if (!handshake.clusterId().equals(server.clusterId())
         || handshake.timeline() != server.timeline()) {
       throw new IllegalArgumentException(
@@ -192,5 +205,6 @@ public final class ConnectionListener implements Closeable {
     }
     threads.shutdownNow();
     threads.close();
+    waitingReads.close();
   }
 }

@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
  * sessions that it has not deleted.
  */
 final class SessionTable {
+  private record RefusedWrite(long sessionId, long sequence) {}
+
+  private static final int MAX_REFUSALS = 1 << 16;
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionTable.class);
   private static final int MAX_CACHED_SESSIONS = 1024;
   private static final int MAX_CACHED_OUTCOMES = 2 * Limits.MAX_PENDING_REQUESTS;
@@ -33,6 +36,8 @@ final class SessionTable {
   private final LogApplier applier;
   private final SequencedMap<Long, Session> sessionsByRecency =
       new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedMap<RefusedWrite, StandinException.Code> recentRefusals =
+      new LinkedHashMap<>();
   private long outcomeCount;
 
   SessionTable(StateStore state, LogApplier applier) throws IOException {
@@ -45,7 +50,8 @@ final class SessionTable {
    * Returns the outcome of an earlier attempt of {@code request}, or null if it may be executed.
    *
    * <p>A refusal is not logged. A session's writes are executed in sequence order, so one without
-   * an outcome was refused if a later one has an outcome. That evidence survives a crash.
+   * an outcome was refused if a later one has an outcome. That evidence survives a crash, but the
+   * code of the refusal does not.
    */
   @Nullable WriteOutcome findOutcome(
       RequestIdentity request, Operation operation, Handshake handshake) throws IOException {
@@ -67,11 +73,20 @@ final class SessionTable {
         && outcomes.hasOutcomeAfter(request.sequence())
         && operation.keepsCallOrder()) {
       throw new StandinException(
-          StandinException.Code.CONFLICT,
+          recentRefusals.getOrDefault(
+              new RefusedWrite(request.sessionId(), request.sequence()),
+              StandinException.Code.CONFLICT),
           "the server refused this write, the reply was lost, and a later write of this client has"
               + " been applied since; repeat the write if it should follow that one");
     }
     return outcome;
+  }
+
+  void addRefusal(RequestIdentity request, StandinException.Code code) {
+    recentRefusals.put(new RefusedWrite(request.sessionId(), request.sequence()), code);
+    if (recentRefusals.size() > MAX_REFUSALS) {
+      recentRefusals.pollFirstEntry();
+    }
   }
 
   void addOutcome(RequestIdentity request, WriteOutcome outcome) throws IOException {

@@ -28,6 +28,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,7 @@ public final class WritePipeline implements Closeable {
   private final ByteWriter record = new ByteWriter();
   private final MutationWriter mutations = new MutationWriter(record);
   private long checkpointPosition;
+  private long uncommittedBytes;
 
   /** Brings {@code store} and the sessions up to date with the log, and publishes the log. */
   public WritePipeline(
@@ -110,7 +112,12 @@ public final class WritePipeline implements Closeable {
   }
 
   /** Executes a write unless it is a retry. The reply may be sent after {@link #commitWrites}. */
-  FrameWriter executeWrite(Service service, Handshake handshake, int streamIndex, Request request)
+  FrameWriter executeWrite(
+      Service service,
+      Handshake handshake,
+      BooleanSupplier isClientActive,
+      int streamIndex,
+      Request request)
       throws IOException {
     RequestIdentity identity =
         new RequestIdentity(
@@ -128,13 +135,16 @@ public final class WritePipeline implements Closeable {
                   + request.stream()
                   + " is sealed for a switchover; write to the promoted services");
         }
-        result = service.executeWrite(streamIndex, request, mutations);
+        result = service.executeWrite(streamIndex, request, isClientActive, mutations);
       }
     } catch (StandinException | IllegalArgumentException | IOException refusal) {
       // Nothing above writes a file, so an IOException is a failed read.
-      return ClientConnection.startFailure(request.sequence(), refusal);
+      StandinException failure = ClientConnection.toFailure(refusal);
+      sessions.addRefusal(identity, failure.getCode());
+      return Reply.startFailure(request.sequence(), failure);
     }
     if (record.getSize() > 0) {
+      uncommittedBytes += record.getSize();
       outcome =
           new WriteOutcome(
               request.sequence(),
@@ -148,6 +158,10 @@ public final class WritePipeline implements Closeable {
     return Reply.startSuccess(request.sequence())
         .writeLong(outcome.position())
         .writeLong(outcome.result());
+  }
+
+  long getUncommittedBytes() {
+    return uncommittedBytes;
   }
 
   /** Lets the service append its own records unless it is sealed. No write may be uncommitted. */
@@ -165,6 +179,7 @@ public final class WritePipeline implements Closeable {
   /** Makes the executed writes durable, publishes them, and then shows them to readers. */
   void commitWrites() throws IOException {
     log.commitRecords(applier);
+    uncommittedBytes = 0;
     sessions.evictSessions();
   }
 

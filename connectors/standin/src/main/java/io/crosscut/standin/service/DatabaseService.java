@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.Clock;
+import io.crosscut.standin.service.TransactionTable.DriverLease;
 import io.crosscut.standin.service.TransactionTable.RowKey;
 import io.crosscut.standin.store.StateStore;
 import io.crosscut.standin.store.StoredValue;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,9 @@ public final class DatabaseService implements Service {
           directory, streams.stream().map(directory.getShardStreams()::indexOf).toList());
     }
   }
+
+  /** Outlasts the recovery of an abandoned transfer. */
+  private static final int MIN_LOCK_TIMEOUT_MS = 10_000;
 
   private final StateStore store;
   private final Supplier<HybridTimestamp> logClock;
@@ -71,12 +76,13 @@ public final class DatabaseService implements Service {
   }
 
   @Override
-  public long executeWrite(int streamIndex, Request request, MutationWriter mutations)
+  public long executeWrite(
+      int streamIndex, Request request, BooleanSupplier isClientActive, MutationWriter mutations)
       throws IOException {
     FrameReader arguments = request.arguments();
     switch (request.operation()) {
       case WRITE_ROWS -> writeRows(streamIndex, arguments, mutations);
-      case PREPARE -> prepareRows(streamIndex, arguments, mutations);
+      case PREPARE -> prepareRows(streamIndex, arguments, isClientActive, mutations);
       case DECIDE -> {
         boolean isCommitted =
             transactions.decideOutcome(
@@ -116,7 +122,11 @@ public final class DatabaseService implements Service {
     }
   }
 
-  private void prepareRows(int streamIndex, FrameReader arguments, MutationWriter mutations)
+  private void prepareRows(
+      int streamIndex,
+      FrameReader arguments,
+      BooleanSupplier isClientActive,
+      MutationWriter mutations)
       throws IOException {
     UUID id = arguments.readUuid();
     Prepare prepare = new Prepare(readShard(arguments), new LinkedHashMap<>());
@@ -129,7 +139,13 @@ public final class DatabaseService implements Service {
             "key '" + row.key() + "' exists or is repeated; a transfer inserts new keys only");
       }
     }
-    transactions.addPrepare(streamIndex, id, prepare, mutations);
+    int leaseMs = arguments.hasRemaining() ? arguments.readInt() : 0;
+    transactions.addPrepare(
+        streamIndex,
+        id,
+        prepare,
+        leaseMs > 0 ? new DriverLease(leaseMs, isClientActive) : DriverLease.NONE,
+        mutations);
   }
 
   private boolean isPresent(RowKey row) throws IOException {
@@ -154,32 +170,45 @@ public final class DatabaseService implements Service {
   }
 
   @Override
-  public Read awaitRead(int streamIndex, Request request) throws InterruptedException {
+  public Read prepareRead(int streamIndex, Request request) {
     return switch (request.operation()) {
       case GET_ROW -> {
         RowKey row = new RowKey(streamIndex, request.arguments().readKey());
-        transactions.awaitUnlocked(row);
-        yield reply -> {
-          StoredValue value = findRow(row);
-          reply.writeBoolean(value != null);
-          if (value != null) {
-            reply.writeValue(value.getContent());
-          }
-        };
+        Read read =
+            reply -> {
+              StoredValue value = findRow(row);
+              reply.writeBoolean(value != null);
+              if (value != null) {
+                reply.writeValue(value.getContent());
+              }
+            };
+        yield transactions.deferUntilUnlocked(read, row, readLockTimeoutMs(request.arguments()));
       }
       case SCAN_ROWS -> {
-        transactions.awaitCurrentPrepares(streamIndex);
-        yield KeyPages.createRead(
-            store,
-            streamIndex,
-            request.arguments(),
-            (reply, value) -> {
-              reply.writeValue(value.getContent());
-              return value.getSize();
-            });
+        Read read =
+            KeyPages.createRead(
+                store,
+                streamIndex,
+                request.arguments(),
+                (reply, value) -> {
+                  reply.writeValue(value.getContent());
+                  return value.getSize();
+                });
+        yield transactions.deferUntilResolved(
+            read, streamIndex, readLockTimeoutMs(request.arguments()));
       }
       default -> throw Service.createUnsupportedError(request);
     };
+  }
+
+  /**
+   * Returns the client's outage timeout, because a lock lasts long only during another server's
+   * outage.
+   */
+  private static int readLockTimeoutMs(FrameReader arguments) {
+    return arguments.hasRemaining()
+        ? Math.max(MIN_LOCK_TIMEOUT_MS, arguments.readInt())
+        : Math.toIntExact(StandinClient.DEFAULT_OUTAGE_TIMEOUT.toMillis());
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +57,8 @@ public final class ObjectService implements Service {
   }
 
   @Override
-  public long executeWrite(int streamIndex, Request request, MutationWriter mutations) {
+  public long executeWrite(
+      int streamIndex, Request request, BooleanSupplier isClientActive, MutationWriter mutations) {
     FrameReader arguments = request.arguments();
     ByteBuffer key = KeyPages.encodeKey(arguments.readKey());
     switch (request.operation()) {
@@ -85,7 +87,7 @@ public final class ObjectService implements Service {
   }
 
   @Override
-  public Read awaitRead(int streamIndex, Request request) {
+  public Read prepareRead(int streamIndex, Request request) {
     FrameReader arguments = request.arguments();
     return switch (request.operation()) {
       case GET_OBJECT ->

@@ -1,8 +1,5 @@
 package io.crosscut.standin.service;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
@@ -16,6 +13,7 @@ final class QueuePartition {
   private record AgeSample(long monotonicNanos, long endOffset) {}
 
   private final Deque<AgeSample> ageSamples = new ArrayDeque<>();
+  private final ProgressSignal endSignal;
   private long startOffset;
   private long endOffset;
   private volatile long committedStartOffset;
@@ -26,6 +24,7 @@ final class QueuePartition {
     this.endOffset = endOffset;
     committedStartOffset = startOffset;
     committedEndOffset = endOffset;
+    endSignal = new ProgressSignal(endOffset);
   }
 
   long allocateOffset() {
@@ -41,19 +40,21 @@ final class QueuePartition {
   }
 
   /** Reveals the offsets and wakes the consumers. */
-  synchronized void finishCommit() {
+  void finishCommit() {
     committedStartOffset = startOffset;
     committedEndOffset = endOffset;
-    notifyAll();
+    endSignal.raiseValue(endOffset);
   }
 
-  /** Waits until a retained message at or after {@code offset} is committed, or the timeout. */
-  synchronized void awaitMessage(long offset, int timeoutMs) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMs);
-    while (committedEndOffset <= Math.max(offset, committedStartOffset)
-        && deadlineNanos - System.nanoTime() > 0) {
-      NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
-    }
+  /**
+   * Defers {@code read} until a retained message at or after {@code offset} is committed, or the
+   * timeout.
+   */
+  Service.Read deferUntilMessage(Service.Read read, long offset, int timeoutMs) {
+    long firstOffset = Math.clamp(offset, committedStartOffset, Long.MAX_VALUE - 1);
+    return timeoutMs == 0
+        ? read
+        : new ConditionalRead(read, endSignal, firstOffset + 1, timeoutMs, read);
   }
 
   /** Notes the present end, and returns the new start offset if messages have become too old. */

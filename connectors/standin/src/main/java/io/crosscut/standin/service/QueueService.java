@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /** The partitions of a queue server. */
 public final class QueueService implements Service {
@@ -55,7 +56,8 @@ public final class QueueService implements Service {
   }
 
   @Override
-  public long executeWrite(int streamIndex, Request request, MutationWriter mutations) {
+  public long executeWrite(
+      int streamIndex, Request request, BooleanSupplier isClientActive, MutationWriter mutations) {
     FrameReader arguments = request.arguments();
     QueuePartition partition = partitions.get(streamIndex);
     return switch (request.operation()) {
@@ -85,7 +87,7 @@ public final class QueueService implements Service {
   }
 
   @Override
-  public Read awaitRead(int streamIndex, Request request) throws InterruptedException {
+  public Read prepareRead(int streamIndex, Request request) {
     FrameReader arguments = request.arguments();
     return switch (request.operation()) {
       case CONSUME -> {
@@ -95,8 +97,10 @@ public final class QueueService implements Service {
         Limits.checkRange("offset", offset, 0, Long.MAX_VALUE);
         Limits.checkRange("maxCount", maxCount, 1, Limits.MAX_PAGE_ENTRIES);
         Limits.checkRange("timeout in ms", timeoutMs, 0, Limits.MAX_POLL_TIMEOUT_MS);
-        partitions.get(streamIndex).awaitMessage(offset, timeoutMs);
-        yield reply -> writeMessages(streamIndex, offset, maxCount, reply);
+        yield partitions
+            .get(streamIndex)
+            .deferUntilMessage(
+                reply -> writeMessages(streamIndex, offset, maxCount, reply), offset, timeoutMs);
       }
       case FETCH_OFFSET -> {
         byte[] key = ReservedKey.GROUP_OFFSET.encodeKey(arguments.readKey());

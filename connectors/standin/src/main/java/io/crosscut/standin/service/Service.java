@@ -8,13 +8,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The operations of the database, the queue or the object store. */
 public interface Service extends Closeable {
   /** The time between two calls of {@link #runMaintenance}. */
   long MAINTENANCE_INTERVAL_NANOS = 250_000_000;
 
-  /** A read that no longer has to wait. */
+  /** A decoded read, which may run on any thread. */
   @FunctionalInterface
   interface Read {
     void writeReply(FrameWriter reply) throws IOException;
@@ -31,14 +32,21 @@ public interface Service extends Closeable {
    * the commit thread; the store does not show the earlier writes of the same group commit yet. To
    * refuse, throws {@link StandinException} or {@link IllegalArgumentException} without any change,
    * or {@link IOException} if it cannot read the store.
+   *
+   * @param isClientActive tells, also later, whether the client of the request is still connected
    */
-  long executeWrite(int streamIndex, Request request, MutationWriter mutations) throws IOException;
+  long executeWrite(
+      int streamIndex, Request request, BooleanSupplier isClientActive, MutationWriter mutations)
+      throws IOException;
 
   /** Called on the commit thread when all executed writes are published and in the store. */
   void finishCommit() throws IOException;
 
-  /** Blocks until {@code request} can be answered. Called on any thread. */
-  Read awaitRead(int streamIndex, Request request) throws InterruptedException;
+  /**
+   * Returns a {@link ConditionalRead} if {@code request} must wait. Called on any thread, and must
+   * not block.
+   */
+  Read prepareRead(int streamIndex, Request request);
 
   /**
    * Prepares for requests on appended streams. Called on any one thread.

@@ -1,41 +1,74 @@
 package io.crosscut.standin.service;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.codec.ByteWriter;
+import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.standin.store.StateStore;
+import io.crosscut.standin.store.StoredValue;
 import io.crosscut.standinclient.StandinException;
 import io.crosscut.standinclient.TransactionDriver;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The unresolved prepares, undeleted decisions and row locks of a database server, mirroring its
- * reserved keys. The commit thread changes it; any thread may wait for locks.
+ * reserved keys. The commit thread changes it; any thread may defer a read.
  */
 final class TransactionTable {
   record RowKey(int streamIndex, String key) {}
 
+  /**
+   * Postpones the recovery of a prepare for up to {@code durationMs}, while its driver is
+   * connected.
+   */
+  record DriverLease(int durationMs, BooleanSupplier isDriverActive) {
+    static final DriverLease NONE = new DriverLease(0, () -> false);
+  }
+
   private record TransactionKey(int streamIndex, UUID id) {}
 
+  /**
+   * An unresolved prepare.
+   *
+   * @param number counts the prepares of its shard from 1
+   * @param hasValues if false, {@code prepare} has only the keys
+   * @param released reaches 1 when the rows are unlocked
+   */
   private record PendingPrepare(
       int streamIndex,
+      long number,
       Prepare prepare,
+      boolean hasValues,
       int byteCount,
-      CountDownLatch released,
+      ProgressSignal released,
       RecoveryTimer timer) {}
+
+  /** The prepares that lock rows of one shard. */
+  private static final class ShardPrepares {
+    final SequencedSet<Long> lockingNumbers = new LinkedHashSet<>();
+
+    /** All prepares up to this number are released. */
+    final ProgressSignal releasedNumber = new ProgressSignal(0);
+
+    final AtomicLong lastNumber = new AtomicLong();
+  }
 
   private record PendingDecision(List<Integer> otherShards, RecoveryTimer timer) {}
 
@@ -47,7 +80,18 @@ final class TransactionTable {
   /** An estimate of the heap that a transaction or a row takes besides its encoded bytes. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
+  /** The values of a larger prepare are read from the store when it commits. */
+  private static final int MAX_CACHED_PREPARE_BYTES = 64 << 10;
+
+  private static final ByteBuffer NO_VALUE = ByteBuffer.allocate(0);
+
   private final Clock clock;
+  private final StateStore store;
+  private final Map<Integer, ShardPrepares> preparesByStream = new ConcurrentHashMap<>();
+
+  /** The encoded prepares that {@link #store} does not show yet. */
+  private final Map<TransactionKey, ByteBuffer> uncommittedPrepares = new HashMap<>();
+
   private final Map<TransactionKey, PendingPrepare> prepares = new HashMap<>();
   private final Map<TransactionKey, PendingDecision> decisions = new HashMap<>();
   private final Map<RowKey, PendingPrepare> locks = new ConcurrentHashMap<>();
@@ -56,10 +100,13 @@ final class TransactionTable {
 
   TransactionTable(Clock clock, StateStore store, int streamCount) throws IOException {
     this.clock = clock;
+    this.store = store;
     for (int index = 0; index < streamCount; index++) {
       int streamIndex = index;
       ReservedKey.PREPARE.scanKeys(
-          store, streamIndex, (id, value) -> trackPrepare(streamIndex, UUID.fromString(id), value));
+          store,
+          streamIndex,
+          (id, value) -> trackPrepare(streamIndex, UUID.fromString(id), value, DriverLease.NONE));
       ReservedKey.DECISION.scanKeys(
           store,
           streamIndex,
@@ -70,7 +117,7 @@ final class TransactionTable {
             }
             decisions.put(
                 new TransactionKey(streamIndex, UUID.fromString(id)),
-                new PendingDecision(otherShards, new RecoveryTimer()));
+                new PendingDecision(otherShards, new RecoveryTimer(DriverLease.NONE)));
           });
     }
   }
@@ -84,24 +131,45 @@ final class TransactionTable {
   }
 
   /**
-   * Waits for a transfer that is inserting {@code row}: its rows on other shards may be visible.
+   * Defers {@code read} while a transfer is inserting {@code row}: its rows on other shards may be
+   * visible.
    */
-  void awaitUnlocked(RowKey row) throws InterruptedException {
+  Service.Read deferUntilUnlocked(Service.Read read, RowKey row, int timeoutMs) {
     PendingPrepare owner = locks.get(row);
-    if (owner != null) {
-      owner.released().await();
-    }
+    return owner == null ? read : deferRead(read, owner.released(), 1, timeoutMs);
   }
 
-  /** Waits for the transfers that are prepared on a shard now. Later ones follow the read. */
-  void awaitCurrentPrepares(int streamIndex) throws InterruptedException {
-    for (PendingPrepare owner :
-        locks.values().stream().filter(pending -> pending.streamIndex() == streamIndex).toList()) {
-      owner.released().await();
-    }
+  /**
+   * Defers {@code read} for the transfers that are prepared on a shard now. Later ones follow it.
+   */
+  Service.Read deferUntilResolved(Service.Read read, int streamIndex, int timeoutMs) {
+    ShardPrepares shard = getShard(streamIndex);
+    return deferRead(read, shard.releasedNumber, shard.lastNumber.get(), timeoutMs);
   }
 
-  void addPrepare(int streamIndex, UUID id, Prepare prepare, MutationWriter mutations)
+  private static Service.Read deferRead(
+      Service.Read read, ProgressSignal signal, long minValue, int timeoutMs) {
+    return new ConditionalRead(
+        read,
+        signal,
+        minValue,
+        timeoutMs,
+        _ -> {
+          throw new StandinException(
+              StandinException.Code.UNAVAILABLE,
+              "the read has waited "
+                  + timeoutMs
+                  + " ms for an unfinished transfer; check that all database servers are running"
+                  + " and unsealed");
+        });
+  }
+
+  private ShardPrepares getShard(int streamIndex) {
+    return preparesByStream.computeIfAbsent(streamIndex, _ -> new ShardPrepares());
+  }
+
+  void addPrepare(
+      int streamIndex, UUID id, Prepare prepare, DriverLease lease, MutationWriter mutations)
       throws IOException {
     TransactionKey key = new TransactionKey(streamIndex, id);
     if (prepares.containsKey(key) || decisions.containsKey(key)) {
@@ -115,7 +183,8 @@ final class TransactionTable {
     }
     ByteBuffer value = prepare.encode();
     mutations.put(ReservedKey.PREPARE.wrapKey(id), value);
-    trackPrepare(streamIndex, id, value);
+    uncommittedPrepares.put(key, value.duplicate());
+    trackPrepare(streamIndex, id, value, lease);
   }
 
   /** Returns whether the transaction is committed, and decides that now if it is still prepared. */
@@ -124,7 +193,8 @@ final class TransactionTable {
       UUID id,
       boolean requestsCommit,
       List<Integer> otherShards,
-      MutationWriter mutations) {
+      MutationWriter mutations)
+      throws IOException {
     TransactionKey key = new TransactionKey(streamIndex, id);
     if (decisions.containsKey(key)) {
       return true;
@@ -135,19 +205,37 @@ final class TransactionTable {
       ByteWriter value = new ByteWriter();
       otherShards.forEach(value::writeInt);
       mutations.put(ReservedKey.DECISION.wrapKey(id), value.asByteBuffer());
-      decisions.put(key, new PendingDecision(otherShards, new RecoveryTimer()));
+      decisions.put(key, new PendingDecision(otherShards, new RecoveryTimer(DriverLease.NONE)));
     }
     return isCommitted;
   }
 
   /** Returns whether the prepare existed. Its rows stay locked until {@link #releaseLocks}. */
-  boolean resolvePrepare(int streamIndex, UUID id, boolean isCommitted, MutationWriter mutations) {
-    PendingPrepare pending = prepares.remove(new TransactionKey(streamIndex, id));
+  boolean resolvePrepare(int streamIndex, UUID id, boolean isCommitted, MutationWriter mutations)
+      throws IOException {
+    TransactionKey key = new TransactionKey(streamIndex, id);
+    PendingPrepare pending = prepares.get(key);
     if (pending != null) {
-      pending.prepare().writeResolution(id, isCommitted, mutations);
+      Prepare prepare = isCommitted && !pending.hasValues() ? readPrepare(key) : pending.prepare();
+      prepare.writeResolution(id, isCommitted, mutations);
+      prepares.remove(key);
       resolvedPrepares.add(pending);
     }
     return pending != null;
+  }
+
+  private Prepare readPrepare(TransactionKey key) throws IOException {
+    ByteBuffer uncommitted = uncommittedPrepares.get(key);
+    if (uncommitted != null) {
+      return Prepare.decode(uncommitted);
+    }
+    StoredValue stored =
+        store.findValue(key.streamIndex(), ReservedKey.PREPARE.encodeKey(key.id().toString()));
+    if (stored == null) {
+      throw new CorruptDataException(
+          "the state store lacks the prepare of transaction " + key.id());
+    }
+    return Prepare.decode(stored.getContent());
   }
 
   void deleteDecision(int streamIndex, UUID id, MutationWriter mutations) {
@@ -165,9 +253,16 @@ final class TransactionTable {
           .keySet()
           .forEach(key -> locks.remove(new RowKey(pending.streamIndex(), key)));
       pendingBytes -= pending.byteCount();
-      pending.released().countDown();
+      pending.released().raiseValue(1);
+      ShardPrepares shard = getShard(pending.streamIndex());
+      shard.lockingNumbers.remove(pending.number());
+      shard.releasedNumber.raiseValue(
+          shard.lockingNumbers.isEmpty()
+              ? shard.lastNumber.get()
+              : shard.lockingNumbers.getFirst() - 1);
     }
     resolvedPrepares.clear();
+    uncommittedPrepares.clear();
   }
 
   /** Starts the recovery of each transaction that has been unfinished for too long. */
@@ -194,12 +289,27 @@ final class TransactionTable {
                             pending.otherShards())));
   }
 
-  private void trackPrepare(int streamIndex, UUID id, ByteBuffer value) throws IOException {
+  private void trackPrepare(int streamIndex, UUID id, ByteBuffer value, DriverLease lease)
+      throws IOException {
     Prepare prepare = Prepare.decode(value);
     int byteCount = value.remaining() + ENTRY_OVERHEAD_BYTES * (1 + prepare.rows().size());
+    boolean hasValues = value.remaining() <= MAX_CACHED_PREPARE_BYTES;
+    if (!hasValues) {
+      byteCount -= prepare.rows().values().stream().mapToInt(ByteBuffer::remaining).sum();
+      prepare.rows().replaceAll((_, _) -> NO_VALUE);
+    }
+    ShardPrepares shard = getShard(streamIndex);
+    long number = shard.lastNumber.incrementAndGet();
+    shard.lockingNumbers.add(number);
     PendingPrepare pending =
         new PendingPrepare(
-            streamIndex, prepare, byteCount, new CountDownLatch(1), new RecoveryTimer());
+            streamIndex,
+            number,
+            prepare,
+            hasValues,
+            byteCount,
+            new ProgressSignal(0),
+            new RecoveryTimer(lease));
     prepares.put(new TransactionKey(streamIndex, id), pending);
     prepare.rows().keySet().forEach(key -> locks.put(new RowKey(streamIndex, key), pending));
     pendingBytes += byteCount;
@@ -207,11 +317,21 @@ final class TransactionTable {
 
   /** Runs at most one recovery of a transaction at a time, and repeats one that has failed. */
   private final class RecoveryTimer {
+    private final DriverLease lease;
     private long startNanos = clock.getMonotonicNanos();
     private @Nullable Future<?> recovery;
 
+    RecoveryTimer(DriverLease lease) {
+      this.lease = lease;
+    }
+
     void startIfDue(Supplier<Future<?>> starter) {
       long nowNanos = clock.getMonotonicNanos();
+      if (recovery == null
+          && nowNanos - startNanos < MILLISECONDS.toNanos(lease.durationMs())
+          && lease.isDriverActive().getAsBoolean()) {
+        return;
+      }
       if (nowNanos - startNanos >= RECOVERY_TIMEOUT_NANOS
           && (recovery == null || recovery.isDone())) {
         startNanos = nowNanos;

@@ -58,6 +58,7 @@ public final class SessionChurn {
         pipeline.executeWrite(
             service,
             new Handshake(config.clusterId(), 1, firstId + index - 1),
+            () -> true,
             1,
             Request.decode(new FrameReader(body)));
         if (index % WRITES_PER_COMMIT == 0) {

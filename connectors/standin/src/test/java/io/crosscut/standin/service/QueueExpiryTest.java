@@ -53,7 +53,10 @@ final class QueueExpiryTest {
       byte[] body = new byte[frame.getInt()];
       frame.get(body);
       queue.executeWrite(
-          0, Request.decode(new FrameReader(body)), new MutationWriter(new ByteWriter()));
+          0,
+          Request.decode(new FrameReader(body)),
+          () -> true,
+          new MutationWriter(new ByteWriter()));
       queue.finishCommit();
 
       long ageMs = 0;
