@@ -4,8 +4,8 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.CorruptDataException;
-import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
+import io.crosscut.platform.storage.MirroredFile;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.store.LogApplier;
 import io.crosscut.standin.store.StateStore;
@@ -28,7 +28,11 @@ public record DirectoryLayout(String service, List<String> streams, boolean isRe
   private static final String FILE_NAME = "layout";
 
   static Optional<DirectoryLayout> read(Disk disk, Path directory) throws IOException {
-    return AtomicFiles.readValue(disk, directory.resolve(FILE_NAME), FORMAT, DirectoryLayout.class);
+    return getFile(disk, directory).readValue();
+  }
+
+  private static MirroredFile<DirectoryLayout> getFile(Disk disk, Path directory) {
+    return new MirroredFile<>(disk, directory.resolve(FILE_NAME), FORMAT, DirectoryLayout.class);
   }
 
   /** Acts like {@link #read}, but is also empty if the file is damaged. */
@@ -59,11 +63,11 @@ public record DirectoryLayout(String service, List<String> streams, boolean isRe
     Path directory = standin.dataDirectory();
     List<String> configuredStreams =
         StreamMapping.read(disk, directory).sortByDirectoryIndex(standin.streams());
-    // A damaged file may have been a restored directory's. The empty service forces the rewrite.
+    // A damaged file may have been a restored directory's.
     DirectoryLayout replacement = new DirectoryLayout("", configuredStreams, true);
     DirectoryLayout stored =
-        AtomicFiles.readValueOrReplacement(
-                disk, directory.resolve(FILE_NAME), FORMAT, DirectoryLayout.class, replacement)
+        getFile(disk, directory)
+            .readValueOrConfirmedReplacement(replacement)
             .orElse(new DirectoryLayout("", configuredStreams, false));
     if (stored.isRestored()) {
       CommitLog.adoptRestoredDirectory(disk, directory, stored.streams().size());
@@ -74,9 +78,7 @@ public record DirectoryLayout(String service, List<String> streams, boolean isRe
         new DirectoryLayout(standin.service(), stored.streams(), stored.isRestored())
             .limitStreams(servedCount);
     layout.checkTable(standin, hasAgent);
-    if (!layout.equals(stored)) {
-      layout.write(disk, directory);
-    }
+    getFile(disk, directory).repairFiles(layout);
     return layout;
   }
 
@@ -113,7 +115,7 @@ public record DirectoryLayout(String service, List<String> streams, boolean isRe
   }
 
   void write(Disk disk, Path directory) throws IOException {
-    AtomicFiles.writeValue(disk, directory.resolve(FILE_NAME), FORMAT, this);
+    getFile(disk, directory).writeValue(this);
   }
 
   LogApplier createApplier(StateStore store) throws IOException {

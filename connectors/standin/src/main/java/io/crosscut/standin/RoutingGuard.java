@@ -2,8 +2,8 @@ package io.crosscut.standin;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.UsageException;
-import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
+import io.crosscut.platform.storage.MirroredFile;
 import io.crosscut.standinclient.ServiceDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,12 +29,8 @@ final class RoutingGuard {
 
   /** Returns the hashed stream counts that {@code dataDirectory} stores, by prefix. */
   static Map<String, Integer> readRouting(Disk disk, Path dataDirectory) throws IOException {
-    return AtomicFiles.readValueOrReplacement(
-            disk,
-            dataDirectory.resolve(FILE_NAME),
-            FORMAT,
-            StoredRouting.class,
-            new StoredRouting(Map.of()))
+    return getFile(disk, dataDirectory)
+        .readValueOrConfirmedReplacement(new StoredRouting(Map.of()))
         .map(StoredRouting::hashedCountsByPrefix)
         .orElse(Map.of());
   }
@@ -50,14 +46,14 @@ final class RoutingGuard {
     for (String stream : servedStreams) {
       counts.put(ServiceDirectory.getPrefix(stream), directory.getHashedCount(stream));
     }
-    Map<String, Integer> storedCounts = readRouting(disk, dataDirectory);
-    Map<String, Integer> servedCounts = new TreeMap<>(storedCounts);
+    Map<String, Integer> servedCounts = new TreeMap<>(readRouting(disk, dataDirectory));
     servedCounts.keySet().retainAll(counts.keySet());
     checkCounts(servedCounts, directory);
-    if (!counts.equals(storedCounts)) {
-      AtomicFiles.writeValue(
-          disk, dataDirectory.resolve(FILE_NAME), FORMAT, new StoredRouting(counts));
-    }
+    getFile(disk, dataDirectory).repairFiles(new StoredRouting(counts));
+  }
+
+  private static MirroredFile<StoredRouting> getFile(Disk disk, Path dataDirectory) {
+    return new MirroredFile<>(disk, dataDirectory.resolve(FILE_NAME), FORMAT, StoredRouting.class);
   }
 
   private static void checkCounts(Map<String, Integer> previousCounts, ServiceDirectory directory) {

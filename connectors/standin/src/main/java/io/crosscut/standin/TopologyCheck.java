@@ -7,6 +7,7 @@ import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.storage.MirroredFile;
 import io.crosscut.standin.log.ControlBlock;
 import io.crosscut.standin.log.ControlBlock.Field;
 import io.crosscut.standin.log.DirectoryOrigin;
@@ -175,12 +176,13 @@ final class TopologyCheck {
         ? Optional.empty()
         : Optional.of(
             ("the service hashes keys over %d streams %sN, but the topology and restored copies"
-                    + " over %d; before a reseed, accept that keys move by deleting %s and"
+                    + " over %d; before a reseed, accept that keys move by deleting %s and %s, and"
                     + " restarting the service with the topology's streams")
                 .formatted(
                     servedCount,
                     prefix,
                     committedCount,
-                    directory.resolve(RoutingGuard.FILE_NAME)));
+                    directory.resolve(RoutingGuard.FILE_NAME),
+                    directory.resolve(RoutingGuard.FILE_NAME + MirroredFile.COPY_SUFFIX)));
   }
 }

@@ -1,5 +1,6 @@
 package io.crosscut.standin;
 
+import io.crosscut.platform.UsageException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -151,7 +152,6 @@ final class DamagedDirectoryRestartTest {
   }
 
   @Test
-  @KnownBug(ids = "KB27", failure = "refusal of another cluster_id")
   void damagedIdentityDoesNotAdmitAnotherCluster() throws Exception {
     Path dataDirectory = writeRowAndStopServer();
     fillWithZeros(dataDirectory.resolve("identity"));
@@ -168,7 +168,6 @@ final class DamagedDirectoryRestartTest {
   }
 
   @Test
-  @KnownBug(ids = "KB27", failure = "refusal of reordered streams")
   void damagedLayoutDoesNotAdmitReorderedStreams() throws Exception {
     fillWithZeros(writeRowAndStopServer().resolve("layout"));
     cluster.config = cluster.replaceStreams("db-0", List.of("db/1", "db/0"));
@@ -193,6 +192,26 @@ final class DamagedDirectoryRestartTest {
   private Path findStateFile(String name, String suffix) throws IOException {
     try (Stream<Path> files = Files.list(cluster.getDirectory(name).resolve("state"))) {
       return files.filter(file -> file.toString().endsWith(suffix)).findFirst().orElseThrow();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"identity", "layout", "routing"})
+  void fileWithoutAnIntactCopyIsRewrittenOnlyAfterAConfirmation(String fileName) throws Exception {
+    Path dataDirectory = writeRowAndStopServer();
+    fillWithZeros(dataDirectory.resolve(fileName));
+    fillWithZeros(dataDirectory.resolve(fileName + ".copy"));
+    Path confirmation = dataDirectory.resolve(fileName + ".rewrite");
+    assertThat(catchThrowable(() -> startAndStopServer(null)))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining("create the empty file " + confirmation);
+
+    Files.createFile(confirmation);
+    startAndStopServer(null);
+
+    assertThat(confirmation).doesNotExist();
+    try (StandinClient client = cluster.startServers("db-0").createClient()) {
+      assertThat(client.getDatabase().get(0, "key").get()).isPresent();
     }
   }
 

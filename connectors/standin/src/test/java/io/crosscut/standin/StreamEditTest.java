@@ -187,6 +187,7 @@ final class StreamEditTest {
 
     cluster.stopServer(NAME);
     Files.delete(cluster.getDirectory(NAME).resolve("routing"));
+    Files.delete(cluster.getDirectory(NAME).resolve("routing.copy"));
     cluster.updateConfig(applied);
     cluster.startServers(NAME);
 

@@ -12,8 +12,10 @@ import io.crosscut.protocol.frame.PartialSetTable;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
 import io.crosscut.protocol.message.CatalogProtocol.ReadDeltas;
+import io.crosscut.protocol.message.CatalogProtocol.ReadTails;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
+import io.crosscut.protocol.message.CatalogProtocol.StoredTails;
 import io.crosscut.protocol.message.EvidenceProtocol.ShareEpochKey;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
@@ -161,6 +163,10 @@ final class AgentService {
             .ifPresent(source -> session.sendAcknowledgement(source, schedule));
       }
     }
+  }
+
+  StoredTails readTails(ReadTails query) {
+    return new StoredTails(writers.listTails(query.sequence(), query.agent()));
   }
 
   private final class StandbyWitness implements WriterRegistry.Witness {

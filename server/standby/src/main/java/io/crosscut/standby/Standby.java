@@ -24,6 +24,7 @@ import io.crosscut.protocol.message.CatalogProtocol.ReadLastDelta;
 import io.crosscut.protocol.message.CatalogProtocol.ReadLocalReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadStart;
+import io.crosscut.protocol.message.CatalogProtocol.ReadTails;
 import io.crosscut.protocol.message.CatalogProtocol.ReadTopology;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
@@ -389,6 +390,7 @@ public final class Standby {
                               .getLast(),
                           1),
                       sender));
+      case ReadTails query -> reply.accept(agents.readTails(query));
       case ReadFrames query ->
           readService.scheduleRead(
               connection, request.id(), sender -> readService.readFrames(query, sender));

@@ -3,7 +3,6 @@ package io.crosscut.systemtests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemDisk;
 import java.io.IOException;
@@ -94,7 +93,6 @@ class ExternalConnectorTest {
   }
 
   @Test
-  @KnownBug(ids = "KB63", failure = "warnings about a source without EpochStamping")
   void configCheckNamesASourceWhoseCutsAreNotClosed() throws Exception {
     assertThat(runCommand("config", "check", "--json").parseJson().get("warnings").toString())
         .as("warnings about a source without EpochStamping")

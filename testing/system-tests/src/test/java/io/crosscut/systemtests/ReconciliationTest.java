@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 /** Runs {@code stranded} after a failover, as docs/failover.md describes under "Reconcile". */
 class ReconciliationTest extends OperatorTestBase {
   @Test
-  @KnownBug(ids = "KB26", failure = "exit code for a disk that lacks a reported write")
   void diskFromBeforeTheReportedEndOfTheLogGivesAnIncompleteList() throws Exception {
     startCluster();
     writeAndSaveRow("saved");
@@ -45,7 +44,6 @@ class ReconciliationTest extends OperatorTestBase {
   }
 
   @Test
-  @KnownBug(ids = "KB129", failure = "writes listed with the cut that promote printed")
   void printedCutListsTheWritesOfATimelineWithoutASavedCut() throws Exception {
     startCluster();
     writeAndSaveRow("saved");

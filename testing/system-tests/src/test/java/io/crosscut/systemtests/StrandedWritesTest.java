@@ -64,7 +64,7 @@ class StrandedWritesTest {
   private final Disk disk = new SystemDisk();
   private final List<StandinServer> servers = new ArrayList<>();
   private final Map<String, Marker> markersBySource = new HashMap<>();
-  private final Map<String, Marker> shippedMarkersBySource = new HashMap<>();
+  private final Map<String, List<Marker>> shippedMarkersBySource = new HashMap<>();
   @TempDir private Path directory;
   private ClusterConfig config;
   private StandinClient client;
@@ -302,7 +302,7 @@ class StrandedWritesTest {
     byte[] oldLog = Files.readAllBytes(getFirstSegment());
     client.getDatabase().put(0, "shipped", new byte[1]).join();
     Marker shipped = placeMarker("db-0", finalEpoch + 1);
-    shippedMarkersBySource.put("db-0", shipped);
+    shippedMarkersBySource.put("db-0", List.of(shipped));
     stopServers();
     assertThat(writeListing("intact").complete()).isTrue();
     writeToOldDisk(oldLog);
@@ -310,7 +310,7 @@ class StrandedWritesTest {
 
     shippedMarkersBySource.clear();
     assertThat(writeListing("offline").complete()).isTrue();
-    shippedMarkersBySource.put("db-0", shipped);
+    shippedMarkersBySource.put("db-0", List.of(shipped));
     assertThat(writeListing("merged", "offline").complete()).isFalse();
   }
 
@@ -385,7 +385,7 @@ class StrandedWritesTest {
     StrandedLister lister =
         new StrandedLister(
             config,
-            new FinalCut(finalEpoch, topology, markersBySource, shippedMarkersBySource, List.of()),
+            new FinalCut(finalEpoch, finalEpoch, topology, markersBySource, shippedMarkersBySource, List.of()),
             true);
     for (String mergedName : mergedNames) {
       lister.mergeListing(directory.resolve(mergedName));

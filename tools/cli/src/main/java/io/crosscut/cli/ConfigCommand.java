@@ -10,6 +10,7 @@ import io.crosscut.protocol.config.NodeConfig;
 import io.crosscut.protocol.config.SharedHosts;
 import io.crosscut.protocol.tls.TlsDirectory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -41,7 +42,9 @@ final class ConfigCommand {
     @Override
     public void run() {
       ClusterConfig config = configOption.readConfig();
-      List<String> warnings = SharedHosts.listWarnings(config);
+      List<String> hostWarnings = SharedHosts.listWarnings(config);
+      List<String> warnings = new ArrayList<>(hostWarnings);
+      warnings.addAll(ConnectorWarnings.listWarnings(config));
       warnings.forEach(reportOption::printWarning);
       reportOption.printReport(
           new Summary(
@@ -54,7 +57,7 @@ final class ConfigCommand {
                   + " nodes, "
                   + summary.streamCount()
                   + " streams."
-                  + (warnings.isEmpty() ? "" : " Nodes share a host, which suits only tests."));
+                  + (hostWarnings.isEmpty() ? "" : " Nodes share a host, which suits only tests."));
     }
   }
 

@@ -145,6 +145,7 @@ final class TopologyCommand {
                     topology.listCurrentSources().stream().map(SourceHistory::definition).toList());
                 return Optional.of(DefineSources.fromConfig(config));
               });
+      ConnectorWarnings.listWarnings(config).forEach(reportOption::printWarning);
       reportOption.printReport(
           Summary.compareTopologies(result.before(), result.after()), Apply::formatSummary);
       return Main.EXIT_SUCCESS;

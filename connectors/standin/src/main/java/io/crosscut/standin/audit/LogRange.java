@@ -8,6 +8,7 @@ import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.LogReader;
 import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.CommitLog;
+import io.crosscut.standin.log.DirectoryOrigin;
 import io.crosscut.standin.log.LogHistory;
 import io.crosscut.standin.log.PublishedLog;
 import java.io.IOException;
@@ -67,7 +68,8 @@ record LogRange(
         problems.add(describeMissingRecords(lastMarker));
       }
       Long markerPosition = null;
-      if (cut.excludesSource()) {
+      if (cut.excludesSource()
+          || (marker == null && lastMarker == null && isUnmarkedPromotion(disk, standin))) {
         markerPosition = 0L;
       } else if (marker != null && !log.contradictsMarker(marker)) {
         markerPosition = PublishedLog.getPosition(marker);
@@ -109,6 +111,12 @@ record LogRange(
           log.history().map(LogHistory::runs).orElse(List.of()),
           problems);
     }
+  }
+
+  /** No cut has anything of a promoted service's log before the first marker is placed in it. */
+  private static boolean isUnmarkedPromotion(Disk disk, StandinConfig standin) throws IOException {
+    return DirectoryOrigin.isRestored(disk, standin.dataDirectory())
+        && DirectoryOrigin.readPlacedEpoch(disk, standin.dataDirectory()) == 0;
   }
 
   private record StoredLog(LogReader reader, Optional<LogHistory> history, long retainedPosition) {

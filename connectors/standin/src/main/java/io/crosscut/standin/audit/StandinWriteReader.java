@@ -60,6 +60,11 @@ public final class StandinWriteReader implements StrandedWriteReader {
       Coverage coverage, @Nullable Marker marker, @Nullable Marker shippedMarker) {
     List<String> problems = new ArrayList<>();
     if (marker != null
+        && coverage.marker() == null
+        && coverage.state() == Coverage.State.COMPLETE) {
+      problems.add(LogRange.describeMissingRecords(marker));
+    }
+    if (marker != null
         && coverage.marker() != null
         && !LogRange.formatMarker(marker).equals(coverage.marker())) {
       problems.add("its agent's journal does not match the marker of cut " + marker.epoch());

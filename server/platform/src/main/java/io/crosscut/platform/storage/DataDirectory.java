@@ -3,7 +3,6 @@ package io.crosscut.platform.storage;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.UsageException;
-import io.crosscut.platform.codec.CorruptDataException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -13,8 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Ties a directory to one node of one cluster, and to one process at a time. */
 public final class DataDirectory {
@@ -50,7 +47,6 @@ public final class DataDirectory {
     }
   }
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final FileFormat FORMAT = new FileFormat("XIDN", 2, 1);
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
@@ -65,8 +61,8 @@ public final class DataDirectory {
 
   /**
    * Locks {@code directory} until the result is closed, and claims it if it is absent or empty, or
-   * if its identity is damaged beyond correction and has no intact copy. Only an absent or empty
-   * directory gets the timeline of {@code identity}; see {@link #hasTimeline}.
+   * if both identity files are damaged and an operator has confirmed the configuration. Only an
+   * absent or empty directory gets the timeline of {@code identity}; see {@link #hasTimeline}.
    *
    * @throws UsageException if another process, another node or unrelated files occupy it
    */
@@ -85,14 +81,9 @@ public final class DataDirectory {
       throws IOException {
     // Listed first: a concurrent claim writes the identity before any other file.
     List<String> names = disk.listNames(directory);
-    Optional<Identity> owner;
-    boolean isDamaged = false;
-    try {
-      owner = readIdentity(disk, directory);
-    } catch (CorruptDataException _) {
-      owner = Optional.empty();
-      isDamaged = true;
-    }
+    Optional<Identity> owner =
+        getIdentityFile(disk, directory)
+            .readValueOrConfirmedReplacement(identity.withTimeline(Identity.ANY_TIMELINE));
     if (owner.isPresent() && !owner.get().isSameNode(identity)) {
       throw new UsageException(
           String.format(
@@ -107,7 +98,7 @@ public final class DataDirectory {
     if (owner.isPresent() && !owner.get().isCompatibleWith(identity)) {
       throw new UsageException(describeOtherTimeline(directory, owner.get(), identity.timeline()));
     }
-    if (owner.isEmpty() && !isDamaged && !NAMES_IN_UNUSED_DIRECTORY.containsAll(names)) {
+    if (owner.isEmpty() && !NAMES_IN_UNUSED_DIRECTORY.containsAll(names)) {
       throw new UsageException(
           "data_directory "
               + directory
@@ -116,15 +107,7 @@ public final class DataDirectory {
     disk.createDirectories(directory);
     Optional<Closeable> lock = tryLock(disk, directory);
     if (lock.isPresent()) {
-      if (isDamaged) {
-        LOGGER.error(
-            "{} is damaged; writing it again for '{}' from the configuration",
-            directory.resolve(IDENTITY_FILE),
-            identity.name());
-      }
-      getIdentityFile(disk, directory)
-          .repairFiles(
-              owner.orElse(isDamaged ? identity.withTimeline(Identity.ANY_TIMELINE) : identity));
+      getIdentityFile(disk, directory).repairFiles(owner.orElse(identity));
     }
     return lock;
   }

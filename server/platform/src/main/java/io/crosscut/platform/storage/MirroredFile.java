@@ -4,18 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
+import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.CorruptDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A small file and its copy {@code NAME.copy}, for a value that neither the configuration nor a
  * peer can supply. Either file suffices.
  */
 public record MirroredFile<T>(Disk disk, Path path, FileFormat format, Class<T> type) {
-  static final String COPY_SUFFIX = ".copy";
+  public static final String COPY_SUFFIX = ".copy";
+  private static final Logger LOGGER = LoggerFactory.getLogger(MirroredFile.class);
 
   /** Returns whether either file exists, even if it is damaged. */
   public boolean exists() {
@@ -35,6 +39,30 @@ public record MirroredFile<T>(Disk disk, Path path, FileFormat format, Class<T> 
           : AtomicFiles.readValue(disk, getCopyPath(), format, type);
     } catch (CorruptDataException damage) {
       return Optional.of(readIfIntact(getCopyPath()).orElseThrow(() -> damage));
+    }
+  }
+
+  /**
+   * Acts like {@link #readValue}, for a value that guards against a wrong configuration. If both
+   * files are damaged, it returns {@code replacement} only once an operator has confirmed that. The
+   * caller must then call {@link #repairFiles}.
+   *
+   * @throws UsageException if that confirmation is missing
+   */
+  public Optional<T> readValueOrConfirmedReplacement(T replacement) throws IOException {
+    try {
+      return readValue();
+    } catch (CorruptDataException damage) {
+      if (!disk.exists(getConfirmationPath())) {
+        throw new UsageException(
+            ("%s and has no intact copy, so the configuration cannot be compared with this"
+                    + " directory; if it is the configuration with which the node last ran, create"
+                    + " the empty file %s and start the node again")
+                .formatted(path + " is damaged", getConfirmationPath()),
+            damage);
+      }
+      LOGGER.error("{}; writing it again from the configuration", damage.getMessage());
+      return Optional.of(replacement);
     }
   }
 
@@ -63,6 +91,9 @@ public record MirroredFile<T>(Disk disk, Path path, FileFormat format, Class<T> 
         || !readIfIntact(getCopyPath()).equals(expected)
         || !hasPresentVersion()) {
       writeValue(value);
+    }
+    if (disk.exists(getConfirmationPath())) {
+      disk.delete(getConfirmationPath());
     }
   }
 
@@ -93,6 +124,10 @@ public record MirroredFile<T>(Disk disk, Path path, FileFormat format, Class<T> 
     } catch (CorruptDataException _) {
       return Optional.empty();
     }
+  }
+
+  private Path getConfirmationPath() {
+    return path.resolveSibling(path.getFileName() + ".rewrite");
   }
 
   private Path getCopyPath() {

@@ -72,13 +72,16 @@ class SmallFileDamageTest {
   }
 
   @Test
-  void rebuildsAnUnreadableIdentityFromTheConfiguration() throws IOException {
+  void rebuildsAnUnreadableIdentityFromAConfirmedConfiguration() throws IOException {
     for (byte[] damaged :
         new byte[][] {new byte[0], new byte[content.length], Arrays.copyOf(content, 20)}) {
       Files.write(file, damaged);
       Files.delete(directory.resolve("identity.copy"));
       assertThatThrownBy(() -> DataDirectory.readIdentity(disk, directory))
           .isInstanceOf(CorruptDataException.class);
+      assertThatThrownBy(() -> DataDirectory.lock(disk, directory, OWNER))
+          .hasMessageContaining("identity.rewrite");
+      Files.createFile(directory.resolve("identity.rewrite"));
 
       DataDirectory.lock(disk, directory, OWNER).close();
 

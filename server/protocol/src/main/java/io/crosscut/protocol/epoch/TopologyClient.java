@@ -45,6 +45,7 @@ public final class TopologyClient {
   private final List<Dialer> dialers = new ArrayList<>();
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private Topology initialTopology = Topology.NONE;
+  private long topologyEpoch;
   private @Nullable TopologyChange change;
   private List<String> absentAgents = List.of();
 
@@ -98,7 +99,11 @@ public final class TopologyClient {
 
   private void repeatChange(EventLoop loop) {
     if (change != null) {
-      ChangeTopology request = new ChangeTopology(change);
+      ChangeTopology request =
+          new ChangeTopology(
+              change instanceof DefineSources definition
+                  ? new DefineSources(definition.sources(), topologyEpoch)
+                  : change);
       dialers.forEach(dialer -> dialer.send(request));
     }
     if (!result.isDone()) {
@@ -120,6 +125,7 @@ public final class TopologyClient {
   }
 
   private void handleTopology(Topology topology) {
+    topologyEpoch = Math.max(topologyEpoch, topology.epoch());
     if (initialTopology.equals(Topology.NONE)) {
       initialTopology = topology;
       change = factory.createChange(topology).orElse(null);

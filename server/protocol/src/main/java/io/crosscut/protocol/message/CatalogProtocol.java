@@ -1,5 +1,6 @@
 package io.crosscut.protocol.message;
 
+import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.FrameSetId;
@@ -79,6 +80,14 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
 
   /** Answered by {@link Deltas}: the newest complete delta, saved or not, if there is one. */
   record ReadLastDelta(SequenceId sequence) implements Query {}
+
+  /** Answered by {@link StoredTails}, also after the fence. */
+  record ReadTails(SequenceId sequence, String agent) implements Query {
+    public static final int MIN_PROTOCOL_VERSION = 4;
+  }
+
+  /** The ends of the log that agents have reported from the location of the last writer. */
+  record StoredTails(List<Marker> tails) implements Answer {}
 
   /**
    * Answered by {@link StoredFrames}: consecutive frames of a complete delta, possibly fewer or

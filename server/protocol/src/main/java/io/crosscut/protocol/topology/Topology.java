@@ -41,6 +41,9 @@ public record Topology(int timeline, long epoch, List<SourceHistory> sources) {
   public Topology applyChange(TopologyChange change, int changeTimeline, long changeEpoch) {
     List<SourceHistory> changed =
         switch (change) {
+          case DefineSources definition
+              when definition.topologyEpoch() != 0 && definition.topologyEpoch() != epoch ->
+              sources;
           case DefineSources definition ->
               defineSources(definition, changeTimeline, sources.isEmpty() ? 1 : changeEpoch);
           case SourceChange sourceChange ->

@@ -13,8 +13,16 @@ public sealed interface TopologyChange {
    * From an operator, and from the first leader of a timeline: adds the sources and appended
    * streams that {@code sources}, the complete list, has beyond the timeline's present ones. It
    * also starts to move each source whose group differs.
+   *
+   * @param topologyEpoch unless 0, the change applies only to the topology of that epoch, so that a
+   *     delayed duplicate cannot undo a later change
    */
-  record DefineSources(List<SourceDefinition> sources) implements TopologyChange {
+  record DefineSources(List<SourceDefinition> sources, long topologyEpoch)
+      implements TopologyChange {
+    public DefineSources(List<SourceDefinition> sources) {
+      this(sources, 0);
+    }
+
     public static DefineSources fromConfig(ClusterConfig config) {
       return new DefineSources(
           config.agents().stream()

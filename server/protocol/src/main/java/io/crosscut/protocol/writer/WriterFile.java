@@ -2,11 +2,13 @@ package io.crosscut.protocol.writer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Worker;
 import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
+import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
@@ -69,6 +71,23 @@ final class WriterFile {
 
   @Nullable LastWriter findWriter(Hello agent) {
     return writers.get(formatKey(agent));
+  }
+
+  /** See {@link WriterRegistry#listTails}. */
+  List<Marker> listTails(SequenceId sequence, String agent) {
+    String key = formatKey(sequence.timeline(), agent);
+    LastWriter writer = writers.get(key);
+    if (writer == null || !writer.sequence().equals(sequence)) {
+      return List.of();
+    }
+    return Stream.concat(
+            Stream.of(writer.tail()),
+            uncomparedClaims.getOrDefault(key, List.of()).stream()
+                .map(CompetingClaim::candidate)
+                .filter(candidate -> candidate.location().equals(writer.location()))
+                .filter(candidate -> candidate.sequence().equals(sequence))
+                .flatMap(candidate -> Stream.ofNullable(candidate.tail())))
+        .toList();
   }
 
   void putWriter(Hello agent, LastWriter writer) {

@@ -3,11 +3,13 @@ package io.crosscut.protocol.writer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
+import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
@@ -87,6 +89,11 @@ public final class WriterRegistry {
   /** Returns the processes of {@code agent} whose {@link Candidate#unreportedBreak} is open. */
   public List<Candidate> listReporters(int timeline, String agent) {
     return file.listReporters(timeline, agent).stream().map(CompetingClaim::candidate).toList();
+  }
+
+  /** Returns the ends of the log of {@code sequence} that the last writer's disk has had. */
+  public List<Marker> listTails(SequenceId sequence, String agent) {
+    return file.listTails(sequence, agent);
   }
 
   /** Returns the registry's side of a new connection from {@code agent}. */

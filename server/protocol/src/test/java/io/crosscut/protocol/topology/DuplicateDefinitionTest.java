@@ -3,7 +3,6 @@ package io.crosscut.protocol.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.connector.source.SourceTopology;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import java.util.List;
@@ -11,9 +10,8 @@ import org.junit.jupiter.api.Test;
 
 final class DuplicateDefinitionTest {
   @Test
-  @KnownBug(ids = "KB28", failure = "target group after the duplicate")
   void delayedDuplicateDoesNotRestartAnAbortedMove() {
-    DefineSources move = createDefinition(2);
+    DefineSources move = new DefineSources(createDefinition(2).sources(), 1);
     Topology moving = Topology.NONE.applyChange(createDefinition(1), 1, 1).applyChange(move, 1, 10);
     assertThat(getTargetGroup(moving)).isEqualTo(2);
     Topology aborted = moving.applyChange(createDefinition(1), 1, 20);

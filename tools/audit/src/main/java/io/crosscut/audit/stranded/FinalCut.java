@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,20 +29,22 @@ import org.jspecify.annotations.Nullable;
  * The cut at which a promotion ended a timeline.
  *
  * @param epoch 0 if the timeline saved no cut
+ * @param promotedEpoch the cut that the promotion restored, which can be an earlier timeline's
  * @param topology null if the standbys were not asked
  * @param markersBySource empty if the standbys were not asked, or the cut has expired
- * @param shippedMarkersBySource the newest marker that a standby still has, if it follows the cut
+ * @param shippedMarkersBySource the later markers and ends of the log that a standby has
  * @param breaks those that flag the cut
  */
 public record FinalCut(
     long epoch,
+    long promotedEpoch,
     @Nullable Topology topology,
     Map<String, Marker> markersBySource,
-    Map<String, Marker> shippedMarkersBySource,
+    Map<String, List<Marker>> shippedMarkersBySource,
     List<HistoryBreak> breaks) {
   /** Returns a cut whose markers must come from the agents' journals. */
   public static FinalCut fromEpoch(long epoch) {
-    return new FinalCut(epoch, null, Map.of(), Map.of(), List.of());
+    return new FinalCut(epoch, epoch, null, Map.of(), Map.of(), List.of());
   }
 
   /** Asks the standbys, or throws a {@link UsageException} unless {@code timeline} ended there. */
@@ -71,6 +74,7 @@ public record FinalCut(
     }
     return new FinalCut(
         epoch,
+        IntStream.rangeClosed(1, timeline).mapToLong(history::findNewestEpoch).max().orElse(0),
         history.topology(),
         markersBySource,
         UnsavedMarkerReader.readNewestMarkers(catalog, history.topology(), timeline, epoch),
@@ -102,21 +106,44 @@ public record FinalCut(
             .noneMatch(stored -> stored.getName().equals(source));
   }
 
-  /** Returns the markers of {@code source}, given those that its agent has journaled. */
+  /**
+   * Returns whether a list that was made with {@code --cut listedEpoch} follows this cut. For a
+   * timeline without a saved cut, {@code promote} prints the final cut of the preceding one.
+   */
+  boolean matchesListedEpoch(long listedEpoch) {
+    return listedEpoch == epoch || (epoch == 0 && listedEpoch == promotedEpoch);
+  }
+
+  /**
+   * Returns the markers of {@code source}, given those that its agent has journaled.
+   *
+   * @param startsAfterCut whether the source's host shows that no cut up to this one has its log
+   */
   StrandedWriteReader.FinalMarkers findMarkers(
-      String source, @Nullable Marker journaledMarker, @Nullable Marker lastMarker) {
+      String source,
+      boolean startsAfterCut,
+      @Nullable Marker journaledMarker,
+      @Nullable Marker lastMarker) {
     Marker marker = markersBySource.get(source);
     return new StrandedWriteReader.FinalMarkers(
-        epoch, excludesSource(source), marker == null ? journaledMarker : marker, lastMarker);
+        epoch,
+        topology == null ? startsAfterCut : excludesSource(source),
+        marker == null ? journaledMarker : marker,
+        lastMarker);
   }
 
   /** Adds the problems that only the standbys know, and so a list that was made offline lacks. */
   Coverage verifyCoverage(
       int timeline, String source, Coverage coverage, StrandedWriteReader reader) {
-    List<String> problems =
-        new ArrayList<>(
-            reader.compareMarkers(
-                coverage, markersBySource.get(source), shippedMarkersBySource.get(source)));
+    Marker marker = markersBySource.get(source);
+    List<String> problems = new ArrayList<>(reader.compareMarkers(coverage, marker, null));
+    shippedMarkersBySource.getOrDefault(source, List.of()).stream()
+        .flatMap(shipped -> reader.compareMarkers(coverage, null, shipped).stream())
+        .findFirst()
+        .ifPresent(problems::add);
+    if (excludesSource(source) && coverage.marker() != null) {
+      problems.add("its list starts at a marker, but the final cut contains nothing of its log");
+    }
     listLaterBreaks(timeline, source)
         .forEach(
             loss ->

@@ -21,6 +21,7 @@ import io.crosscut.platform.codec.Json;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.epoch.EpochFeed;
 import io.crosscut.protocol.marker.MarkerJournal;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -59,7 +60,7 @@ public final class StrandedLister {
     StrandedReport report = listing.readReport();
     if (!config.clusterId().equals(report.clusterId())
         || report.timeline() != config.getTimeline()
-        || report.finalEpoch() != cut.epoch()) {
+        || !cut.matchesListedEpoch(report.finalEpoch())) {
       throw listing.createRefusal(
           "follows cut "
               + report.finalEpoch()
@@ -165,9 +166,12 @@ public final class StrandedLister {
                       journaledMarker.set(entry.marker());
                     }
                   });
+      boolean startsAfterCut = agent.isPresent() && startsAfterCut(agent.get());
       WriteSource writes =
           reader.openLog(
-              source, cut.findMarkers(source.name(), journaledMarker.get(), lastMarker.get()));
+              source,
+              cut.findMarkers(
+                  source.name(), startsAfterCut, journaledMarker.get(), lastMarker.get()));
       List<String> problems =
           isJournalIntact
               ? List.of()
@@ -178,6 +182,14 @@ public final class StrandedLister {
     } catch (IOException e) {
       return WriteSource.createEmpty(State.INCOMPLETE, "cannot read it: " + e);
     }
+  }
+
+  /** Returns whether the topology that {@code agent} stores adds its source after the cut. */
+  private boolean startsAfterCut(AgentConfig agent) throws IOException {
+    return EpochFeed.readStoredTopology(disk, agent.dataDirectory())
+        .flatMap(topology -> topology.findSource(config.getTimeline(), agent.source()))
+        .filter(source -> source.getFirstEpoch() > cut.epoch())
+        .isPresent();
   }
 
   private StrandedReport createReport(

@@ -1,0 +1,26 @@
+package io.crosscut.connector.source;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Names the guarantees that a source loses with each optional interface that it omits. */
+public final class SourceLimits {
+  private SourceLimits() {}
+
+  public static List<String> listWarnings(String sourceName, Source source) {
+    List<String> effects = new ArrayList<>();
+    if (!(source instanceof EpochStamping)) {
+      effects.add("EpochStamping, so its cuts are not causally closed with the other sources");
+    }
+    if (!(source instanceof LossEvidence)) {
+      effects.add("LossEvidence, so a rollback of its data can leave unclosed cuts unflagged");
+    }
+    if (!(source instanceof TopologyBinding)) {
+      effects.add(
+          "TopologyBinding, so after a promotion it is backed up even if it lacks its data");
+    }
+    return effects.stream()
+        .map(effect -> "the connector of source '" + sourceName + "' lacks " + effect)
+        .toList();
+  }
+}

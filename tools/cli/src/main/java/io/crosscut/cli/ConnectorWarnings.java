@@ -1,0 +1,32 @@
+package io.crosscut.cli;
+
+import io.crosscut.connector.Connectors;
+import io.crosscut.connector.config.SourceConfig;
+import io.crosscut.connector.source.Source;
+import io.crosscut.connector.source.SourceLimits;
+import io.crosscut.platform.system.SystemClock;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.protocol.config.ClusterConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Collects the {@link SourceLimits} of a configuration, without contacting a service. */
+final class ConnectorWarnings {
+  private ConnectorWarnings() {}
+
+  static List<String> listWarnings(ClusterConfig config) {
+    List<String> warnings = new ArrayList<>();
+    for (SourceConfig table : config.sources()) {
+      try (Source source =
+          Connectors.getByConfig(table)
+              .createSource(() -> config, table.name(), new SystemClock(), new SystemDisk())) {
+        warnings.addAll(SourceLimits.listWarnings(table.name(), source));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return warnings;
+  }
+}
