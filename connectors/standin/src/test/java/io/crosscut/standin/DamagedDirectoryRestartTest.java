@@ -1,11 +1,11 @@
 package io.crosscut.standin;
 
-import io.crosscut.platform.UsageException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.RecordLog;
 import io.crosscut.standin.log.Checkpoint;
 import io.crosscut.standin.log.CommitLog;

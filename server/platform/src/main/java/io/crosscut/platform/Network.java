@@ -13,4 +13,9 @@ public interface Network {
 
   /** Starts one connection attempt. A failed attempt calls only {@code onClose}. */
   void connect(Address address, ConnectionHandler handler);
+
+  /** Acts like {@link #connect} for the node {@code name}, which may have left {@code address}. */
+  default void connectToNode(String name, Address address, ConnectionHandler handler) {
+    connect(address, handler);
+  }
 }

@@ -29,6 +29,11 @@ record HistoryAnnouncingNetwork(Network network, PeerAdmission admission) implem
     network.connect(address, new AnnouncingConnection(handler));
   }
 
+  @Override
+  public void connectToNode(String name, Address address, ConnectionHandler handler) {
+    network.connectToNode(name, address, new AnnouncingConnection(handler));
+  }
+
   private final class AnnouncingConnection implements Connection, ConnectionHandler {
     private final ConnectionHandler handler;
     private @Nullable Connection connection;

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 /** Edits of the file that running processes read. */
 class ConfigEditTest extends OperatorTestBase {
   @Test
-  @KnownBug(ids = "KB159", failure = "configuration applied from a refused file")
   void watcherIgnoresAFileThatConfigCheckRefuses() throws Exception {
     createCluster(Map.of(), 100);
     ClusterConfig initialConfig = cluster.getConfig();

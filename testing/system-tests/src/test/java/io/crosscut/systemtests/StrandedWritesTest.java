@@ -385,7 +385,13 @@ class StrandedWritesTest {
     StrandedLister lister =
         new StrandedLister(
             config,
-            new FinalCut(finalEpoch, finalEpoch, topology, markersBySource, shippedMarkersBySource, List.of()),
+            new FinalCut(
+                finalEpoch,
+                finalEpoch,
+                topology,
+                markersBySource,
+                shippedMarkersBySource,
+                List.of()),
             true);
     for (String mergedName : mergedNames) {
       lister.mergeListing(directory.resolve(mergedName));

@@ -58,7 +58,8 @@ public final class CatalogClient implements Closeable {
   private final Clock clock = new SystemClock();
   private final WatermarkReader watermarkReader;
   private final Map<Integer, List<StandbyConfig>> standbysByGroup;
-  private final Map<Integer, WatermarkReader> readersByGroup = new ConcurrentHashMap<>();
+  private final Map<List<StandbyConfig>, WatermarkReader> readersByGroup =
+      new ConcurrentHashMap<>();
   private final Platform platform;
   private final Hello hello;
   private final GroupRouter router;
@@ -110,10 +111,22 @@ public final class CatalogClient implements Closeable {
     router = new GroupRouter(this, standby -> List.of(getNode(standby)));
   }
 
-  /** Also contacts the replica groups that {@code edited} adds. */
+  /** Also contacts the replica groups that {@code edited} adds, or gives other nodes. */
   public void updateConfig(ClusterConfig edited) {
     statusReader.updateConfig(edited);
-    StandbyConfig.indexByGroup(edited.standbys()).forEach(standbysByGroup::putIfAbsent);
+    StandbyConfig.indexByGroup(edited.standbys())
+        .forEach(
+            (group, standbys) -> {
+              if (!standbysByGroup.containsKey(group)
+                  || (group != ClusterConfig.CATALOG_GROUP
+                      && !listNames(standbys).containsAll(listNames(listStandbys(group))))) {
+                standbysByGroup.put(group, standbys);
+              }
+            });
+  }
+
+  private static List<String> listNames(List<StandbyConfig> standbys) {
+    return standbys.stream().map(StandbyConfig::name).toList();
   }
 
   /** Throws a {@link UsageException} unless this client knows every group that saves new cuts. */
@@ -181,13 +194,10 @@ public final class CatalogClient implements Closeable {
   /** Connects to {@code group} when it is first needed. */
   private WatermarkReader getReader(int group) {
     return readersByGroup.computeIfAbsent(
-        group,
-        _ ->
+        requireNonNull(standbysByGroup.get(group)),
+        standbys ->
             CompletableFuture.supplyAsync(
-                    () ->
-                        new WatermarkReader(
-                            platform, hello, requireNonNull(standbysByGroup.get(group))),
-                    loop)
+                    () -> new WatermarkReader(platform, hello, standbys), loop)
                 .join());
   }
 

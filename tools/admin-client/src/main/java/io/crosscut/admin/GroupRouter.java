@@ -31,7 +31,7 @@ import java.util.function.Predicate;
 final class GroupRouter implements DeltaReader {
   private final CatalogClient catalog;
   private final Function<StandbyConfig, List<StandbyClient>> connector;
-  private final Map<Integer, StandbyPool> pools = new ConcurrentHashMap<>();
+  private final Map<List<StandbyConfig>, StandbyPool> pools = new ConcurrentHashMap<>();
   private final Map<SequenceId, Integer> lastGroupsBySequence = new ConcurrentHashMap<>();
 
   /** {@code connector} returns a node's connections when its group is first asked. */
@@ -42,7 +42,8 @@ final class GroupRouter implements DeltaReader {
 
   StandbyPool getPool(int group) {
     return pools.computeIfAbsent(
-        group, _ -> new StandbyPool(catalog.listStandbys(group).stream().map(connector).toList()));
+        catalog.listStandbys(group),
+        standbys -> new StandbyPool(standbys.stream().map(connector).toList()));
   }
 
   StoredStart readStart(SequenceId sequence, long epoch) throws IOException {

@@ -2,7 +2,6 @@ package io.crosscut.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
@@ -23,7 +22,6 @@ class ReaddedGroupTest {
   @TempDir private Path directory;
 
   @Test
-  @KnownBug(ids = "KB146", failure = "nodes of the group that was added again")
   void contactsTheNewNodesOfTheGroup() throws IOException {
     ClusterConfig initialConfig = createConfig("catalog", "removed");
     CertificateAuthority.issueMissing(initialConfig);

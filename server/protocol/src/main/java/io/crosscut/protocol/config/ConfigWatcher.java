@@ -2,12 +2,14 @@ package io.crosscut.protocol.config;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.connector.Connectors;
 import io.crosscut.platform.UsageException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
@@ -48,11 +50,15 @@ public final class ConfigWatcher implements Closeable {
         throw new UsageException("cluster_id cannot change while the node runs");
       }
       if (!edited.equals(config)) {
+        Connectors.validateSources(edited, List.of());
         listener.accept(edited);
         config = edited;
       }
     } catch (UsageException e) {
       LOGGER.error("ignoring the edited configuration: {}", e.getMessage());
+    } catch (RuntimeException e) {
+      // The executor would silently end the polling.
+      LOGGER.error("cannot apply the edited configuration {}", file, e);
     } catch (IOException e) {
       // Editors remove the file briefly while they save it.
       LOGGER.debug("cannot read {}", file, e);

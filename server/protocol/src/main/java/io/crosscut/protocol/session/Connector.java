@@ -2,7 +2,6 @@ package io.crosscut.protocol.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.crosscut.platform.Address;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.ConnectionHandler;
 import io.crosscut.platform.Message;
@@ -23,7 +22,7 @@ final class Connector {
   private static final int MAX_HANDSHAKE_COUNT = 2;
 
   private final Platform platform;
-  private final Address address;
+  private final Endpoint peer;
   private final ConnectionHandler handler;
   private final Set<Attempt> attempts = new HashSet<>();
   private final Set<Attempt> handshakes = new HashSet<>();
@@ -33,9 +32,9 @@ final class Connector {
   private boolean running;
 
   /** {@code handler} receives the events of every attempt, and closes those it does not need. */
-  Connector(Platform platform, Address address, ConnectionHandler handler) {
+  Connector(Platform platform, Endpoint peer, ConnectionHandler handler) {
     this.platform = platform;
-    this.address = address;
+    this.peer = peer;
     this.handler = handler;
   }
 
@@ -73,7 +72,7 @@ final class Connector {
     if (attempts.size() < MAX_ATTEMPT_COUNT && isHandshakeAllowed()) {
       Attempt attempt = new Attempt();
       attempts.add(attempt);
-      platform.network().connect(address, attempt);
+      platform.network().connectToNode(peer.name(), peer.address(), attempt);
     }
   }
 

@@ -90,7 +90,7 @@ public final class Dialer {
     this.hello = hello;
     this.listener = listener;
     lastPingAtNanos = getMonotonicNanos();
-    connector = new Connector(platform, peer.address(), new Handler());
+    connector = new Connector(platform, peer, new Handler());
     connector.startAttempts(0);
     scheduleCheck();
   }

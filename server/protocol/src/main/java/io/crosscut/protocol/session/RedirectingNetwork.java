@@ -34,7 +34,10 @@ public final class RedirectingNetwork implements Network {
   private final Network delegate;
   private final boolean inPrimaryRegion;
   private final @Nullable Instance self;
-  private final Map<Address, String> namesByInitialAddress = new HashMap<>();
+
+  /** By node name. Several nodes can have had one address in turn. */
+  private final Map<String, Set<Address>> knownDialAddresses = new HashMap<>();
+
   private final Map<Connection, Instance> connectedInstances = new LinkedHashMap<>();
   private ClusterConfig config;
   private final Set<Connection> refusedConnections = new HashSet<>();
@@ -81,8 +84,13 @@ public final class RedirectingNetwork implements Network {
 
   @Override
   public void connect(Address address, ConnectionHandler handler) {
-    Instance peer = instances.get(namesByInitialAddress.get(address));
-    if (peer == null) {
+    delegate.connect(address, handler);
+  }
+
+  @Override
+  public void connectToNode(String name, Address address, ConnectionHandler handler) {
+    Instance peer = instances.get(name);
+    if (peer == null || !knownDialAddresses.getOrDefault(name, Set.of()).contains(address)) {
       delegate.connect(address, handler);
     } else {
       delegate.connect(peer.dialAddress, new OutboundHandler(handler, peer));
@@ -104,7 +112,11 @@ public final class RedirectingNetwork implements Network {
   private void addAddresses() {
     instances
         .values()
-        .forEach(node -> namesByInitialAddress.putIfAbsent(node.dialAddress, node.name));
+        .forEach(
+            node ->
+                knownDialAddresses
+                    .computeIfAbsent(node.name, _ -> new HashSet<>())
+                    .add(node.dialAddress));
   }
 
   private void updateConfig(ClusterConfig edited) {

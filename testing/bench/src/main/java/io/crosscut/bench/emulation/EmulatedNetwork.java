@@ -6,6 +6,7 @@ import io.crosscut.platform.Address;
 import io.crosscut.platform.ConnectionHandler;
 import io.crosscut.platform.Network;
 import io.crosscut.platform.Platform;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -33,9 +34,23 @@ final class EmulatedNetwork implements Network {
     platform.network().listen(address, handler);
   }
 
-  /** A handshake needs both directions. Its lost segment is not repeated within the timeout. */
   @Override
   public void connect(Address address, ConnectionHandler handler) {
+    emulateConnection(
+        address, handler, connection -> platform.network().connect(address, connection));
+  }
+
+  @Override
+  public void connectToNode(String name, Address address, ConnectionHandler handler) {
+    emulateConnection(
+        address,
+        handler,
+        connection -> platform.network().connectToNode(name, address, connection));
+  }
+
+  /** A handshake needs both directions. Its lost segment is not repeated within the timeout. */
+  private void emulateConnection(
+      Address address, ConnectionHandler handler, Consumer<ConnectionHandler> connector) {
     String peer = hostResolver.apply(address);
     EmulatedConnection connection =
         new EmulatedConnection(
@@ -46,7 +61,7 @@ final class EmulatedNetwork implements Network {
     if (table.isBlocked(host, peer) || table.isBlocked(peer, host)) {
       platform.loop().schedule(CONNECT_TIMEOUT_NANOS, connection::close);
     } else {
-      platform.network().connect(address, connection);
+      connector.accept(connection);
     }
   }
 }

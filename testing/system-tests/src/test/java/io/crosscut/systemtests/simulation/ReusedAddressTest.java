@@ -2,7 +2,6 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.ConnectionHandler;
 import io.crosscut.platform.Network;
@@ -26,7 +25,6 @@ final class ReusedAddressTest {
   private ClusterConfig config = createConfig(ClusterLayout.ONE_GROUP, Map.of());
 
   @Test
-  @KnownBug(ids = "KB145", failure = "addresses dialed for the added standby")
   void dialsTheNewOwnerOfAnAddress() {
     Simulation simulation = new Simulation(1);
     Platform host = simulation.getHost("operator").startProcess("follow", _ -> {}).getPlatform();
