@@ -1,6 +1,7 @@
 package io.crosscut.restore;
 
 import io.crosscut.admin.Cut;
+import io.crosscut.admin.DataUnavailableException;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.frame.IntervalSet;
 import java.io.IOException;
@@ -27,7 +28,8 @@ public final class CutSelector {
    * Returns the newest of the cuts {@code epochs} that is certain to contain no write issued after
    * {@code time}, provided that no source host's clock is off by more than {@code maxClockError}.
    *
-   * @throws UsageException if {@code time} lies outside the backup
+   * @throws UsageException if {@code time} lies outside the backup, or stepped clocks make it
+   *     ambiguous
    */
   public static long findCutAt(
       CutSource cutReader,
@@ -47,7 +49,14 @@ public final class CutSelector {
               + newest.endedAt()
               + "; choose a time up to that, or use --cut latest");
     }
-    long epoch = findCutPlacedBefore(cutReader, epochs, time.minus(maxClockError), epochInterval);
+    List<Long> crossings =
+        findCrossings(cutReader, epochs, time.minus(maxClockError), epochInterval);
+    if (crossings.size() > 1) {
+      throw new UsageException(
+          "the wall clocks passed %s more than once, because they were stepped; choose one of the cuts %s with --cut, or the first if it must have no later write"
+              .formatted(time, crossings.stream().filter(crossing -> crossing > 0).toList()));
+    }
+    long epoch = crossings.getFirst();
     if (epoch == 0) {
       throw new UsageException(
           "every restorable cut may contain writes issued after "
@@ -66,6 +75,25 @@ public final class CutSelector {
   public static long findCutPlacedBefore(
       CutSource cutReader, IntervalSet epochs, Instant latestPlacement, Duration epochInterval)
       throws IOException {
-    return new CutTimeScan(cutReader, latestPlacement, epochInterval).findCrossing(epochs);
+    return findCrossings(cutReader, epochs, latestPlacement, epochInterval).getLast();
+  }
+
+  /** An old held cut can be in an unreachable group, which must not hide the later ranges. */
+  private static List<Long> findCrossings(
+      CutSource cutReader, IntervalSet epochs, Instant limit, Duration epochInterval)
+      throws IOException {
+    try {
+      return new CutTimeScan(cutReader, limit, epochInterval).findCrossings(epochs);
+    } catch (DataUnavailableException unavailable) {
+      for (IntervalSet.Range range : epochs.listRanges().reversed()) {
+        if (range.first() > epochs.findFirstPresent(0)
+            && !cutReader.readCut(range.first()).markersPlacedBefore().isAfter(limit)) {
+          return new CutTimeScan(cutReader, limit, epochInterval)
+              .findCrossings(
+                  epochs.intersect(IntervalSet.ofRange(range.first(), epochs.getLast())));
+        }
+      }
+      throw unavailable;
+    }
   }
 }

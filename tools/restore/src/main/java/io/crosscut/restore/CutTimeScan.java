@@ -5,13 +5,16 @@ import io.crosscut.protocol.frame.IntervalSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the cut after which the markers' times pass {@code limit}. Wall clocks can be stepped, so
- * there can be several such crossings, and a bisection could return any. The first is certain to
- * precede every later write. A later one is taken only if the coordinator's clock confirms it, and
- * did not pass {@code limit} before.
+ * there can be several such crossings, and a bisection could return any. The scan ends at the first
+ * one that the sources' and the coordinator's clocks show without a jump. It omits one that is
+ * reversed before the coordinator's clock passes {@code limit}. If all clocks jump over {@code
+ * limit} and later return, an outage and a corrected step look alike, so it returns both crossings.
  */
 final class CutTimeScan {
   private static final int PAGE_EPOCH_COUNT = 1024;
@@ -23,7 +26,12 @@ final class CutTimeScan {
   private final Instant limit;
   private final Duration epochInterval;
   private @Nullable Cut previous;
-  private @Nullable Long crossingEpoch;
+  private final List<Long> crossingEpochs = new ArrayList<>();
+
+  /** The last cut before the times passed {@code limit}, until they return below it. */
+  private @Nullable Long openCrossingEpoch;
+
+  private boolean hasCoordinatorCrossed;
 
   CutTimeScan(CutSelector.CutSource source, Instant limit, Duration epochInterval) {
     this.source = source;
@@ -31,8 +39,8 @@ final class CutTimeScan {
     this.epochInterval = epochInterval;
   }
 
-  /** Returns the last of {@code epochs} before the crossing, or 0 if all follow it. */
-  long findCrossing(IntervalSet epochs) throws IOException {
+  /** Returns the last of {@code epochs} before each possible crossing, or 0 if all follow it. */
+  List<Long> findCrossings(IntervalSet epochs) throws IOException {
     IntervalSet remaining = epochs;
     while (!remaining.isEmpty()) {
       long firstEpoch = remaining.findFirstPresent(0);
@@ -43,7 +51,8 @@ final class CutTimeScan {
       }
       remaining = remaining.subtract(page);
     }
-    return crossingEpoch == null ? epochs.getLast() : crossingEpoch;
+    crossingEpochs.add(openCrossingEpoch == null ? epochs.getLast() : openCrossingEpoch);
+    return crossingEpochs;
   }
 
   /** Skips a page that took the expected time, and is far from {@code limit}. */
@@ -59,42 +68,49 @@ final class CutTimeScan {
         || !isWithin(endTime, start.markersPlacedBefore().plus(expected), expected.dividedBy(4))) {
       return false;
     }
-    // The coordinator's clock may pass the limit within the page.
-    if (isLateByBothClocks(end)) {
-      return false;
-    }
-    previous = end;
+    var _ = visitCut(end);
     return true;
   }
 
-  /** Returns whether the crossing is final. */
+  /** Returns whether the scan has ended. */
   private boolean scanPage(IntervalSet page) throws IOException {
     for (Cut cut : source.readCuts(page)) {
-      Cut before = previous;
-      previous = cut;
-      if (isLate(cut) && (before == null || !isLate(before))) {
-        if (before != null && isConfirmedCrossing(before, cut)) {
-          crossingEpoch = before.epoch();
-          return true;
-        }
-        if (crossingEpoch == null) {
-          crossingEpoch = before == null ? 0 : before.epoch();
-        }
-      }
-      if (isLateByBothClocks(cut)) {
+      if (visitCut(cut)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean isLate(Cut cut) {
-    return cut.markersPlacedBefore().isAfter(limit);
+  /** Returns whether the scan has ended. */
+  private boolean visitCut(Cut cut) {
+    Cut before = previous;
+    previous = cut;
+    Instant openedAt = cut.nextEpochOpenedAt();
+    boolean isCoordinatorLate = openedAt != null && openedAt.isAfter(limit);
+    if (openCrossingEpoch == null && isLate(cut)) {
+      openCrossingEpoch = before == null ? 0 : before.epoch();
+      hasCoordinatorCrossed = false;
+      if (before != null && isConfirmedCrossing(before, cut)) {
+        return true;
+      }
+    }
+    if (openCrossingEpoch == null) {
+      return false;
+    }
+    if (isLate(cut) || isCoordinatorLate) {
+      hasCoordinatorCrossed |= isCoordinatorLate || openedAt == null;
+    } else {
+      if (hasCoordinatorCrossed) {
+        crossingEpochs.add(openCrossingEpoch);
+      }
+      openCrossingEpoch = null;
+    }
+    return false;
   }
 
-  private boolean isLateByBothClocks(Cut cut) {
-    Instant openedAt = cut.nextEpochOpenedAt();
-    return isLate(cut) && openedAt != null && openedAt.isAfter(limit);
+  private boolean isLate(Cut cut) {
+    return cut.markersPlacedBefore().isAfter(limit);
   }
 
   private boolean isConfirmedCrossing(Cut before, Cut after) {

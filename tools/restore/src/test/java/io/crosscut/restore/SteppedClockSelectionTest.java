@@ -1,8 +1,11 @@
 package io.crosscut.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.admin.Cut;
+import io.crosscut.admin.DataUnavailableException;
+import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.frame.IntervalSet;
 import java.io.IOException;
 import java.time.Duration;
@@ -50,8 +53,46 @@ class SteppedClockSelectionTest {
     LongUnaryOperator seconds =
         epoch -> trueSeconds.applyAsLong(epoch) - (epoch > 20_000 && epoch < 90_000 ? 60_000 : 0);
 
-    assertThat(findCutAt(30_000, IntervalSet.ofRange(1, 100_000), seconds, seconds))
-        .isEqualTo(5_000);
+    assertThatThrownBy(() -> findCutAt(30_000, IntervalSet.ofRange(1, 100_000), seconds, seconds))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining("cuts [5000, 39999]");
+  }
+
+  @Test
+  void timeInAnOutageAfterACorrectedStepSelectsTheCutBeforeTheOutage() throws IOException {
+    LongUnaryOperator seconds =
+        epoch ->
+            STEPPED_EPOCHS.contains(epoch) ? epoch + 3600 : epoch > 75 && epoch < 85 ? 85 : epoch;
+
+    assertThat(findCutAt(80, EPOCHS, seconds, epoch -> epoch)).isEqualTo(75);
+  }
+
+  @Test
+  void correctedStepOfAllClocksIsRefusedWithBothCuts() {
+    LongUnaryOperator seconds = epoch -> STEPPED_EPOCHS.contains(epoch) ? epoch + 3600 : epoch;
+
+    assertThatThrownBy(() -> findCutAt(80, EPOCHS, seconds, seconds))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining("cuts [45, 79]");
+  }
+
+  @Test
+  void unreadableHeldCutFailsOnlyTheTimesThatNeedIt() throws IOException {
+    CutSelector.CutSource source =
+        page -> {
+          if (page.contains(3)) {
+            throw new DataUnavailableException("cannot read epoch 3", null);
+          }
+          return createCuts(page, epoch -> epoch, epoch -> epoch);
+        };
+    IntervalSet epochs = IntervalSet.ofRange(50, 99).add(3);
+    Duration second = Duration.ofSeconds(1);
+
+    assertThat(CutSelector.findCutAt(source, epochs, Instant.ofEpochSecond(80), second, second))
+        .isEqualTo(79);
+    assertThatThrownBy(
+            () -> CutSelector.findCutAt(source, epochs, Instant.ofEpochSecond(20), second, second))
+        .isInstanceOf(DataUnavailableException.class);
   }
 
   @Test
