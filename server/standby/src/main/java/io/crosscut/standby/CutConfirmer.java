@@ -1,5 +1,6 @@
 package io.crosscut.standby;
 
+import java.util.Comparator;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.IntervalSet;
@@ -83,6 +84,43 @@ final class CutConfirmer {
       }
     }
     return claims;
+  }
+
+  /**
+   * Acts like {@link #createClaims}, but also ends a claim with each range of {@code checkedCuts}
+   * and at each later cached cut. So {@link #selectClaims} needs no disk when more cuts are checked.
+   */
+  List<StoredCutRange> createDivisibleClaims(
+      GroupView view, IntervalSet candidates, IntervalSet checkedCuts) {
+    List<StoredCutRange> claims =
+        new ArrayList<>(createClaims(view, candidates.intersect(checkedCuts)));
+    for (IntervalSet.Range range : candidates.subtract(checkedCuts).listRanges()) {
+      long first = range.first();
+      for (long last : recentManifests.subMap(first, true, range.last(), false).keySet()) {
+        claims.addAll(createClaims(view, IntervalSet.ofRange(first, last)));
+        first = last + 1;
+      }
+      claims.addAll(createClaims(view, IntervalSet.ofRange(first, range.last())));
+    }
+    claims.sort(Comparator.comparingLong(StoredCutRange::first));
+    return claims;
+  }
+
+  /** Returns those of the sorted {@code claims} that are within {@code checkedCuts}, merged. */
+  static List<StoredCutRange> selectClaims(
+      GroupView view, List<StoredCutRange> claims, IntervalSet checkedCuts) {
+    List<StoredCutRange> selected = new ArrayList<>();
+    for (StoredCutRange claim : claims) {
+      if (checkedCuts.findFirstAbsent(claim.first()) > claim.last()) {
+        boolean extendsPrevious =
+            !selected.isEmpty()
+                && selected.getLast().last() + 1 == claim.first()
+                && view.findLastSimilarEpoch(selected.getLast().last()) >= claim.last();
+        long first = extendsPrevious ? selected.removeLast().first() : claim.first();
+        selected.add(new StoredCutRange(first, claim.last(), claim.hash()));
+      }
+    }
+    return selected;
   }
 
   /**

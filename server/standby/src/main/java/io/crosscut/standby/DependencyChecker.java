@@ -76,7 +76,7 @@ final class DependencyChecker {
     loop = platform.loop();
     this.writer = writer;
     this.readService = readService;
-    router = new DependencyRouter(platform, config, hello, readService, this::advanceChecks);
+    router = new DependencyRouter(platform, config, hello, readService, this::claimCheckedCuts);
   }
 
   void updateConfig(ClusterConfig edited) {
@@ -106,6 +106,14 @@ final class DependencyChecker {
     storedCuts.listRanges().forEach(range -> startEpochs.add(range.first()));
     epochsAfterGaps.stream().filter(storedCuts::contains).forEach(startEpochs::add);
     advanceChecks();
+  }
+
+  private void claimCheckedCuts() {
+    IntervalSet previousCuts = checkedCuts;
+    advanceChecks();
+    if (!checkedCuts.equals(previousCuts)) {
+      writer.publishClaims();
+    }
   }
 
   private void advanceChecks() {
@@ -164,7 +172,7 @@ final class DependencyChecker {
             if (dependencies.isPresent() && check.equals(checks.get(epoch))) {
               check.queries = createQueries(epoch, dependencies.get());
               continueCheck(epoch, check);
-              advanceChecks();
+              claimCheckedCuts();
             }
           });
     }

@@ -44,8 +44,10 @@ final class DependencyQuery {
     }
   }
 
+  /** Nodes with different chains are asked again, because a repair can replace one's deltas. */
   boolean needsAnswerFrom(String node) {
-    return !isSatisfied() && !chainsByAcceptingNode.containsKey(node);
+    return !isSatisfied()
+        && (!chainsByAcceptingNode.containsKey(node) || chainsByAcceptingNode.size() > 1);
   }
 
   /** Returns whether the cut lacks no dependency, except those of a committed break. */

@@ -182,7 +182,16 @@ public final class StoreWriter {
 
   /** Returns the stored cuts that are not known to be saved. */
   List<StoredCutRange> getClaims() {
-    return diskCurrent ? lastBatch.claims() : List.of();
+    return diskCurrent
+        ? CutConfirmer.selectClaims(durableState.view(), lastBatch.claims(), getCandidates())
+        : List.of();
+  }
+
+  /** Returns the stored, unsaved cuts whose dependencies are checked (rule 20). */
+  private IntervalSet getCandidates() {
+    return durableState.getTopology().getVersion().equals(checkedVersion)
+        ? lastBatch.candidates().intersect(checkedCuts)
+        : IntervalSet.EMPTY;
   }
 
   /** Returns the timeline from which the node accepts data, which may not be durable yet. */
@@ -372,12 +381,24 @@ public final class StoreWriter {
 
   /** Allows claims of {@code cuts}, for as long as the durable topology has {@code version}. */
   void setCheckedCuts(TopologyVersion version, IntervalSet cuts) {
-    boolean hasNewCuts = !cuts.subtract(checkedCuts).isEmpty();
+    IntervalSet newCuts = cuts.subtract(checkedCuts);
     checkedVersion = version;
     checkedCuts = cuts;
-    if (hasNewCuts) {
+    if (newCuts.isEmpty()) {
+      return;
+    }
+    for (StoredCutRange claim : getClaims()) {
+      newCuts = newCuts.subtract(IntervalSet.ofRange(claim.first(), claim.last()));
+    }
+    // A batch computes the hash of a cut at which no claim ends.
+    if (!newCuts.isEmpty() || canConfirmClaim()) {
       deltaQueue.requestBatch();
     }
+  }
+
+  /** Calls the listener for claims that {@link #setCheckedCuts} has added between two batches. */
+  void publishClaims() {
+    durableStateListener.run();
   }
 
   /** Takes the progress of node {@code name} of another group. */
@@ -496,9 +517,10 @@ public final class StoreWriter {
   }
 
   private boolean canConfirmClaim() {
+    IntervalSet candidates = getCandidates();
     return peers.values().stream()
         .flatMap(peer -> peer.claims().stream())
-        .anyMatch(claim -> lastBatch.candidates().contains(claim.last()));
+        .anyMatch(claim -> candidates.contains(claim.last()));
   }
 
   private Worker.Task<BatchResult> createDeltaTask(List<Frame> frames) {
@@ -512,8 +534,7 @@ public final class StoreWriter {
             retention,
             new TreeMap<>(peers),
             List.copyOf(otherGroups.values()));
-    IntervalSet claimableCuts =
-        known.topology().getVersion().equals(checkedVersion) ? checkedCuts : IntervalSet.EMPTY;
+    IntervalSet claimableCuts = checkedCuts;
     DurableState previous = durableState;
     boolean isCurrent = diskCurrent;
     IntervalSet openEpochs =
@@ -521,7 +542,7 @@ public final class StoreWriter {
             ? CutConfirmer.findOpenEpochs(previous)
             : IntervalSet.EMPTY;
     IntervalSet candidates =
-        confirmingPaused ? IntervalSet.EMPTY : lastBatch.candidates().intersect(openEpochs);
+        confirmingPaused ? IntervalSet.EMPTY : getCandidates().intersect(openEpochs);
     return () -> {
       Confirmation confirmation =
           confirmer.confirmClaims(previous.view(), candidates, known.listPeerClaims());
@@ -548,13 +569,11 @@ public final class StoreWriter {
       }
       DurableState updated = previous.updateDeltas(deltaStore.createSnapshot());
       IntervalSet newCandidates =
-          CutConfirmer.findOpenEpochs(updated)
-              .intersect(updated.getStoredCuts())
-              .intersect(claimableCuts);
+          CutConfirmer.findOpenEpochs(updated).intersect(updated.getStoredCuts());
       return new BatchResult(
           updated,
           newCandidates,
-          confirmer.createClaims(updated.view(), newCandidates),
+          confirmer.createDivisibleClaims(updated.view(), newCandidates, claimableCuts),
           confirmation,
           deltaStore.prepareDueCheckpoint());
     };

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.Dependency;
-import io.crosscut.connector.source.DependencySet;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
@@ -69,9 +68,7 @@ public final class CommitLog implements Closeable {
   private final EpochAuthenticator authenticator;
   private final ByteWriter openBlock = new ByteWriter();
   private final List<LogReader.Entry> unpublishedBlocks = new ArrayList<>();
-  private final DependencySet nextDependencies = new DependencySet();
-  private final DependencySet blockDependencies = new DependencySet();
-  private long dependencyEpoch;
+  private final BlockDependencies blockDependencies = new BlockDependencies();
   private HybridTimestamp lastTimestamp;
   private boolean isWriting;
   private boolean isTrimPositionImplicit;
@@ -254,10 +251,7 @@ public final class CommitLog implements Closeable {
    * epoch of each proof, so every cut with the record must have the proven writes.
    */
   public void addDependencies(List<Dependency> dependencies) {
-    for (Dependency dependency : dependencies) {
-      nextDependencies.addDependency(dependency);
-      dependencyEpoch = Math.max(dependencyEpoch, dependency.proof().epoch());
-    }
+    dependencies.forEach(blockDependencies::addDependency);
   }
 
   /**
@@ -276,7 +270,7 @@ public final class CommitLog implements Closeable {
     if (!tryBeginWrites()) {
       throw new IllegalStateException("the log is sealed; call tryBeginWrites before appendRecord");
     }
-    token = token.raiseToEpoch(dependencyEpoch);
+    token = token.raiseToEpoch(blockDependencies.getGreatestEpoch());
     HybridTimestamp boundedToken =
         token.physicalMicros() > MAX_TOKEN_MICROS
             ? new HybridTimestamp(token.epoch(), MAX_TOKEN_MICROS, 0)
@@ -296,7 +290,7 @@ public final class CommitLog implements Closeable {
     LogBlock.writeRecord(openBlock, streamIndex, lastTimestamp, request, result, mutations);
     // An agent of an earlier release would ship a dependency as a record.
     if (admission.agentReadsDependencies()) {
-      nextDependencies.takeDependencies().forEach(blockDependencies::addDependency);
+      blockDependencies.attachToRecord();
     }
     return log.getEndPosition() + openBlock.getSize();
   }
@@ -639,9 +633,7 @@ public final class CommitLog implements Closeable {
 
   private void closeBlock() throws IOException {
     if (openBlock.getSize() > 0) {
-      blockDependencies
-          .takeDependencies()
-          .forEach(dependency -> LogBlock.writeDependency(openBlock, dependency));
+      blockDependencies.writeDependencies(openBlock);
       byte[] body = Arrays.copyOf(openBlock.getArray(), openBlock.getSize());
       openBlock.clear();
       long position = log.append(body);
