@@ -1,5 +1,6 @@
 package io.crosscut.client;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,9 @@ public final class CausalContext {
    */
   private final ProofSet replyProofs = new ProofSet();
 
+  /** The proofs of every {@link #importOrdering} of the process, which no token names. */
+  private final OrderingProofs orderingProofs;
+
   /** Guarded by {@link #proofs}. */
   private boolean hasExportedToken;
 
@@ -48,6 +52,7 @@ public final class CausalContext {
     this.timeline = timeline;
     greatest = new GreatestTimestamp(null);
     scopeImports = new ScopeImports(greatest);
+    orderingProofs = new OrderingProofs();
     parent = null;
   }
 
@@ -56,6 +61,7 @@ public final class CausalContext {
     timeline = parent.timeline;
     greatest = new GreatestTimestamp(parent.greatest);
     scopeImports = parent.scopeImports;
+    orderingProofs = parent.orderingProofs;
     this.parent = parent;
   }
 
@@ -108,9 +114,16 @@ public final class CausalContext {
     }
   }
 
-  /** Returns a count that grows whenever {@link #listProofs} gains an element. Takes no lock. */
+  /** Returns the proofs that a service client must send before its next write. */
+  public List<WriteProof> listDependencies() {
+    List<WriteProof> dependencies = new ArrayList<>(listProofs());
+    dependencies.addAll(orderingProofs.listProofs());
+    return dependencies;
+  }
+
+  /** Returns a count that grows whenever {@link #listDependencies} gains one. Takes no lock. */
   public long getProofVersion() {
-    return proofs.getVersion();
+    return proofs.getVersion() + replyProofs.getVersion() + orderingProofs.getVersion();
   }
 
   /**
@@ -180,8 +193,8 @@ public final class CausalContext {
   }
 
   /**
-   * Makes later writes follow those of a token, but does not make later tokens name them: a wait
-   * can then succeed although they are lost. A token from before a failover has no effect.
+   * Makes later writes follow those of a token, but does not make later tokens name them: their
+   * loss flags the cuts with those writes, and fails no wait. A token from before a failover has no effect.
    *
    * @throws InvalidTokenException if it is corrupt, of another cluster or of a later timeline
    */
@@ -189,6 +202,7 @@ public final class CausalContext {
     CausalToken token = parseToken(encodedToken);
     if (token.timeline() == timeline) {
       addImport(token);
+      token.proofs().forEach(orderingProofs::addProof);
     }
   }
 

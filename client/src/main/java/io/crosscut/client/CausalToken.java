@@ -39,7 +39,10 @@ public record CausalToken(
    */
   private static final int IMPORT_TAG = 0x58494D50;
 
-  /** Replaces the last proof in an incomplete token, whose proofs no wait reads. */
+  /**
+   * Replaces the last proof in a token without one. An importer of an earlier release keeps it as a
+   * proof, so it can be at any index of that one's tokens.
+   */
   private static final WriteProof PLACEHOLDER_PROOF = new WriteProof("/", 0, 0, 0, 0, 0, 0);
 
   private static final byte VERSION = 2;
@@ -61,7 +64,7 @@ public record CausalToken(
     if (proofs.size() > MAX_PROOF_COUNT) {
       throw new IllegalArgumentException(proofs.size() + " proofs exceed " + MAX_PROOF_COUNT);
     }
-    int importCapacity = computeImportCapacity(isComplete, proofs);
+    int importCapacity = Math.min(MAX_UNVERIFIED_IMPORT_COUNT, MAX_PROOF_COUNT - proofs.size());
     if (unverifiedImports.size() > importCapacity) {
       throw new IllegalArgumentException(
           unverifiedImports.size() + " unverified imports exceed " + importCapacity);
@@ -85,24 +88,20 @@ public record CausalToken(
     this(clusterId, timeline, timestamp, /* isComplete= */ false, List.of());
   }
 
-  /** Returns this token with the greatest of {@code sortedImports} that have a later epoch. */
+  /**
+   * Returns this token with the greatest of {@code sortedImports} that have a later epoch. The
+   * result is incomplete if they do not fit beside the proofs, because it must order its importer.
+   */
   CausalToken attachImports(List<HybridTimestamp> sortedImports) {
-    int firstIndex = Math.max(0, sortedImports.size() - computeImportCapacity(isComplete, proofs));
-    return new CausalToken(
-        clusterId,
-        timeline,
-        timestamp,
-        isComplete,
-        proofs,
-        sortedImports.subList(firstIndex, sortedImports.size()).stream()
+    List<HybridTimestamp> imports =
+        sortedImports.stream()
+            .skip(Math.max(0, sortedImports.size() - MAX_UNVERIFIED_IMPORT_COUNT))
             .filter(imported -> imported.epoch() > timestamp.epoch())
-            .toList());
-  }
-
-  private static int computeImportCapacity(boolean isComplete, List<WriteProof> proofs) {
-    return isComplete && proofs.isEmpty()
-        ? 0
-        : Math.min(MAX_UNVERIFIED_IMPORT_COUNT, MAX_PROOF_COUNT - proofs.size());
+            .toList();
+    return proofs.size() + imports.size() <= MAX_PROOF_COUNT
+        ? new CausalToken(clusterId, timeline, timestamp, isComplete, proofs, imports)
+        : new CausalToken(
+            clusterId, timeline, timestamp, /* isComplete= */ false, List.of(), imports);
   }
 
   /** Returns the token as URL-safe Base64, for HTTP and message headers. */
@@ -206,7 +205,7 @@ public record CausalToken(
     List<WriteProof> proofs = new ArrayList<>();
     List<HybridTimestamp> imports = new ArrayList<>();
     for (WriteProof entry : decodeProofs(input)) {
-      if (isImport(entry, getRepeatedProof(proofs))) {
+      if (isImport(entry, getRepeatedProof(proofs)) || isImport(entry, PLACEHOLDER_PROOF)) {
         imports.add(new HybridTimestamp(entry.epoch(), entry.savedEpoch(), (int) entry.mac()));
       } else {
         proofs.add(entry);

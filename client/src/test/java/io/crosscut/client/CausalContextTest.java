@@ -137,6 +137,38 @@ final class CausalContextTest {
   }
 
   @Test
+  void orderingImportIsADependencyThatNoTokenNames() {
+    CausalContext exporter = new CausalContext(CLUSTER_ID, exportToken(context).timeline());
+    exporter.observeReply(TIMESTAMP, createProof(1, 100, 1));
+    String earlierToken = exporter.exportToken();
+    exporter.observeReply(TIMESTAMP, createProof(1, 150, 1));
+    long version = context.getProofVersion();
+
+    context.createScope().importOrdering(exporter.exportToken());
+    context.createScope().importOrdering(earlierToken);
+
+    assertThat(context.listDependencies()).containsExactly(createProof(1, 150, 1));
+    assertThat(context.getProofVersion()).isGreaterThan(version);
+    assertThat(listProofs(context)).isEmpty();
+  }
+
+  @Test
+  void replyIsADependencyAlthoughImportsHaveFilledTheContext() {
+    CausalContext exporter = new CausalContext(CLUSTER_ID, exportToken(context).timeline());
+    for (int index = 1; index <= ProofSet.MAX_PROOF_COUNT; index++) {
+      CausalContext scope = exporter.createScope();
+      scope.observeReply(TIMESTAMP, createProof(1, index, index));
+      context.importToken(scope.exportToken());
+    }
+    long version = context.getProofVersion();
+
+    context.observeReply(TIMESTAMP, createProof(1, 5_000, -1));
+
+    assertThat(context.listDependencies()).contains(createProof(1, 5_000, -1));
+    assertThat(context.getProofVersion()).isGreaterThan(version);
+  }
+
+  @Test
   void laterProofReplacesOnlyOneOfItsOwnConnection() {
     context.observeReply(TIMESTAMP, createProof(1, 100, 1));
     context.observeReply(TIMESTAMP, createProof(1, 150, 1));

@@ -31,7 +31,7 @@ final class DependencySender {
     if (version == sentVersion) {
       return;
     }
-    List<WriteProof> proofs = context.listProofs();
+    List<WriteProof> proofs = context.listDependencies();
     List<WriteProof> changedProofs = new ArrayList<>(proofs);
     changedProofs.removeAll(sentProofs);
     if (!changedProofs.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.crosscut.systemtests;
 
+import io.crosscut.client.InvalidTokenException;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.client.CausalContext;
@@ -81,15 +83,60 @@ final class ScopeImportTokenTest {
     assertThat(exporter.exportToken()).hasSizeLessThan(8_000);
   }
 
-  /** An import is encoded as the repetition of a proof, and this token has none. */
   @Test
   @KnownBug(ids = "KB123", failure = "timestamps that order the importer")
-  void emptyTokenOfAnotherScopeCarriesAnImportBeforeItsVerification() {
-    exporter.createScope().importToken(new CausalToken(CLUSTER_ID, 1, IMPORTED).encode());
+  void tokenOfAnotherScopeCarriesAnImportBelowSevenForgedOnes() {
+    importIntoNewScope(IMPORTED);
+    for (int index = 0; index < 7; index++) {
+      importIntoNewScope(new HybridTimestamp(1_000_000_000 + index, 0, 0));
+    }
 
     importer.createScope().importToken(exporter.createScope().exportToken());
 
     assertImporterIsOrdered();
+  }
+
+  @Test
+  void fullTokenOfAnotherScopeCarriesAnImportInsteadOfItsProofs() {
+    CausalContext scope = exporter.createScope();
+    for (int index = 0; index < CausalToken.MAX_PROOF_COUNT; index++) {
+      scope.observeReply(REPLY, new WriteProof("db", index, -1, 3, 2, -1, index));
+    }
+    importIntoNewScope(IMPORTED);
+
+    importer.createScope().importToken(scope.exportToken());
+
+    assertImporterIsOrdered();
+    assertThat(CausalToken.parse(scope.exportToken()).isComplete()).isFalse();
+  }
+
+  /** Release dffd5f36 keeps the entry of an empty token's import as a proof of the source "/". */
+  @Test
+  void importThatAnEarlierLibraryHasRelayedIsNoProof() {
+    WriteProof entry =
+        new WriteProof(
+            "/", 0, 0, IMPORTED.epoch(), IMPORTED.physicalMicros(), 0x58494D50_7FFFFFFFL, 0);
+
+    importer.importToken(
+        new CausalToken(CLUSTER_ID, 1, REPLY, /* isComplete= */ true, List.of(PROOF, entry))
+            .encode());
+
+    assertImporterIsOrdered();
+    assertThat(importer.listProofs()).containsExactly(PROOF);
+  }
+
+  @Test
+  void emptyTokenOfAnotherScopeCarriesAnImportBeforeItsVerification() {
+    exporter.createScope().importToken(new CausalToken(CLUSTER_ID, 1, IMPORTED).encode());
+
+    String token = exporter.createScope().exportToken();
+
+    importer.createScope().importToken(token);
+
+    assertImporterIsOrdered();
+    assertThat(CausalToken.parse(importer.exportToken()).isComplete()).isTrue();
+    assertThatExceptionOfType(InvalidTokenException.class)
+        .isThrownBy(() -> CausalToken.parse(token).requireWrites());
   }
 
   private void importIntoNewScope(HybridTimestamp timestamp) {
