@@ -1,5 +1,8 @@
 package io.crosscut.standin;
 
+import java.util.Objects;
+import io.crosscut.standin.log.EarlierHistoryReader;
+import io.crosscut.connector.source.EarlierHistory;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.config.ClusterView;
@@ -272,7 +275,7 @@ public final class StandinSource
     // A cursor before the trim position has failed, and so no longer explains a missing blob.
     neededPosition =
         getLog().isTrimmed(neededPosition) ? position : Math.min(neededPosition, position);
-    return new Cursor(position, historyVersion);
+    return new Cursor(marker, historyVersion);
   }
 
   @Override
@@ -424,11 +427,27 @@ public final class StandinSource
   private final class Cursor implements SourceCursor {
     private final StreamMapping mapping = getMapping();
     private final long historyVersion;
+    private final @Nullable Marker start;
+    private @Nullable EarlierHistoryReader historyReader;
     private long position;
 
-    Cursor(long position, long historyVersion) {
+    Cursor(@Nullable Marker start, long historyVersion) {
       this.historyVersion = historyVersion;
-      this.position = position;
+      this.start = start;
+      position = PublishedLog.getPosition(start);
+    }
+
+    @Override
+    public Optional<EarlierHistory> readEarlierHistory(int maxBytes) throws IOException {
+      if (historyReader == null) {
+        historyReader = getLog().openEarlierHistory(Objects.requireNonNull(start));
+      }
+      Optional<EarlierHistory> history = historyReader.readHistory(maxBytes);
+      getLog().checkHistoryVersion(historyVersion);
+      if (history.isPresent()) {
+        historyReader = null;
+      }
+      return history;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.crosscut.agent;
 
+import io.crosscut.connector.source.EarlierHistory;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.source.Admission;
@@ -365,6 +366,11 @@ final class SourceAdapter {
     public boolean readToMarker(Marker marker, int maxBytes, RecordSink sink) throws IOException {
       return readLog(
           "read the log", () -> cursor.readToMarker(marker, maxBytes, new BoundedSink(sink)));
+    }
+
+    @Override
+    public Optional<EarlierHistory> readEarlierHistory(int maxBytes) throws IOException {
+      return readLog("read the log", () -> cursor.readEarlierHistory(maxBytes));
     }
   }
 

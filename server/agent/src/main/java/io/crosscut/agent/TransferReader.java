@@ -1,5 +1,8 @@
 package io.crosscut.agent;
 
+import java.util.Optional;
+import java.util.List;
+import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceTrimmedException;
@@ -42,6 +45,8 @@ final class TransferReader {
   private final ClusterProgress progress;
   private final SourceCursor cursor;
   private final DeltaEncoder encoder;
+  private final LogPosition startPosition;
+  private boolean needsEarlierHistory;
 
   /** Starts with the delta after {@code previous}, or with the first delta if it is null. */
   TransferReader(
@@ -60,11 +65,22 @@ final class TransferReader {
                 ? journal.readEntry(sequence.generation() - 1)
                 : null;
     cursor = source.openCursor(start == null ? null : start.marker());
-    LogPosition startPosition = LogPosition.fromMarker(start == null ? null : start.marker());
-    encoder.acceptCommit(startPosition.offset(), startPosition.fingerprint());
+    startPosition = LogPosition.fromMarker(start == null ? null : start.marker());
+    needsEarlierHistory = previous == null && start != null;
+    if (!needsEarlierHistory) {
+      encoder.acceptCommit(startPosition.offset(), startPosition.fingerprint());
+    }
   }
 
   TransferBatch readBatch() throws IOException {
+    if (needsEarlierHistory) {
+      Optional<EarlierHistory> history = cursor.readEarlierHistory(MAX_BACKLOG_BATCH_BYTES);
+      if (history.isEmpty()) {
+        return new TransferBatch(List.of(), encoder.getEpoch(), /* caughtUp= */ false);
+      }
+      encoder.acceptEarlierHistory(history.get(), startPosition);
+      needsEarlierHistory = false;
+    }
     long backlogEpochs = journal.getLastEpoch() - encoder.getEpoch();
     progress.hasLongBacklog = backlogEpochs > longBacklogEpochs;
     encoder.setMinimizesSize(progress.linkSaturated && progress.hasLongBacklog);

@@ -28,6 +28,8 @@ final class ProofChecker {
   /** Saves the search for a proof that is near its predecessor. */
   private CommitIndex lastIndex = CommitIndex.NONE;
 
+  private long lastReadEpoch;
+
   ProofChecker(StoreReader reader, SequenceId sequence, SequenceSnapshot content, DeltaManifest cut)
       throws IOException {
     this.reader = reader;
@@ -61,10 +63,16 @@ final class ProofChecker {
           : Verdict.ABSENT;
     }
     if (!lastIndex.covers(position)) {
-      lastIndex = cutIndex.covers(position) ? cutIndex : readIndexAround(position);
+      lastIndex = cutIndex.covers(position) ? cutIndex : readIndexAround(position, proof.epoch());
     }
     return lastIndex.covers(position)
         ? compareFingerprint(proof, lastIndex.findFingerprint(position))
+        : compareRun(proof, lastIndex);
+  }
+
+  private static Verdict compareRun(Proof proof, CommitIndex index) {
+    return index.hasOtherRunAt(proof.position(), proof.fingerprint())
+        ? Verdict.ABSENT
         : Verdict.UNKNOWN;
   }
 
@@ -75,24 +83,36 @@ final class ProofChecker {
   }
 
   /**
-   * Returns the index of the first stored delta whose marker is at or after {@code position}. Most
-   * proofs are recent, so this is an exponential search from the cut.
+   * Returns the index of the first stored delta whose marker is at or after {@code position}. That
+   * is normally delta {@code proofEpoch}, so this is an exponential search from there.
    */
-  private CommitIndex readIndexAround(long position) throws IOException {
+  private CommitIndex readIndexAround(long position, long proofEpoch) throws IOException {
     long lowEpoch = firstEpoch;
     long highEpoch = cutMarker.epoch();
+    if (lowEpoch <= proofEpoch && proofEpoch < highEpoch && hasReached(proofEpoch, position)) {
+      highEpoch = proofEpoch;
+    }
     for (long step = 1; lowEpoch < highEpoch; step *= 2) {
       step = Math.min(step, (highEpoch - lowEpoch + 1) / 2);
       long epoch = highEpoch - step;
-      if (LogPosition.fromMarker(
-                  reader.readDelta(sequence, epoch).manifest().markerEntry().marker())
-              .offset()
-          >= position) {
+      if (hasReached(epoch, position)) {
         highEpoch = epoch;
       } else {
         lowEpoch = epoch + 1;
       }
     }
+    lastReadEpoch = highEpoch;
     return highEpoch == cutMarker.epoch() ? cutIndex : reader.readCommitIndex(sequence, highEpoch);
+  }
+
+  private boolean hasReached(long epoch, long position) throws IOException {
+    lastReadEpoch = epoch;
+    Marker marker = reader.readDelta(sequence, epoch).manifest().markerEntry().marker();
+    return LogPosition.fromMarker(marker).offset() >= position;
+  }
+
+  /** After {@link #checkProofs} has thrown, returns the delta that is damaged or has expired. */
+  long getLastReadEpoch() {
+    return lastReadEpoch;
   }
 }

@@ -1,5 +1,6 @@
 package io.crosscut.connector.source;
 
+import java.util.Optional;
 import java.io.IOException;
 
 /**
@@ -18,4 +19,14 @@ public interface SourceCursor {
    * @return whether the cursor has reached the marker
    */
   boolean readToMarker(Marker marker, int maxBytes, RecordSink sink) throws IOException;
+
+  /**
+   * Reads the history before the snapshot's marker at which this cursor was opened. The agent calls
+   * it before any other method, until it has a result.
+   *
+   * @return empty if it has stopped early, soon after {@code maxBytes}
+   */
+  default Optional<EarlierHistory> readEarlierHistory(int maxBytes) throws IOException {
+    return Optional.of(EarlierHistory.NONE);
+  }
 }

@@ -1,5 +1,6 @@
 package io.crosscut.standin.log;
 
+import org.jspecify.annotations.Nullable;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.AtomicFiles;
@@ -43,6 +44,7 @@ final class FingerprintArchive {
   // The content of the newest file. The first entry repeats the last one of its predecessor.
   private final long[] positions = new long[BLOCKS_PER_FILE + 1];
   private final long[] fingerprints = new long[BLOCKS_PER_FILE + 1];
+  private final RunDependencies dependencies;
   private int entryCount;
   private long storedPosition;
 
@@ -52,6 +54,7 @@ final class FingerprintArchive {
     storedPosition = trimPosition;
     logDirectory = CommitLog.getLogDirectory(dataDirectory);
     directory = dataDirectory.resolve("fingerprints");
+    dependencies = new RunDependencies(disk, dataDirectory);
   }
 
   /**
@@ -74,6 +77,7 @@ final class FingerprintArchive {
       }
       for (int count = 0; position < endPosition && count < MAX_BLOCKS_PER_CALL; count++) {
         LogReader.Entry block = reader.readEntry(position);
+        dependencies.addBlock(block, Long.MAX_VALUE);
         position = block.endPosition();
         addEntry(history, position, block.fingerprint());
       }
@@ -91,12 +95,19 @@ final class FingerprintArchive {
 
   /** Returns the stored fingerprints around {@code position}, if there are any. */
   Optional<CommitIndex> findIndex(long position) throws IOException {
-    Long firstPosition = listFirstPositions().floor(position);
+    return readIndex(listFirstPositions().floor(position)).filter(index -> index.covers(position));
+  }
+
+  /** Returns the newest file that starts before {@code position}, unless it is damaged. */
+  Optional<CommitIndex> readIndexBefore(long position) throws IOException {
+    return readIndex(listFirstPositions().lower(position));
+  }
+
+  private Optional<CommitIndex> readIndex(@Nullable Long firstPosition) throws IOException {
     try {
       return firstPosition == null
           ? Optional.empty()
-          : AtomicFiles.readValue(disk, getPath(firstPosition), FORMAT, CommitIndex.class)
-              .filter(index -> index.covers(position));
+          : AtomicFiles.readValue(disk, getPath(firstPosition), FORMAT, CommitIndex.class);
     } catch (CorruptDataException _) {
       return Optional.empty();
     }
@@ -114,6 +125,7 @@ final class FingerprintArchive {
   }
 
   private void writeFile() throws IOException {
+    dependencies.writeFile();
     disk.createDirectories(directory);
     AtomicFiles.writeValue(
         disk,

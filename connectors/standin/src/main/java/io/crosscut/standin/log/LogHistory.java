@@ -1,5 +1,8 @@
 package io.crosscut.standin.log;
 
+import java.util.stream.LongStream;
+import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.FileFormat;
@@ -116,6 +119,24 @@ public record LogHistory(List<Run> runs, long trimPosition) {
         .mapToLong(Run::startPosition)
         .filter(position -> matchesRun(position, markerFingerprint))
         .findFirst();
+  }
+
+  /** Returns the position after the log whose runs were lost with an earlier file, or else 0. */
+  long getFirstVerifiablePosition() {
+    return runs.size() > 1
+            && runs.getFirst().startPosition() < 0
+            && !runs.getFirst().equals(RESTORED.runs().getFirst())
+        ? runs.get(1).startPosition() + 1
+        : 0;
+  }
+
+  /** Returns the {@link EarlierHistory#runEnds} up to {@code endPosition}. */
+  List<LogPosition> listRunEnds(long endPosition) {
+    return LongStream.concat(runs.stream().mapToLong(Run::startPosition), LongStream.of(endPosition))
+        .filter(position -> position >= 0 && position <= endPosition)
+        .distinct()
+        .mapToObj(position -> new LogPosition(position, computeMarkerFingerprint(position, 0)))
+        .toList();
   }
 
   private long findRunId(long position) {

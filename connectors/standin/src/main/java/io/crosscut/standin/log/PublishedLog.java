@@ -293,6 +293,13 @@ public final class PublishedLog implements Closeable {
     return next;
   }
 
+  /** Opens the history up to {@code marker}, which must be verified. */
+  public EarlierHistoryReader openEarlierHistory(Marker marker) throws IOException {
+    refreshView();
+    return new EarlierHistoryReader(
+        disk, dataDirectory, history, () -> control.load(Field.TRIM_POSITION), marker);
+  }
+
   /** Returns the log position of {@code marker}, which is the same for all streams; 0 for null. */
   public static long getPosition(@Nullable Marker marker) {
     return LogPosition.fromMarker(marker).offset();

@@ -1,5 +1,7 @@
 package io.crosscut.protocol.frame;
 
+import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.EarlierHistory;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -12,15 +14,45 @@ import java.util.OptionalLong;
  * @param positions the previous marker, and then the end of each commit; of a delta with more than
  *     {@link #MAX_COMMIT_COUNT}, only the last ones
  * @param fingerprints for each of {@code positions}, the fingerprint that a marker there would have
+ * @param runEndPositions the {@link EarlierHistory#runEnds} of the commits before {@code positions},
+ *     if the delta has too many or follows a snapshot
  */
-public record CommitIndex(long[] positions, long[] fingerprints) {
+public record CommitIndex(
+    long[] positions, long[] fingerprints, long[] runEndPositions, long[] runEndFingerprints) {
   /** Bounds the index at about 1 MiB, which is over two minutes of group commits. */
-  static final int MAX_COMMIT_COUNT = 1 << 16;
+  public static final int MAX_COMMIT_COUNT = 1 << 16;
+
+  private static final int MAX_RUN_COUNT = 4096;
 
   /** The index of a delta that release 1.0.0 stored, and of a part of a base. */
   public static final CommitIndex NONE = new CommitIndex(new long[0], new long[0]);
 
   public CommitIndex {
+    requireEqualLength(positions, fingerprints);
+    requireEqualLength(runEndPositions, runEndFingerprints);
+  }
+
+  public CommitIndex(long[] positions, long[] fingerprints) {
+    this(positions, fingerprints, new long[0], new long[0]);
+  }
+
+  /**
+   * Returns whether {@code position} was written by another run of the service than that of {@code
+   * fingerprint}. A service starts a new run when it returns with an old disk.
+   */
+  public boolean hasOtherRunAt(long position, long fingerprint) {
+    int found = Arrays.binarySearch(runEndPositions, position);
+    int index = found < 0 ? -found - 1 : found;
+    return index > 0
+        && index < runEndPositions.length
+        && !isSameRun(fingerprint, runEndFingerprints[index]);
+  }
+
+  private static boolean isSameRun(long fingerprint, long otherFingerprint) {
+    return fingerprint >>> Integer.SIZE == otherFingerprint >>> Integer.SIZE;
+  }
+
+  private static void requireEqualLength(long[] positions, long[] fingerprints) {
     if (positions.length != fingerprints.length) {
       throw new IllegalArgumentException(
           positions.length + " positions have " + fingerprints.length + " fingerprints");
@@ -41,23 +73,41 @@ public record CommitIndex(long[] positions, long[] fingerprints) {
 
   /** Collects the commits of consecutive deltas. */
   public static final class Builder {
-    private record Commit(long position, long fingerprint) {}
-
-    private final Deque<Commit> commits = new ArrayDeque<>();
+    private final Deque<LogPosition> commits = new ArrayDeque<>();
+    private final Deque<LogPosition> runEnds = new ArrayDeque<>();
 
     public void addCommit(long position, long fingerprint) {
       if (commits.size() == MAX_COMMIT_COUNT) {
-        commits.removeFirst();
+        addRunEnd(commits.removeFirst());
       }
-      commits.addLast(new Commit(position, fingerprint));
+      commits.addLast(new LogPosition(position, fingerprint));
+    }
+
+    /** Adds the next of {@link EarlierHistory#runEnds}, or extends the last one's run. */
+    public void addRunEnd(LogPosition end) {
+      if (!runEnds.isEmpty() && end.offset() <= runEnds.getLast().offset()) {
+        return;
+      }
+      if (runEnds.size() > 1 && isSameRun(end.fingerprint(), runEnds.getLast().fingerprint())) {
+        runEnds.removeLast();
+      } else if (runEnds.size() == MAX_RUN_COUNT) {
+        runEnds.removeFirst();
+      }
+      runEnds.addLast(end);
     }
 
     /** Ends a delta. Its last commit is the first of the next index. */
     public CommitIndex finishIndex() {
+      if (!runEnds.isEmpty() && !commits.isEmpty()) {
+        addRunEnd(commits.getFirst());
+      }
       CommitIndex index =
           new CommitIndex(
-              commits.stream().mapToLong(Commit::position).toArray(),
-              commits.stream().mapToLong(Commit::fingerprint).toArray());
+              commits.stream().mapToLong(LogPosition::offset).toArray(),
+              commits.stream().mapToLong(LogPosition::fingerprint).toArray(),
+              runEnds.stream().mapToLong(LogPosition::offset).toArray(),
+              runEnds.stream().mapToLong(LogPosition::fingerprint).toArray());
+      runEnds.clear();
       while (commits.size() > 1) {
         commits.removeFirst();
       }

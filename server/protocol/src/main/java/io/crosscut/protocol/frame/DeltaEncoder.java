@@ -1,5 +1,7 @@
 package io.crosscut.protocol.frame;
 
+import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.BlobObject;
 import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.DependencySet;
@@ -114,6 +116,18 @@ public final class DeltaEncoder implements RecordSink {
   @Override
   public void acceptDependency(Dependency dependency) {
     dependencies.addDependency(dependency);
+  }
+
+  /** Starts the first delta after a snapshot at {@code start}. */
+  public void acceptEarlierHistory(EarlierHistory history, LogPosition start) {
+    history.runEnds().forEach(commits::addRunEnd);
+    for (LogPosition commit : history.commits()) {
+      if (commit.offset() < start.offset()) {
+        commits.addCommit(commit.offset(), commit.fingerprint());
+      }
+    }
+    commits.addCommit(start.offset(), start.fingerprint());
+    history.dependencies().forEach(dependencies::addDependency);
   }
 
   /** Ends the current frame early, unless it is empty. */

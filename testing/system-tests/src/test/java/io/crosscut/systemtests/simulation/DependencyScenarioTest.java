@@ -1,5 +1,12 @@
 package io.crosscut.systemtests.simulation;
 
+import io.crosscut.admin.ProofReader;
+import io.crosscut.admin.WatermarkReader;
+import io.crosscut.admin.StandbyClient;
+import io.crosscut.connector.source.Proof;
+import io.crosscut.protocol.message.CatalogProtocol.Verdict;
+import java.util.concurrent.CompletableFuture;
+import io.crosscut.simulation.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.client.HybridTimestamp;
@@ -21,6 +28,60 @@ final class DependencyScenarioTest extends PaymentScenario {
 
     assertCutsAreClosedOrFlagged();
     assertThat(tryAwaitNewCut()).isTrue();
+  }
+
+  /** Neither the message nor the position of its row is in a delta. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackBeforeTheSeedingOfBothSourcesFlagsTheCuts(boolean isLogTrimmed) {
+    startGroups(1, 1, isLogTrimmed ? 20_000L : null);
+    databaseAgent.getProcess().kill();
+    getQueueAgent().getProcess().kill();
+    SimulatedDisk.Snapshot oldDisk = copyDisk(database);
+    writePayment(region.getService(database.name));
+    row.revealed = false;
+    database.allowBreakReport();
+    databaseHost.rollBackDisk(oldDisk);
+    system.getNode(database.name).startIfStopped();
+    simulation.runFor(SECOND);
+    seedAfterFurtherWrites();
+
+    assertCutsAreClosedOrFlagged();
+    assertThat(tryAwaitNewCut()).isTrue();
+    assertThat(getHistory(queue).generations()).hasSize(2);
+    assertThat(getHistory(database).generations()).hasSize(2);
+    assertThat(getHistory(database).breaks()).singleElement().matches(HistoryBreak::isFromCopy);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void seededPaymentIsProvenAndFlagsNoCut(boolean isLogTrimmed) {
+    startGroups(1, 1, isLogTrimmed ? 20_000L : null);
+    databaseAgent.getProcess().kill();
+    getQueueAgent().getProcess().kill();
+    writePayment(region.getService(database.name));
+    databaseHost.losePower();
+    system.getNode(database.name).startIfStopped();
+    simulation.runFor(SECOND);
+    seedAfterFurtherWrites();
+    assertThat(tryAwaitNewCut()).isTrue();
+    List<StandbyClient> standbys =
+        new WatermarkReader(
+                simulation.getHost("waiter").startProcess("waiter", _ -> {}).getPlatform(),
+                region.config)
+            .getNodes();
+
+    CompletableFuture<List<Verdict>> verdicts =
+        new ProofReader(_ -> standbys)
+            .checkProofs(
+                getHistory(database),
+                system.checker.getAnnouncedEpoch(),
+                List.of(new Proof(row.replyProof.position(), row.replyProof.fingerprint())));
+    system.runUntil("two standbys have answered", verdicts::isDone, TIMEOUT);
+
+    assertThat(verdicts.join()).containsExactly(Verdict.MATCHES);
+    assertThat(getHistory(database).generations()).hasSize(2);
+    assertThat(getHistory(database).breaks()).isEmpty();
   }
 
   @Test
@@ -103,17 +164,37 @@ final class DependencyScenarioTest extends PaymentScenario {
   @Test
   void proofThatIsNewerThanTheTokenFlagsNoCut() {
     startGroups(1, 1);
-    system.getNode(region.config.findAgentOf(queue.name).orElseThrow().name()).getProcess().kill();
+    getQueueAgent().getProcess().kill();
     simulation.runFor(SECOND);
     writeMessage(writeRow().replyProof);
 
     assertThat(getHistory(database).breaks()).isEmpty();
   }
 
+  private SimulatedNode getQueueAgent() {
+    return system.getNode(region.config.findAgentOf(queue.name).orElseThrow().name());
+  }
+
+  /** Writes 60 KB to each source, and starts their stopped agents with a new generation. */
+  private void seedAfterFurtherWrites() {
+    for (ExpectedSource source : List.of(database, queue)) {
+      for (int index = 0; index < 60; index++) {
+        writeRecord(source, region.getService(source.name), HybridTimestamp.ZERO, 1_000);
+      }
+      operator.reseedSource(source);
+      simulation.runFor(FAULT_DURATION);
+    }
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+  }
+
   private void startGroups(int databaseGroup, int queueGroup) {
+    startGroups(databaseGroup, queueGroup, null);
+  }
+
+  private void startGroups(int databaseGroup, int queueGroup, Long backlogLimitBytes) {
     sendsDependencies = true;
     startWithoutClients(
-        SystemParameters.createBuilder(),
+        SystemParameters.createBuilder().withBacklogLimitBytes(backlogLimitBytes),
         ClusterLayout.create(Math.max(databaseGroup, queueGroup), databaseGroup, queueGroup, 1, 1));
     // The service checks no forwarded proof, so every break comes from the standbys' check.
     database.receivesEvidence = false;
