@@ -117,7 +117,7 @@ final class CutConfirmer {
                 && selected.getLast().last() + 1 == claim.first()
                 && view.findLastSimilarEpoch(selected.getLast().last()) >= claim.last();
         long first = extendsPrevious ? selected.removeLast().first() : claim.first();
-        selected.add(new StoredCutRange(first, claim.last(), claim.hash()));
+        selected.add(new StoredCutRange(first, claim.last(), claim.hash(), /* isChecked= */ true));
       }
     }
     return selected;

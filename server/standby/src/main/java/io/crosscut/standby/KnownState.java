@@ -1,5 +1,6 @@
 package io.crosscut.standby;
 
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.GroupProtocol.Confirmation;
 import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
@@ -82,11 +83,21 @@ record KnownState(
         .toList();
   }
 
-  /** Returns the cuts that peers on this node's timeline store, oldest first. */
-  List<StoredCutRange> listPeerClaims() {
+  /**
+   * Returns the cuts that peers on this node's timeline store, oldest first, if the peer or this
+   * node has checked their dependencies. A peer's check can rely on a break, so it counts only if
+   * the peer has the topology {@code durable}.
+   */
+  List<StoredCutRange> listPeerClaims(Topology durable, IntervalSet uncheckedCuts) {
     return peers.values().stream()
         .filter(peer -> peer.timeline() == timeline)
-        .flatMap(peer -> peer.claims().stream())
+        .flatMap(
+            peer ->
+                peer.claims().stream()
+                    .filter(
+                        claim ->
+                            (claim.isChecked() && peer.topologyEpoch() == durable.epoch())
+                                || uncheckedCuts.findFirstPresent(claim.first()) > claim.last()))
         .sorted(Comparator.comparingLong(StoredCutRange::first))
         .toList();
   }

@@ -240,12 +240,17 @@ public final class ReadService {
         (reader, epoch, reply) -> {
           Delta delta = readDelta(reader, durableState, sequence, epoch);
           ProofChecker checker = new ProofChecker(reader, sequence, content, delta.manifest());
-          reply.addItem(
-              new Verdicts(
-                  delta.manifest().getChain(),
-                  checker.checkProofs(query.proofs()),
-                  LogPosition.fromMarker(delta.manifest().markerEntry().marker()).offset()),
-              0);
+          try {
+            reply.addItem(
+                new Verdicts(
+                    delta.manifest().getChain(),
+                    checker.checkProofs(query.proofs()),
+                    LogPosition.fromMarker(delta.manifest().markerEntry().marker()).offset()),
+                0);
+          } catch (IOException damagedOrExpired) {
+            reply.failedEpoch = checker.getLastReadEpoch();
+            reader.close();
+          }
         },
         answers -> {
           Verdicts answer = answers.isEmpty() ? noVerdicts : answers.getFirst();

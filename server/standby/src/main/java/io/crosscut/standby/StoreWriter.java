@@ -183,12 +183,12 @@ public final class StoreWriter {
   /** Returns the stored cuts that are not known to be saved. */
   List<StoredCutRange> getClaims() {
     return diskCurrent
-        ? CutConfirmer.selectClaims(durableState.view(), lastBatch.claims(), getCandidates())
+        ? CutConfirmer.selectClaims(durableState.view(), lastBatch.claims(), getCheckedCandidates())
         : List.of();
   }
 
   /** Returns the stored, unsaved cuts whose dependencies are checked (rule 20). */
-  private IntervalSet getCandidates() {
+  private IntervalSet getCheckedCandidates() {
     return durableState.getTopology().getVersion().equals(checkedVersion)
         ? lastBatch.candidates().intersect(checkedCuts)
         : IntervalSet.EMPTY;
@@ -517,10 +517,9 @@ public final class StoreWriter {
   }
 
   private boolean canConfirmClaim() {
-    IntervalSet candidates = getCandidates();
     return peers.values().stream()
         .flatMap(peer -> peer.claims().stream())
-        .anyMatch(claim -> candidates.contains(claim.last()));
+        .anyMatch(claim -> lastBatch.candidates().contains(claim.last()));
   }
 
   private Worker.Task<BatchResult> createDeltaTask(List<Frame> frames) {
@@ -542,10 +541,11 @@ public final class StoreWriter {
             ? CutConfirmer.findOpenEpochs(previous)
             : IntervalSet.EMPTY;
     IntervalSet candidates =
-        confirmingPaused ? IntervalSet.EMPTY : getCandidates().intersect(openEpochs);
+        confirmingPaused ? IntervalSet.EMPTY : lastBatch.candidates().intersect(openEpochs);
+    List<StoredCutRange> peerClaims =
+        known.listPeerClaims(previous.getTopology(), candidates.subtract(getCheckedCandidates()));
     return () -> {
-      Confirmation confirmation =
-          confirmer.confirmClaims(previous.view(), candidates, known.listPeerClaims());
+      Confirmation confirmation = confirmer.confirmClaims(previous.view(), candidates, peerClaims);
       Watermark saved = previous.getWatermark().getMaximum(known.watermark());
       if (previous.view().getGroup() == ClusterConfig.CATALOG_GROUP) {
         Map<Integer, Confirmation> confirmations =

@@ -74,8 +74,17 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
       List<HistoryBreak> pendingBreaks)
       implements ReplicationProtocol {}
 
-  /** Consecutive stored cuts of the same generations, with a hash of all chains at the last one. */
-  record StoredCutRange(long first, long last, long hash) {}
+  /**
+   * Consecutive stored cuts of the same generations, with a hash of all chains at the last one.
+   *
+   * @param isChecked the sender has checked their dependencies with its topology (rule 20), which a
+   *     node of protocol 3 has not
+   */
+  record StoredCutRange(long first, long last, long hash, boolean isChecked) {
+    public StoredCutRange(long first, long last, long hash) {
+      this(first, last, hash, false);
+    }
+  }
 
   /** The newest delta or part of which a node has seen a manifest. */
   record SequenceEnd(SequenceId sequence, long newestEpoch) {}
