@@ -438,6 +438,13 @@ public final class StandinSource
     }
 
     @Override
+    public List<LogPosition> listRunEnds(Marker marker) throws IOException {
+      List<LogPosition> runEnds = getLog().listRunEnds(marker);
+      getLog().checkHistoryVersion(historyVersion);
+      return runEnds;
+    }
+
+    @Override
     public Optional<EarlierHistory> readEarlierHistory(int maxBytes) throws IOException {
       if (historyReader == null) {
         historyReader = getLog().openEarlierHistory(Objects.requireNonNull(start));

@@ -1,5 +1,6 @@
 package io.crosscut.agent;
 
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.EarlierHistory;
 import static java.util.Objects.requireNonNull;
 
@@ -371,6 +372,11 @@ final class SourceAdapter {
     @Override
     public Optional<EarlierHistory> readEarlierHistory(int maxBytes) throws IOException {
       return readLog("read the log", () -> cursor.readEarlierHistory(maxBytes));
+    }
+
+    @Override
+    public List<LogPosition> listRunEnds(Marker marker) throws IOException {
+      return readLog("read the log", () -> cursor.listRunEnds(marker));
     }
   }
 

@@ -125,6 +125,9 @@ final class TransferReader {
         new DeltaManifest.Context(
             progress.topologyEpoch, progress.getSavedEpoch(), source.isSealedAt(entry.marker()));
     source.verifyMarker(entry.marker());
+    if (encoder.needsRunEnds()) {
+      encoder.acceptRunEnds(cursor.listRunEnds(entry.marker()));
+    }
     encoder.finishDelta(entry, context, null);
   }
 }

@@ -1,5 +1,6 @@
 package io.crosscut.standby;
 
+import org.jspecify.annotations.Nullable;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Proof;
@@ -27,6 +28,9 @@ final class ProofChecker {
 
   /** Saves the search for a proof that is near its predecessor. */
   private CommitIndex lastIndex = CommitIndex.NONE;
+
+  /** The newest index with the runs. Null until a proof needs it. */
+  private @Nullable CommitIndex runIndex;
 
   private long lastReadEpoch;
 
@@ -67,11 +71,20 @@ final class ProofChecker {
     }
     return lastIndex.covers(position)
         ? compareFingerprint(proof, lastIndex.findFingerprint(position))
-        : compareRun(proof, lastIndex);
+        : compareRun(proof);
   }
 
-  private static Verdict compareRun(Proof proof, CommitIndex index) {
-    return index.hasOtherRunAt(proof.position(), proof.fingerprint())
+  /** Without the fingerprint, only the proof of another run has a verdict. */
+  private Verdict compareRun(Proof proof) throws IOException {
+    if (runIndex == null) {
+      lastReadEpoch = cutMarker.epoch() - cutMarker.epoch() % CommitIndex.RUN_LIST_INTERVAL;
+      runIndex =
+          lastReadEpoch < firstEpoch
+              ? CommitIndex.NONE
+              : reader.readCommitIndex(sequence, lastReadEpoch);
+    }
+    return lastIndex.hasOtherRunAt(proof.position(), proof.fingerprint())
+            || runIndex.hasOtherRunAt(proof.position(), proof.fingerprint())
         ? Verdict.ABSENT
         : Verdict.UNKNOWN;
   }

@@ -1,5 +1,6 @@
 package io.crosscut.connector.source;
 
+import java.util.List;
 import java.util.Optional;
 import java.io.IOException;
 
@@ -28,5 +29,14 @@ public interface SourceCursor {
    */
   default Optional<EarlierHistory> readEarlierHistory(int maxBytes) throws IOException {
     return Optional.of(EarlierHistory.NONE);
+  }
+
+  /**
+   * Returns ascending positions up to {@code marker}, which the cursor has reached. After each, and
+   * up to the next, every commit's fingerprint has the upper 32 bits of that next one's. So the
+   * standbys can refuse the proof of another run of the service without its fingerprint.
+   */
+  default List<LogPosition> listRunEnds(Marker marker) throws IOException {
+    return List.of();
   }
 }

@@ -66,7 +66,6 @@ public final class EarlierHistoryReader {
     dependencies.readFile(endEpoch);
     return Optional.of(
         new EarlierHistory(
-            history.listRunEnds(endPosition),
             commits.stream()
                 .filter(commit -> commit.offset() >= history.getFirstVerifiablePosition())
                 .toList(),

@@ -2,7 +2,6 @@ package io.crosscut.standin.log;
 
 import java.util.stream.LongStream;
 import io.crosscut.connector.source.LogPosition;
-import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.FileFormat;
@@ -130,7 +129,7 @@ public record LogHistory(List<Run> runs, long trimPosition) {
         : 0;
   }
 
-  /** Returns the {@link EarlierHistory#runEnds} up to {@code endPosition}. */
+  /** See {@link io.crosscut.connector.source.SourceCursor#listRunEnds}. */
   List<LogPosition> listRunEnds(long endPosition) {
     return LongStream.concat(runs.stream().mapToLong(Run::startPosition), LongStream.of(endPosition))
         .filter(position -> position >= 0 && position <= endPosition)

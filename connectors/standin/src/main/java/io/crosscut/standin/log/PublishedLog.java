@@ -293,6 +293,12 @@ public final class PublishedLog implements Closeable {
     return next;
   }
 
+  /** See {@link io.crosscut.connector.source.SourceCursor#listRunEnds}. */
+  public List<LogPosition> listRunEnds(Marker marker) throws IOException {
+    refreshView();
+    return history.listRunEnds(getPosition(marker));
+  }
+
   /** Opens the history up to {@code marker}, which must be verified. */
   public EarlierHistoryReader openEarlierHistory(Marker marker) throws IOException {
     refreshView();

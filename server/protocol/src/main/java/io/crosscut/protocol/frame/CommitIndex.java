@@ -1,7 +1,8 @@
 package io.crosscut.protocol.frame;
 
 import io.crosscut.connector.source.LogPosition;
-import io.crosscut.connector.source.EarlierHistory;
+import io.crosscut.connector.source.SourceCursor;
+import java.util.List;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -14,15 +15,18 @@ import java.util.OptionalLong;
  * @param positions the previous marker, and then the end of each commit; of a delta with more than
  *     {@link #MAX_COMMIT_COUNT}, only the last ones
  * @param fingerprints for each of {@code positions}, the fingerprint that a marker there would have
- * @param runEndPositions the {@link EarlierHistory#runEnds} of the commits before {@code positions},
- *     if the delta has too many or follows a snapshot
+ * @param runEndPositions from {@link SourceCursor#listRunEnds}, if the delta has too many commits,
+ *     follows a snapshot, or has a multiple of {@link #RUN_LIST_INTERVAL} as its epoch
  */
 public record CommitIndex(
     long[] positions, long[] fingerprints, long[] runEndPositions, long[] runEndFingerprints) {
   /** Bounds the index at about 1 MiB, which is over two minutes of group commits. */
   public static final int MAX_COMMIT_COUNT = 1 << 16;
 
-  private static final int MAX_RUN_COUNT = 4096;
+  /** The runs are repeated in every such delta, because compaction deletes the earlier ones. */
+  public static final int RUN_LIST_INTERVAL = 8;
+
+  private static final int MAX_RUN_COUNT = 256;
 
   /** The index of a delta that release 1.0.0 stored, and of a part of a base. */
   public static final CommitIndex NONE = new CommitIndex(new long[0], new long[0]);
@@ -45,11 +49,7 @@ public record CommitIndex(
     int index = found < 0 ? -found - 1 : found;
     return index > 0
         && index < runEndPositions.length
-        && !isSameRun(fingerprint, runEndFingerprints[index]);
-  }
-
-  private static boolean isSameRun(long fingerprint, long otherFingerprint) {
-    return fingerprint >>> Integer.SIZE == otherFingerprint >>> Integer.SIZE;
+        && fingerprint >>> Integer.SIZE != runEndFingerprints[index] >>> Integer.SIZE;
   }
 
   private static void requireEqualLength(long[] positions, long[] fingerprints) {
@@ -74,40 +74,33 @@ public record CommitIndex(
   /** Collects the commits of consecutive deltas. */
   public static final class Builder {
     private final Deque<LogPosition> commits = new ArrayDeque<>();
-    private final Deque<LogPosition> runEnds = new ArrayDeque<>();
+    private List<LogPosition> runEnds = List.of();
 
     public void addCommit(long position, long fingerprint) {
-      if (commits.size() == MAX_COMMIT_COUNT) {
-        addRunEnd(commits.removeFirst());
+      if (isFull()) {
+        commits.removeFirst();
       }
       commits.addLast(new LogPosition(position, fingerprint));
     }
 
-    /** Adds the next of {@link EarlierHistory#runEnds}, or extends the last one's run. */
-    public void addRunEnd(LogPosition end) {
-      if (!runEnds.isEmpty() && end.offset() <= runEnds.getLast().offset()) {
-        return;
-      }
-      if (runEnds.size() > 1 && isSameRun(end.fingerprint(), runEnds.getLast().fingerprint())) {
-        runEnds.removeLast();
-      } else if (runEnds.size() == MAX_RUN_COUNT) {
-        runEnds.removeFirst();
-      }
-      runEnds.addLast(end);
+    boolean isFull() {
+      return commits.size() == MAX_COMMIT_COUNT;
+    }
+
+    /** Keeps the newest of {@code ends} for the current delta. */
+    void setRunEnds(List<LogPosition> ends) {
+      runEnds = ends.subList(Math.max(0, ends.size() - MAX_RUN_COUNT - 1), ends.size());
     }
 
     /** Ends a delta. Its last commit is the first of the next index. */
     public CommitIndex finishIndex() {
-      if (!runEnds.isEmpty() && !commits.isEmpty()) {
-        addRunEnd(commits.getFirst());
-      }
       CommitIndex index =
           new CommitIndex(
               commits.stream().mapToLong(LogPosition::offset).toArray(),
               commits.stream().mapToLong(LogPosition::fingerprint).toArray(),
               runEnds.stream().mapToLong(LogPosition::offset).toArray(),
               runEnds.stream().mapToLong(LogPosition::fingerprint).toArray());
-      runEnds.clear();
+      runEnds = List.of();
       while (commits.size() > 1) {
         commits.removeFirst();
       }

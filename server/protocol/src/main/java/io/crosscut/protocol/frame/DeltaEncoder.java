@@ -1,5 +1,6 @@
 package io.crosscut.protocol.frame;
 
+import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.BlobObject;
@@ -36,6 +37,7 @@ public final class DeltaEncoder implements RecordSink {
   private long recordCount;
   private long recordBytes;
   private long blobBytes;
+  private boolean followsSnapshot;
 
   /** The number of leading {@link #transfers} that precede the last commit. */
   private int committedTransferCount;
@@ -120,7 +122,7 @@ public final class DeltaEncoder implements RecordSink {
 
   /** Starts the first delta after a snapshot at {@code start}. */
   public void acceptEarlierHistory(EarlierHistory history, LogPosition start) {
-    history.runEnds().forEach(commits::addRunEnd);
+    followsSnapshot = true;
     for (LogPosition commit : history.commits()) {
       if (commit.offset() < start.offset()) {
         commits.addCommit(commit.offset(), commit.fingerprint());
@@ -128,6 +130,17 @@ public final class DeltaEncoder implements RecordSink {
     }
     commits.addCommit(start.offset(), start.fingerprint());
     history.dependencies().forEach(dependencies::addDependency);
+  }
+
+  /** Returns whether the current delta must receive {@link #acceptRunEnds}. */
+  public boolean needsRunEnds() {
+    return followsSnapshot || commits.isFull() || epoch % CommitIndex.RUN_LIST_INTERVAL == 0;
+  }
+
+  /** Adds the result of {@link SourceCursor#listRunEnds} to the current delta. */
+  public void acceptRunEnds(List<LogPosition> runEnds) {
+    commits.setRunEnds(runEnds);
+    followsSnapshot = false;
   }
 
   /** Ends the current frame early, unless it is empty. */

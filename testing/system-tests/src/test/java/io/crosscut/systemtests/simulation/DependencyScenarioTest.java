@@ -34,7 +34,7 @@ final class DependencyScenarioTest extends PaymentScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rollbackBeforeTheSeedingOfBothSourcesFlagsTheCuts(boolean isLogTrimmed) {
-    startGroups(1, 1, isLogTrimmed ? 20_000L : null);
+    startGroups(1, 1, limitBacklog(isLogTrimmed));
     databaseAgent.getProcess().kill();
     getQueueAgent().getProcess().kill();
     SimulatedDisk.Snapshot oldDisk = copyDisk(database);
@@ -56,7 +56,7 @@ final class DependencyScenarioTest extends PaymentScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void seededPaymentIsProvenAndFlagsNoCut(boolean isLogTrimmed) {
-    startGroups(1, 1, isLogTrimmed ? 20_000L : null);
+    startGroups(1, 1, limitBacklog(isLogTrimmed));
     databaseAgent.getProcess().kill();
     getQueueAgent().getProcess().kill();
     writePayment(region.getService(database.name));
@@ -82,6 +82,37 @@ final class DependencyScenarioTest extends PaymentScenario {
     assertThat(verdicts.join()).containsExactly(Verdict.MATCHES);
     assertThat(getHistory(database).generations()).hasSize(2);
     assertThat(getHistory(database).breaks()).isEmpty();
+  }
+
+  @Test
+  void writeToAnImageFromBeforeTheCompactedBaseFlagsTheCuts() {
+    startGroups(1, 1, SystemParameters.createBuilder().withRetentionS(2.0));
+    SimulatedDisk.Snapshot image = copyDisk(database);
+    for (int index = 0; index < 30; index++) {
+      writeRecord(database, region.getService(database.name), HybridTimestamp.ZERO, 1_000);
+    }
+    assertThat(tryAwaitNewCut()).isTrue();
+    system.runUntilFreed(system.checker.getSavedEpoch(), TIMEOUT.multipliedBy(4));
+
+    writePayment(bootClone(image).getService());
+
+    assertCutsAreClosedOrFlagged();
+  }
+
+  /** No token has reached the clone, so its proofs keep an epoch from before the first break. */
+  @Test
+  void furtherWriteToACloneFlagsTheCutsAfterAnAcknowledgement() {
+    startGroups(1, 1);
+    SourceCopy clone = bootClone(copyDisk(database));
+    writePayment(clone.getService());
+    assertThat(tryAwaitNewCut()).isTrue();
+    simulation.runFor(FAULT_DURATION);
+    operator.acknowledgeBreaks();
+    simulation.runFor(FAULT_DURATION);
+
+    writePayment(clone.getService());
+
+    assertCutsAreClosedOrFlagged();
   }
 
   @Test
@@ -171,6 +202,10 @@ final class DependencyScenarioTest extends PaymentScenario {
     assertThat(getHistory(database).breaks()).isEmpty();
   }
 
+  private static SystemParameters.Builder limitBacklog(boolean isLogTrimmed) {
+    return SystemParameters.createBuilder().withBacklogLimitBytes(isLogTrimmed ? 20_000L : null);
+  }
+
   private SimulatedNode getQueueAgent() {
     return system.getNode(region.config.findAgentOf(queue.name).orElseThrow().name());
   }
@@ -188,13 +223,13 @@ final class DependencyScenarioTest extends PaymentScenario {
   }
 
   private void startGroups(int databaseGroup, int queueGroup) {
-    startGroups(databaseGroup, queueGroup, null);
+    startGroups(databaseGroup, queueGroup, SystemParameters.createBuilder());
   }
 
-  private void startGroups(int databaseGroup, int queueGroup, Long backlogLimitBytes) {
+  private void startGroups(int databaseGroup, int queueGroup, SystemParameters.Builder parameters) {
     sendsDependencies = true;
     startWithoutClients(
-        SystemParameters.createBuilder().withBacklogLimitBytes(backlogLimitBytes),
+        parameters,
         ClusterLayout.create(Math.max(databaseGroup, queueGroup), databaseGroup, queueGroup, 1, 1));
     // The service checks no forwarded proof, so every break comes from the standbys' check.
     database.receivesEvidence = false;
