@@ -91,18 +91,26 @@ final class DependencyScenarioTest extends PaymentScenario {
     for (int index = 0; index < 30; index++) {
       writeRecord(database, region.getService(database.name), HybridTimestamp.ZERO, 1_000);
     }
-    assertThat(tryAwaitNewCut()).isTrue();
-    system.runUntilFreed(system.checker.getSavedEpoch(), TIMEOUT.multipliedBy(4));
+    long openEpoch = region.findOpenEpoch();
+    system.runUntil(
+        "the floor has passed the rows",
+        () -> system.checker.expected.getRetention().floorEpoch() > openEpoch,
+        TIMEOUT.multipliedBy(4));
+    simulation.runFor(FAULT_DURATION);
 
     writePayment(bootClone(image).getService());
 
     assertCutsAreClosedOrFlagged();
   }
 
-  /** No token has reached the clone, so its proofs keep an epoch from before the first break. */
+  /**
+   * No token has reached the clone, so its proofs keep an epoch from before the first break. Only
+   * the service, to which the standbys forward them, can tell a new one from a repeated one.
+   */
   @Test
   void furtherWriteToACloneFlagsTheCutsAfterAnAcknowledgement() {
     startGroups(1, 1);
+    database.receivesEvidence = true;
     SourceCopy clone = bootClone(copyDisk(database));
     writePayment(clone.getService());
     assertThat(tryAwaitNewCut()).isTrue();
