@@ -25,11 +25,24 @@ An agent of protocol 3 would misread such a block, so a service writes one only 
 **Test.** `DependencyScenarioTest`, with one and two groups, and `cutsThatDependOnACloneWithoutAnAgentAreFlagged`, which was an expected failure. The seeds
 require that the flag precedes the cut. The three cases of KB11 and KB12 pass. Simulated clients send dependencies under the same condition as other
 proofs. With them always on, 18 scenario cases of the agents' own detection failed; those that were read had an additional, earlier break. The seeds still
-inject only rollbacks that an agent can detect (KB68), and still restrict copies (KB70).
+restrict copies (KB70).
 
-**Cost.** One MAC for each changed proof, about 50 bytes of log for each in a block, and for each cut a read of its manifests, one more batch of the standby's
-writer, and a round trip between groups. After a loss, no cut is saved until the source's agent reaches the coordinators. A clone's break can start up to 5 s earlier than its
-agent would report. Traffic grows with the number of sources that each client uses (KB211): in `ScaleTest`, three times the sources give a standby twice the bytes.
+**A review of the first version** found these faults, which are fixed.
 
-**What remains** is listed in the [guarantees](../docs/guarantees.md#dependencies-of-a-write). A write without a proof cannot be told from an independent one. These fixes were not tried:
-keeping the proofs of `importOrdering`, storing the greatest dependency and the end of each run in a base, and remembering the greatest lost position of a break.
+| Fault | Fix | Test |
+|---|---|---|
+| The check cost two more batches of the standby's writer. With syncs of 100 ms, 37% of the samples had a loss window under 1 s, instead of over 95% | A batch hashes each new cut, so its claim follows the check at once. A peer's checked claim needs no second check | `TightDiskScenarioTest` |
+| Every client's copy of one proof was logged, which filled a small `backlog_limit_bytes` | The service skips its last 1,024 logged proofs | `RetransmissionScenarioTest`, `WriteDependenciesTest` |
+| A base had neither dependencies nor fingerprints, so a rollback during an outage that ended with a seeding flagged nothing | The service keeps its greatest dependency on each run. The first delta has those, and the last 65,536 fingerprints | `rollbackBeforeTheSeedingOfBothSourcesFlagsTheCuts` |
+| The position of an old image's write, or of one in a very long epoch, had no fingerprint | Such a delta, and every eighth, lists the runs | `writeToAnImageFromBeforeTheCompactedBaseFlagsTheCuts`, `CommitIndexTest` |
+| `importOrdering` dropped its proofs, and a full context sent no new reply's | Both are sent | `WriteDependenciesTest`, `CausalContextTest` |
+| A damaged earlier delta failed each check, while the scrubber read the cut's own. Two nodes with different chains were never asked again | The scrubber gets the failed delta, and the query is repeated | None of their own |
+
+The lists of runs first had tags below 1000. An upgrade of real processes from dffd5f36 showed that its standbys then drop the manifest, which stopped all cuts.
+
+**Cost.** One MAC for each changed proof, about 50 bytes of log for each new one in a block, and one more small file for each trim. For each cut a standby reads its manifests, and asks the other
+groups that it depends on. So with several groups, a partition between any two stops cuts. After a loss, no cut is saved until the source's agent reaches the coordinators, and that agent and
+one standby of its group are upgraded. A clone's break can start up to 5 s earlier than its agent would report. Traffic grows with the number of sources that each client uses
+([KB211](kb211-dependency-traffic.md)).
+
+**What remains** is listed in the [guarantees](../docs/guarantees.md#dependencies-of-a-write). A write without a proof cannot be told from an independent one.

@@ -14,5 +14,9 @@ An importer and the standbys of dffd5f36 parsed such tokens.
 
 **Cost.** About 50 characters for each unverified import in a token. `CausalToken` has one more component, and keeps its constructors.
 
-**What remains.** An empty token has no proof to repeat (`emptyTokenOfAnotherScopeCarriesAnImportBeforeItsVerification`, an expected failure), and any other entry would block the waits of a released importer.
-A token with 512 proofs has no room, 7 greater forged imports displace an authentic one, and an importer of dffd5f36 ignores them. The importing scope's own token is always right.
+**What remains.** An empty token has no proof to repeat, so it repeats a placeholder. An importer of dffd5f36 keeps that as a proof, and the standbys drop it again.
+A token whose imports do not fit beside its proofs is incomplete. Both have a test in `ScopeImportTokenTest`.
+
+Seven greater forged imports still displace an authentic one (`tokenOfAnotherScopeCarriesAnImportBelowSevenForgedOnes`, an expected failure), and an importer of dffd5f36 ignores the
+imports. A client cannot tell a forged import from an authentic one. So a token of bounded size must drop some import, or carry a greater one as its timestamp, which lets a forged cookie fail other
+work again. The importing scope's own token is always right.

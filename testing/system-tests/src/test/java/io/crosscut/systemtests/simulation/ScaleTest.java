@@ -11,19 +11,22 @@ import org.junit.jupiter.api.Test;
 final class ScaleTest {
   @Test
   void trafficOfNoNodeGrowsFasterThanTheCluster() {
-    assertBoundedGrowth(/* sendsDependencies= */ false);
+    assertBoundedGrowth(new ScaleRun(false).runPhases(20), new ScaleRun(false).runPhases(60), 1.5);
   }
 
+  /** Only the second assertion is expected to fail. */
   @Test
-  @KnownBug(ids = "KB211", failure = "bytes per second of the busiest")
+  @KnownBug(ids = "KB211", failure = "bytes per second of the busiest .* at most 1.5 times")
   void trafficStaysBoundedIfEveryWriteDependsOnEverySource() {
-    assertBoundedGrowth(/* sendsDependencies= */ true);
+    Map<String, ScaleRun.Phase> small = new ScaleRun(/* sendsDependencies= */ true).runPhases(20);
+    Map<String, ScaleRun.Phase> large = new ScaleRun(/* sendsDependencies= */ true).runPhases(60);
+
+    assertBoundedGrowth(small, large, 3);
+    assertBoundedGrowth(small, large, 1.5);
   }
 
-  private static void assertBoundedGrowth(boolean sendsDependencies) {
-    Map<String, ScaleRun.Phase> small = new ScaleRun(sendsDependencies).runPhases(20);
-    Map<String, ScaleRun.Phase> large = new ScaleRun(sendsDependencies).runPhases(60);
-
+  private static void assertBoundedGrowth(
+      Map<String, ScaleRun.Phase> small, Map<String, ScaleRun.Phase> large, double otherGrowth) {
     large.forEach(
         (name, phase) -> {
           assertThat(phase.maxLossWindow())
@@ -34,9 +37,9 @@ final class ScaleTest {
               .forEach(
                   (role, traffic) -> {
                     double maxGrowth =
-                        Set.of("coordinator", "catalog standby").contains(role) ? 3.5 : 1.5;
+                        Set.of("coordinator", "catalog standby").contains(role) ? 3.5 : otherGrowth;
                     assertThat((double) traffic.bytesPerS())
-                        .as("bytes per second of the busiest %s in phase %s", role, name)
+                        .as("bytes per second of the busiest %s in phase %s, at most %s times", role, name, maxGrowth)
                         .isLessThan(
                             maxGrowth * small.get(name).trafficByRole().get(role).bytesPerS());
                   });

@@ -1,0 +1,14 @@
+# KB61: a saved write was `UNPROVEN` after a seeding
+
+**Found** in the project's own records, and in plain use by an independent test: a payment that the promoted services took before their backup started.
+
+**Cause.** A base has no fingerprints, and the first delta's index started at the snapshot.
+
+**Fix.** That index starts with up to 65,536 earlier commits, from the service's archive of fingerprints and its log. This also covers the writes of a gap.
+
+**Test.** `DependencyScenarioTest.seededPaymentIsProvenAndFlagsNoCut`, with and without a trimmed log.
+
+**Cost.** Up to 1 MiB in one manifest for each seeding, and a read of the log that the archive has not reached, normally at most 4,096 blocks.
+
+**What remains.** A fingerprint that has expired with its cut, or that 65,536 commits follow in one epoch or before a seeding. Each standby decodes a whole index
+for a proof, so a longer one needs a frame kind of its own, which was not built. The run alone proves nothing, because a snapshot with memory keeps it.
