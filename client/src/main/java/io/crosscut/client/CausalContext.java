@@ -194,7 +194,8 @@ public final class CausalContext {
 
   /**
    * Makes later writes follow those of a token, but does not make later tokens name them: their
-   * loss flags the cuts with those writes, and fails no wait. A token from before a failover has no effect.
+   * loss flags the cuts with those writes, and fails no wait. A token from before a failover has no
+   * effect.
    *
    * @throws InvalidTokenException if it is corrupt, of another cluster or of a later timeline
    */

@@ -1,8 +1,5 @@
 package io.crosscut.standin;
 
-import java.util.Objects;
-import io.crosscut.standin.log.EarlierHistoryReader;
-import io.crosscut.connector.source.EarlierHistory;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.config.ClusterView;
@@ -10,6 +7,7 @@ import io.crosscut.connector.source.Admission;
 import io.crosscut.connector.source.BlobAccess;
 import io.crosscut.connector.source.BlobObject;
 import io.crosscut.connector.source.CommittedSource;
+import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.EpochStamping;
 import io.crosscut.connector.source.LogPosition;
@@ -37,6 +35,7 @@ import io.crosscut.standin.backlog.SnapshotPin;
 import io.crosscut.standin.backlog.StateReader;
 import io.crosscut.standin.log.ControlBlock;
 import io.crosscut.standin.log.ControlBlockDirectory;
+import io.crosscut.standin.log.EarlierHistoryReader;
 import io.crosscut.standin.log.HistoryConfirmation;
 import io.crosscut.standin.log.PublishedLog;
 import io.crosscut.standin.store.BlobFiles;
@@ -45,6 +44,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;

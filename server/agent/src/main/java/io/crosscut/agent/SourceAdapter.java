@@ -1,7 +1,5 @@
 package io.crosscut.agent;
 
-import io.crosscut.connector.source.LogPosition;
-import io.crosscut.connector.source.EarlierHistory;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.source.Admission;
@@ -9,8 +7,10 @@ import io.crosscut.connector.source.BlobAccess;
 import io.crosscut.connector.source.BlobObject;
 import io.crosscut.connector.source.CommittedSource;
 import io.crosscut.connector.source.Dependency;
+import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.EpochStamping;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.LossEvidence;
 import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;

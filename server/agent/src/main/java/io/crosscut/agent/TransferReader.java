@@ -1,7 +1,5 @@
 package io.crosscut.agent;
 
-import java.util.Optional;
-import java.util.List;
 import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.SourceCursor;
@@ -15,6 +13,8 @@ import io.crosscut.protocol.marker.MarkerJournal;
 import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a source's records and durable markers into one session's frames, on the source thread. */

@@ -1,6 +1,5 @@
 package io.crosscut.standby;
 
-import java.util.Comparator;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.IntervalSet;
@@ -17,6 +16,7 @@ import io.crosscut.standby.store.StoreEntry.DeltaEntry;
 import io.crosscut.standby.store.StoreReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +88,8 @@ final class CutConfirmer {
 
   /**
    * Acts like {@link #createClaims}, but also ends a claim with each range of {@code checkedCuts}
-   * and at each later cached cut. So {@link #selectClaims} needs no disk when more cuts are checked.
+   * and at each later cached cut. So {@link #selectClaims} needs no disk when more cuts are
+   * checked.
    */
   List<StoredCutRange> createDivisibleClaims(
       GroupView view, IntervalSet candidates, IntervalSet checkedCuts) {

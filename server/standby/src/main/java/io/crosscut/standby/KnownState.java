@@ -1,7 +1,7 @@
 package io.crosscut.standby;
 
-import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.GroupProtocol.Confirmation;
 import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;

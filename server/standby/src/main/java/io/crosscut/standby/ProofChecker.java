@@ -1,6 +1,5 @@
 package io.crosscut.standby;
 
-import org.jspecify.annotations.Nullable;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Proof;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether one source's share of a cut has the writes that a token's proofs name. */
 final class ProofChecker {

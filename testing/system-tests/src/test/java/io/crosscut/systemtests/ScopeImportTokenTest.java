@@ -1,12 +1,12 @@
 package io.crosscut.systemtests;
 
-import io.crosscut.client.InvalidTokenException;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.crosscut.client.CausalContext;
 import io.crosscut.client.CausalToken;
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.client.InvalidTokenException;
 import io.crosscut.client.WriteProof;
 import io.crosscut.knownbugs.KnownBug;
 import java.util.List;

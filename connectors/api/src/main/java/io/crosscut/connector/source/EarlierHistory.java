@@ -10,7 +10,6 @@ import java.util.List;
  *     snapshot's position
  * @param dependencies those of the snapshot's records; the greatest of each run suffices
  */
-public record EarlierHistory(
-    List<LogPosition> commits, List<Dependency> dependencies) {
+public record EarlierHistory(List<LogPosition> commits, List<Dependency> dependencies) {
   public static final EarlierHistory NONE = new EarlierHistory(List.of(), List.of());
 }

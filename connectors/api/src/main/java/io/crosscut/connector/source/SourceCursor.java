@@ -1,8 +1,8 @@
 package io.crosscut.connector.source;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.io.IOException;
 
 /**
  * Reads committed records, each stream's in order. Both methods continue from the same position.

@@ -93,7 +93,9 @@ public final class EarlierHistoryReader {
     }
   }
 
-  /** Skips to the last archived commit, and at least to {@code minPosition} and the retained log. */
+  /**
+   * Skips to the last archived commit, and at least to {@code minPosition} and the retained log.
+   */
   private void startScan(long minPosition) throws IOException {
     position = Math.min(endPosition, Math.max(minPosition, trimPosition.getAsLong()));
     CommitIndex newest = archive.readIndexBefore(endPosition).orElse(CommitIndex.NONE);

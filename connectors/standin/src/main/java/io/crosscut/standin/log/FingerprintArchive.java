@@ -1,6 +1,5 @@
 package io.crosscut.standin.log;
 
-import org.jspecify.annotations.Nullable;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.AtomicFiles;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

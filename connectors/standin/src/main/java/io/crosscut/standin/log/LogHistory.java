@@ -1,6 +1,5 @@
 package io.crosscut.standin.log;
 
-import java.util.stream.LongStream;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -131,7 +131,8 @@ public record LogHistory(List<Run> runs, long trimPosition) {
 
   /** See {@link io.crosscut.connector.source.SourceCursor#listRunEnds}. */
   List<LogPosition> listRunEnds(long endPosition) {
-    return LongStream.concat(runs.stream().mapToLong(Run::startPosition), LongStream.of(endPosition))
+    return LongStream.concat(
+            runs.stream().mapToLong(Run::startPosition), LongStream.of(endPosition))
         .filter(position -> position >= 0 && position <= endPosition)
         .distinct()
         .mapToObj(position -> new LogPosition(position, computeMarkerFingerprint(position, 0)))

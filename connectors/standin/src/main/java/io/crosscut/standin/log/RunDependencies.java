@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The greatest dependency of a log on each run of each source. It outlives the log's blocks, so that
- * the standbys can check a seeded base. Not thread-safe.
+ * The greatest dependency of a log on each run of each source. It outlives the log's blocks, so
+ * that the standbys can check a seeded base. Not thread-safe.
  */
 final class RunDependencies {
   private record RunDependenciesFile(List<Dependency> dependencies) {}

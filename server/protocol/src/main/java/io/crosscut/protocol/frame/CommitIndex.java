@@ -2,10 +2,10 @@ package io.crosscut.protocol.frame;
 
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.SourceCursor;
-import java.util.List;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**

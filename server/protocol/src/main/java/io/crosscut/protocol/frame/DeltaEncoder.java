@@ -1,12 +1,12 @@
 package io.crosscut.protocol.frame;
 
-import io.crosscut.connector.source.SourceCursor;
-import io.crosscut.connector.source.LogPosition;
-import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.BlobObject;
 import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.DependencySet;
+import io.crosscut.connector.source.EarlierHistory;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.RecordSink;
+import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.protocol.frame.Transfer.BlobTransfer;
 import io.crosscut.protocol.frame.Transfer.FrameTransfer;

@@ -1,18 +1,18 @@
 package io.crosscut.systemtests.simulation;
 
-import io.crosscut.admin.ProofReader;
-import io.crosscut.admin.WatermarkReader;
-import io.crosscut.admin.StandbyClient;
-import io.crosscut.connector.source.Proof;
-import io.crosscut.protocol.message.CatalogProtocol.Verdict;
-import java.util.concurrent.CompletableFuture;
-import io.crosscut.simulation.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.admin.ProofReader;
+import io.crosscut.admin.StandbyClient;
+import io.crosscut.admin.WatermarkReader;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
+import io.crosscut.connector.source.Proof;
+import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.simulation.SimulatedDisk;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

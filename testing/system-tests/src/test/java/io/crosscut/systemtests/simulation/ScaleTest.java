@@ -39,7 +39,9 @@ final class ScaleTest {
                     double maxGrowth =
                         Set.of("coordinator", "catalog standby").contains(role) ? 3.5 : otherGrowth;
                     assertThat((double) traffic.bytesPerS())
-                        .as("bytes per second of the busiest %s in phase %s, at most %s times", role, name, maxGrowth)
+                        .as(
+                            "bytes per second of the busiest %s in phase %s, at most %s times",
+                            role, name, maxGrowth)
                         .isLessThan(
                             maxGrowth * small.get(name).trafficByRole().get(role).bytesPerS());
                   });
