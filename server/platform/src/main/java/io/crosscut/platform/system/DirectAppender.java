@@ -22,7 +22,7 @@ final class DirectAppender implements Closeable {
 
   private final FileChannel channel;
   private final int blockBytes;
-  private final Arena arena = Arena.ofShared();
+  private final Arena arena;
   private final MemorySegment memory;
   private final ByteBuffer buffer;
   private long bufferOffset;
@@ -35,10 +35,18 @@ final class DirectAppender implements Closeable {
     blockBytes = DirectIo.getBlockBytes(path);
     channel =
         FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE, DirectIo.OPTION);
-    memory = arena.allocate(Math.max(bufferBytes, blockBytes), blockBytes);
-    buffer = memory.asByteBuffer();
-    bufferOffset = existing.size() - existing.size() % blockBytes;
-    channel.read(buffer, bufferOffset);
+    arena = Arena.ofShared();
+    try {
+      memory = arena.allocate(Math.max(bufferBytes, blockBytes), blockBytes);
+      buffer = memory.asByteBuffer();
+      bufferOffset = existing.size() - existing.size() % blockBytes;
+      channel.read(buffer, bufferOffset);
+    } catch (IOException | RuntimeException | Error e) {
+      try (arena;
+          channel) {
+        throw e;
+      }
+    }
   }
 
   /** Returns the size of the file without padding. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 
-import io.crosscut.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class DirectAppenderTest {
   @Test
-  @KnownBug(ids = "KB47", failure = "descriptors after a failed constructor")
   void failedConstructorClosesItsChannel(@TempDir Path directory) throws IOException {
     Path file = Files.write(directory.resolve("log"), new byte[1]).toRealPath();
     assumeThatCode(() -> FileChannel.open(file, DirectIo.OPTION).close())
