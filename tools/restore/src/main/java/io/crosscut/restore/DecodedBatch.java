@@ -22,7 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,11 @@ final class DecodedBatch implements Closeable {
     final ByteWriter digestEntries = new ByteWriter();
   }
 
-  private static final Queue<HashBuffers> IDLE_BUFFERS = new ConcurrentLinkedQueue<>();
+  private static final Queue<HashBuffers> IDLE_BUFFERS = new ArrayBlockingQueue<>(32);
+
+  /** Every pooled buffer grows to the largest content that it has had. */
+  private static final int MAX_IDLE_BUFFER_BYTES = 2 << 20;
+
   private static final int TARGET_BYTES = 1 << 20;
   private static final int MAX_SEGMENTS = 64;
 
@@ -217,7 +221,10 @@ final class DecodedBatch implements Closeable {
   public void close() throws IOException {
     buffers.chainInput.clear();
     buffers.digestEntries.clear();
-    IDLE_BUFFERS.add(buffers);
+    if (buffers.chainInput.getArray().length + buffers.digestEntries.getArray().length
+        <= MAX_IDLE_BUFFER_BYTES) {
+      var _ = IDLE_BUFFERS.offer(buffers);
+    }
     records.close();
   }
 }

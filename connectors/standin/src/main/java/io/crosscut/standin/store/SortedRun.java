@@ -51,6 +51,10 @@ final class SortedRun {
       }
     }
 
+    int getCapacityBytes() {
+      return keys.getArray().length + values.getArray().length;
+    }
+
     void clearChanges() {
       keys.clear();
       values.clear();

@@ -46,6 +46,11 @@ final class TableLoader implements Closeable {
    */
   static final int COMPACTION_FILE_COUNT = MAX_LEVEL_0_FILES - 2;
 
+  /** Every pooled batch grows to the largest content that it has had. */
+  private static final int MAX_IDLE_BATCH_BYTES = 6 << 20;
+
+  private static final int MAX_IDLE_BATCH_COUNT = 16;
+
   private static final Duration COMPACTION_POLL_INTERVAL = Duration.ofMillis(20);
 
   /** Bounds the full runs, and so the memory, of all stores of the process. */
@@ -241,7 +246,10 @@ final class TableLoader implements Closeable {
     public void close() {
       changes.clearChanges();
       startOffsets.clear();
-      idleBatches.add(this);
+      if (changes.getCapacityBytes() <= MAX_IDLE_BATCH_BYTES
+          && idleBatches.size() < MAX_IDLE_BATCH_COUNT) {
+        idleBatches.add(this);
+      }
     }
   }
 }

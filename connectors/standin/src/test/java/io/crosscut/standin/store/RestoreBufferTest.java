@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.MutationWriter;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.system.SystemDisk;
 import java.io.IOException;
@@ -23,7 +22,6 @@ final class RestoreBufferTest {
 
   /** Idle epochs fill the pool with small batches, each of which a large record then grows. */
   @Test
-  @KnownBug(ids = "KB141", failure = "heap bytes of closed batches")
   void closedBatchesReleaseGrownBuffers(@TempDir Path directory) throws IOException {
     ByteWriter record = new ByteWriter();
     for (int index = 0; index < DELETES_PER_BATCH; index++) {
