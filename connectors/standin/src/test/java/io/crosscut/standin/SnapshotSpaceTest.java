@@ -3,7 +3,6 @@ package io.crosscut.standin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.connector.source.SourceSnapshot;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,7 +33,6 @@ final class SnapshotSpaceTest {
   }
 
   @Test
-  @KnownBug(ids = "KB174", failure = "blobs on the disk")
   void overwrittenBlobIsFreedWhileASeedingIsStalled() throws IOException {
     try (SourceSnapshot _ = standin.source.openSnapshot()) {
       assertOverwrittenBlobIsFreed();

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,9 @@ public final class Trimmer {
     long releasedBytes;
     long maxNeededBlobBytes;
 
+    /** The part of {@link #releasedBytes} that snapshots keep. */
+    long pinnedBytes;
+
     Release(long trimPosition, long durablePosition) {
       this.trimPosition = trimPosition;
       this.durablePosition = durablePosition;
@@ -65,6 +69,9 @@ public final class Trimmer {
   private long scannedPosition;
 
   private Set<Long> pinnedPositions = Set.of();
+
+  /** The space of the blobs before {@link #scannedPosition} that only snapshots keep. */
+  private long pinnedBytes;
 
   public Trimmer(Clock clock, Disk disk, Path dataDirectory, CommitLog log, TrimmableState state) {
     this.clock = clock;
@@ -180,6 +187,12 @@ public final class Trimmer {
       release = releaseShippedBlobs();
     }
     long neededBytes = listedBytes - getReleasedBytes();
+    if (release.trimPosition == position
+        && release.pinnedBytes > 0
+        && exceedsFreeSpace(release.pinnedBytes + pinnedBytes)) {
+      // Only blobs before the trim position are taken from a snapshot.
+      neededBytes += release.pinnedBytes;
+    }
     if (neededBytes <= limitBytes) {
       overLimitSinceNanos = null;
       return true;
@@ -220,10 +233,12 @@ public final class Trimmer {
             return;
           }
           result.releasedBytes += blob.diskBytes();
-          if (blob.removalPosition() < durablePosition
-              && positions != null
-              && positions.stream().noneMatch(blob::isLiveAt)) {
-            batch.add(blob.id());
+          if (blob.removalPosition() < durablePosition && positions != null) {
+            if (positions.stream().noneMatch(blob::isLiveAt)) {
+              batch.add(blob.id());
+            } else {
+              result.pinnedBytes += blob.diskBytes();
+            }
           }
           if (batch.size() == MAX_DELETIONS_PER_SYNC) {
             blobs.deleteBlobs(batch);
@@ -249,21 +264,45 @@ public final class Trimmer {
     if (positions == null) {
       return;
     }
+    pinnedBytes =
+        positions.containsAll(pinnedPositions)
+            ? pinnedBytes + deleteUnpinnedBlobs(scannedPosition, positions)
+            : deleteUnpinnedBlobs(0, positions);
+    scannedPosition = log.getTrimPosition();
+    pinnedPositions = positions;
+    if (exceedsFreeSpace(pinnedBytes)) {
+      LOGGER.warn(
+          "deleting {} bytes of obsolete objects that an unfinished seeding keeps, because {} bytes"
+              + " are free in {}; the agent will seed again if it needs them",
+          pinnedBytes,
+          disk.getFreeBytes(dataDirectory),
+          dataDirectory);
+      pinnedBytes = deleteUnpinnedBlobs(0, Set.of());
+    }
+  }
+
+  /**
+   * Deletes the trimmed blobs from {@code startPosition} on, and returns the space of those that
+   * are live at one of {@code positions}.
+   */
+  private long deleteUnpinnedBlobs(long startPosition, Set<Long> positions) throws IOException {
+    AtomicLong keptBytes = new AtomicLong();
     List<ObsoleteBlob> batch = new ArrayList<>();
     state.scanObsoleteBlobs(
-        positions.containsAll(pinnedPositions) ? scannedPosition : 0,
+        startPosition,
         log.getTrimPosition(),
         blob -> {
           if (positions.stream().noneMatch(blob::isLiveAt)) {
             batch.add(blob);
+          } else {
+            keptBytes.addAndGet(blob.diskBytes());
           }
           if (batch.size() == MAX_DELETIONS_PER_SYNC) {
             deleteBatch(batch);
           }
         });
     deleteBatch(batch);
-    scannedPosition = log.getTrimPosition();
-    pinnedPositions = positions;
+    return keptBytes.get();
   }
 
   private void deleteBatch(List<ObsoleteBlob> batch) throws IOException {
