@@ -1,5 +1,6 @@
 package io.crosscut.standinclient;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -407,11 +408,17 @@ final class ServerSession implements Closeable {
     if (refusal == null) {
       finishRequest(request, isResentWrite, reply);
     } else {
+      Reply forged =
+          new Reply(
+              reply.sequence(),
+              reply.clock(),
+              requireNonNull(reply.failure()).withForgedToken(),
+              reply.fields());
       // The write fails after the replacement, so that its repetition has the new timestamp.
       CompletableFuture<?> unused =
           importReplacer
               .replaceImports(refusal)
-              .whenComplete((result, failure) -> finishRequest(request, isResentWrite, reply));
+              .whenComplete((result, failure) -> finishRequest(request, isResentWrite, forged));
     }
   }
 

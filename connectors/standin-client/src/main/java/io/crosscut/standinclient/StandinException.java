@@ -51,10 +51,25 @@ public final class StandinException extends RuntimeException {
   }
 
   private final Code code;
+  private final boolean isTokenForged;
 
   public StandinException(Code code, String message) {
+    this(code, message, false);
+  }
+
+  private StandinException(Code code, String message, boolean isTokenForged) {
     super(message);
     this.code = code;
+    this.isTokenForged = isTokenForged;
+  }
+
+  StandinException withForgedToken() {
+    return new StandinException(code, String.valueOf(getMessage()), true);
+  }
+
+  /** Returns whether an {@code INVALID_REQUEST} refuses the epoch of an imported token. */
+  public boolean isTokenForged() {
+    return isTokenForged;
   }
 
   public Code getCode() {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.client.CausalContext;
+import io.crosscut.client.CausalToken;
+import io.crosscut.client.HybridTimestamp;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.standin.StandinConfig;
@@ -75,6 +77,24 @@ final class PaymentsExampleTest extends ClusterTestBase {
 
     assertThat(postUntilDecided(checkout, payment).statusCode()).isEqualTo(410);
     assertThat(payout.readOutput()).doesNotContain(id);
+  }
+
+  @Test
+  void refusesAForgedTokenAsAnInvalidRequest() throws Exception {
+    String payment = formatPayment("forged", "100");
+    String token =
+        new CausalToken(
+                cluster.getConfig().clusterId(), 1, new HybridTimestamp(1_000_000_000, 0, 0))
+            .encode();
+    // Once a cut is saved, every service has the key.
+    assertThat(postUntilDecided(checkout, formatPayment("authentic", "100")).statusCode())
+        .isEqualTo(200);
+
+    for (Service service : List.of(checkout, payout)) {
+      HttpResponse<String> response = postPayment(service, payment, token);
+      assertThat(response.statusCode()).as(response.body()).isEqualTo(400);
+    }
+    assertThat(payout.readOutput()).doesNotContain("forged");
   }
 
   @Test

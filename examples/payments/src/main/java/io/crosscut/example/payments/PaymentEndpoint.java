@@ -12,6 +12,7 @@ import com.sun.net.httpserver.HttpHandler;
 import io.crosscut.client.CausalToken;
 import io.crosscut.client.EndedTimelineException;
 import io.crosscut.standinclient.StandinClient;
+import io.crosscut.standinclient.StandinException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -81,6 +82,9 @@ final class PaymentEndpoint implements HttpHandler {
     try {
       return service.processPayment(payment, scope);
     } catch (CompletionException | IllegalArgumentException | JacksonException | IOException e) {
+      if (e.getCause() instanceof StandinException cause && cause.isTokenForged()) {
+        return new Response(HTTP_BAD_REQUEST, "invalid request: " + cause.getMessage());
+      }
       return new Response(HTTP_UNAVAILABLE, e + "; repeat the request");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
