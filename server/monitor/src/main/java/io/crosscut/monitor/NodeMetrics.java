@@ -1,18 +1,14 @@
 package io.crosscut.monitor;
 
-import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.tls.Credentials;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The metrics that every process exports about itself. Thread-safe. */
 final class NodeMetrics {
-  private static final Logger LOGGER = LoggerFactory.getLogger(NodeMetrics.class);
 
   private final Path dataDirectory;
   private @Nullable Credentials credentials;
@@ -49,11 +45,7 @@ final class NodeMetrics {
     if (credentials == null) {
       return null;
     }
-    try {
-      credentials = credentials.reloadTrust().reloadKey();
-    } catch (UsageException e) {
-      LOGGER.debug("reporting the expiry of the previous certificate", e);
-    }
+    credentials = credentials.reloadValidFiles();
     return credentials.getExpiry().getEpochSecond();
   }
 }

@@ -47,6 +47,7 @@ public final class NodeMonitor implements Closeable {
   private static final long MAX_START_DELAY_MS = 15_000;
 
   private static final long LISTEN_RETRY_INTERVAL_MS = 2000;
+  private static final long CREDENTIALS_INTERVAL_MS = 1000;
   private static final long AGE_CHECK_INTERVAL_MS = 250;
   private static final long EVENT_LOOP_TIMEOUT_MS = 2000;
 
@@ -90,6 +91,7 @@ public final class NodeMonitor implements Closeable {
 
   public void observeCredentials(Credentials credentials) {
     nodeMetrics.setCredentials(credentials);
+    statusSource.setCredentials(credentials);
   }
 
   public void observeStandby(Executor loop, StandbyReporter reporter) {
@@ -105,6 +107,7 @@ public final class NodeMonitor implements Closeable {
                 System.nanoTime(), report.map(NodeReport::provenAgeNanos).orElse(null));
           });
     }
+    repeatTask(CREDENTIALS_INTERVAL_MS, statusSource::reloadCredentials);
     repeatTask(MINUTES.toMillis(1), statusSource::closeIdleClient);
   }
 

@@ -1,10 +1,12 @@
 package io.crosscut.monitor;
 
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.tls.Credentials;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ final class StandbyStatusSource implements StatusSource {
 
   private final String nodeName;
   private @Nullable CatalogClient client;
+  private @Nullable Credentials credentials;
   private ClusterConfig config;
   private int userCount;
   private long usedAtNanos;
@@ -43,6 +46,17 @@ final class StandbyStatusSource implements StatusSource {
     }
   }
 
+  synchronized void setCredentials(Credentials loaded) {
+    credentials = loaded;
+  }
+
+  /** Keeps the last valid files for the next client. */
+  synchronized void reloadCredentials() {
+    if (credentials != null) {
+      credentials = credentials.reloadValidFiles();
+    }
+  }
+
   synchronized void closeIdleClient() {
     if (client != null && userCount == 0 && System.nanoTime() - usedAtNanos > IDLE_TIMEOUT_NANOS) {
       client.close();
@@ -53,7 +67,11 @@ final class StandbyStatusSource implements StatusSource {
   private synchronized CatalogClient acquireClient() throws IOException {
     try {
       if (client == null) {
-        client = CatalogClient.connectAsStandby(config, nodeName);
+        client =
+            CatalogClient.connectAsStandby(
+                config,
+                nodeName,
+                requireNonNullElseGet(credentials, () -> Credentials.loadNode(config, nodeName)));
       }
       userCount++;
       return client;

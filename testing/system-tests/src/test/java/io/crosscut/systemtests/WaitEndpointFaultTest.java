@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crosscut.client.wait.SavedCutClient;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.PeerIdentity;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -29,7 +28,6 @@ final class WaitEndpointFaultTest extends ClusterTestBase {
 
   /** No endpoint has had a caller before. */
   @Test
-  @KnownBug(ids = "KB150", failure = "wait beside invalid key files.*no standby confirmed")
   void endpointKeepsItsKeyWhileTheKeyFileIsInvalid() throws Exception {
     ClusterConfig config = cluster.getConfig();
     TlsDirectory tlsDirectory = new TlsDirectory(config.getTlsDirectory());

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
@@ -198,6 +199,20 @@ public final class Credentials {
         ? this
         : new Credentials(
             directory, identity, current, loadedTrust, retainedLists, /* verifiesKey= */ true);
+  }
+
+  /** Reads both files again, and ignores one that is invalid. The node's connections log those. */
+  public Credentials reloadValidFiles() {
+    return reloadIfValid(Credentials::reloadTrust).reloadIfValid(Credentials::reloadKey);
+  }
+
+  private Credentials reloadIfValid(UnaryOperator<Credentials> reloader) {
+    try {
+      return reloader.apply(this);
+    } catch (UsageException e) {
+      LOGGER.debug("keeping the previous credentials: {}", e.getMessage());
+      return this;
+    }
   }
 
   public SslHandler createHandler(ByteBufAllocator allocator, boolean isClient) {

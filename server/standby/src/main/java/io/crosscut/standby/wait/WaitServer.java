@@ -1,5 +1,7 @@
 package io.crosscut.standby.wait;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.wait.TokenWaiter;
 import io.crosscut.client.CausalToken;
@@ -20,8 +22,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A standby's HTTPS endpoint at its {@code wait_address}. It presents the standby's certificate,
@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * writes of their tokens are saved.
  */
 public final class WaitServer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(WaitServer.class);
+
   private static final int MAX_CONNECTION_COUNT = 2048;
   private static final int IDLE_TIMEOUT_S = 300;
   private static final int MAX_REQUEST_LINE_BYTES = CausalToken.MAX_ENCODED_LENGTH + 256;
@@ -65,6 +65,8 @@ public final class WaitServer {
               + binding.cause()
               + "); free that address or change it");
     }
+    // Also without callers, so that a rotated key is loaded before its file can become invalid.
+    var _ = loop.scheduleWithFixedDelay(this::reloadCredentials, 1, 1, SECONDS);
   }
 
   /**
@@ -87,15 +89,16 @@ public final class WaitServer {
         });
   }
 
+  private void reloadCredentials() {
+    credentials = credentials.reloadValidFiles();
+  }
+
   private void acceptConnection(Channel channel) {
-    try {
-      credentials = credentials.reloadTrust().reloadKey();
-    } catch (UsageException e) {
-      // The standby's own connections log this as an error.
-      LOGGER.debug("keeping the previous credentials: {}", e.getMessage());
-    }
+    reloadCredentials();
     if (waiter == null) {
-      waiter = new TokenWaiter(CatalogClient.connectAsStandby(config, name), config.clusterId());
+      waiter =
+          new TokenWaiter(
+              CatalogClient.connectAsStandby(config, name, credentials), config.clusterId());
     }
     SslHandler tls = credentials.createHandler(channel.alloc(), false);
     tls.engine().setNeedClientAuth(false);
