@@ -79,12 +79,10 @@ public final class CatalogClient implements Closeable {
   /**
    * Creates a client with the identity of the standby {@code name}, for that node's own process.
    */
-  public static CatalogClient connectAsStandby(ClusterConfig config, String name, Credentials credentials) {
+  public static CatalogClient connectAsStandby(
+      ClusterConfig config, String name, Credentials credentials) {
     return new CatalogClient(
-        config,
-        config.standbys(),
-        Hello.create(config, Role.STANDBY, name),
-        () -> credentials);
+        config, config.standbys(), Hello.create(config, Role.STANDBY, name), () -> credentials);
   }
 
   private CatalogClient(
