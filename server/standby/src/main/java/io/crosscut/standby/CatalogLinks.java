@@ -13,6 +13,7 @@ import io.crosscut.protocol.message.GroupProtocol.Confirmation;
 import io.crosscut.protocol.message.GroupProtocol.ExpiryVote;
 import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
 import io.crosscut.protocol.message.ProtocolMessage;
+import io.crosscut.protocol.message.ReplicationProtocol.ExpiryCheck;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.TopologyProtocol.PatchTopology;
@@ -31,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The connections from a node of another replica group to the catalog nodes. */
 final class CatalogLinks {
@@ -85,6 +87,11 @@ final class CatalogLinks {
    */
   boolean isSealed(int timeline) {
     return sealedTimelines.contains(timeline);
+  }
+
+  Stream<ExpiryCheck> listExpiryChecks() {
+    return updates.listRecent().values().stream()
+        .flatMap(update -> Stream.ofNullable(update.expiryCheck()));
   }
 
   void sendLossReport(ProtocolMessage report) {

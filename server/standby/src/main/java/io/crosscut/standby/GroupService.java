@@ -8,6 +8,7 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.GroupProtocol.CatalogUpdate;
 import io.crosscut.protocol.message.GroupProtocol.ExpiryVote;
 import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
+import io.crosscut.protocol.message.ReplicationProtocol.ExpiryCheck;
 import io.crosscut.protocol.message.ReplicationProtocol.FloorProposal;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import io.crosscut.protocol.message.TopologyProtocol.PatchTopology;
@@ -39,6 +40,7 @@ final class GroupService {
   private final LinkScheduler scheduler;
   private final Supplier<List<Integer>> sealedTimelines;
   private final LongPredicate needsFloor;
+  private final FloorSelector floorSelector;
   private final RecentReports<GroupProgress> reports;
   private final RecentReports<PeerState> peerStates;
   private final ClosedCutTracker closedCuts = new ClosedCutTracker();
@@ -56,7 +58,9 @@ final class GroupService {
       BackupIdFile backupIdFile,
       LinkScheduler scheduler,
       Supplier<List<Integer>> sealedTimelines,
-      LongPredicate needsFloor) {
+      LongPredicate needsFloor,
+      FloorSelector floorSelector) {
+    this.floorSelector = floorSelector;
     this.needsFloor = needsFloor;
     this.sealedTimelines = sealedTimelines;
     this.writer = writer;
@@ -120,7 +124,16 @@ final class GroupService {
             .reduce(0, Math::max);
     boolean requested =
         candidateEpoch > writer.getRetention().floorEpoch() && needsFloor.test(candidateEpoch);
-    return new FloorProposal(floorCandidate, requested ? candidateEpoch : 0);
+    return new FloorProposal(
+        floorCandidate, requested ? candidateEpoch : 0, floorSelector.getRequest());
+  }
+
+  /** Returns the requests of this node and its peers. */
+  Stream<ExpiryCheck> listExpiryChecks() {
+    return Stream.concat(
+        Stream.ofNullable(floorSelector.getRequest()),
+        peerStates.listRecent().values().stream()
+            .flatMap(peer -> Stream.ofNullable(peer.floor().expiryCheck())));
   }
 
   private boolean isFloorRequestedByPeer() {
@@ -213,7 +226,8 @@ final class GroupService {
                     floorCandidate,
                     findForeignBacklogEpoch(group),
                     sealed,
-                    backupIdFile.getBackupId()));
+                    backupIdFile.getBackupId(),
+                    floorSelector.getRequest()));
           }
         });
   }

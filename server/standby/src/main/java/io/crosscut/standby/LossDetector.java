@@ -9,6 +9,7 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.ReplicationProtocol.ExpiryCheckResult;
 import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.protocol.message.ShippingProtocol.BaseState;
 import io.crosscut.protocol.topology.HistoryBreak;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,7 @@ final class LossDetector {
   private final StoreWriter writer;
   private final RecoveryGate gate;
   private final Supplier<ClaimedBreaks> claimedBreaks;
+  private final Supplier<ExpiryCheckResult> expiryCheck;
   private final Consumer<MissingCuts> sender;
   private final RecentReports<MissingCuts> reports;
   private Map<SequenceId, Stall> stalls = Map.of();
@@ -68,11 +71,13 @@ final class LossDetector {
       StoreWriter writer,
       RecoveryGate gate,
       Supplier<ClaimedBreaks> claimedBreaks,
+      Supplier<ExpiryCheckResult> expiryCheck,
       Consumer<MissingCuts> sender) {
     this.nodeName = nodeName;
     this.writer = writer;
     this.gate = gate;
     this.claimedBreaks = claimedBreaks;
+    this.expiryCheck = expiryCheck;
     this.sender = sender;
     reports = new RecentReports<>(platform.clock(), REPORT_EXPIRY_NANOS);
     platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::runInterval);
@@ -110,11 +115,19 @@ final class LossDetector {
     return new ClaimedBreaks(List.copyOf(overdue), List.copyOf(pending));
   }
 
-  /** Sends a changed break before the next interval, because readers ask only catalog nodes. */
+  /**
+   * Sends a changed break or check result before the next interval. Only catalog nodes use them.
+   */
   void publishClaimedBreaks() {
     if (sentReport != null) {
       publishReport(sentReport.cuts(), sentReport.foreignCopies(), false);
     }
+  }
+
+  /** Returns the recent reports, this node's included, in a map that the caller may change. */
+  Map<Integer, List<MissingCuts>> listReportsByGroup() {
+    return reports.listRecent().values().stream()
+        .collect(Collectors.groupingBy(MissingCuts::group, TreeMap::new, Collectors.toList()));
   }
 
   /** Returns the cuts that this node has lacked for an interval. */
@@ -197,7 +210,12 @@ final class LossDetector {
     ClaimedBreaks breaks = claimedBreaks.get();
     MissingCuts report =
         new MissingCuts(
-            writer.getView().getGroup(), cuts, foreignCopies, breaks.overdue(), breaks.pending());
+            writer.getView().getGroup(),
+            cuts,
+            foreignCopies,
+            breaks.overdue(),
+            breaks.pending(),
+            expiryCheck.get());
     reports.addReport(nodeName, report);
     if (sendsUnchanged || !report.equals(sentReport)) {
       sentReport = report;

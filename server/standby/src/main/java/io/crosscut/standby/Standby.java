@@ -37,6 +37,8 @@ import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
 import io.crosscut.protocol.message.GroupProtocol.ListSequences;
 import io.crosscut.protocol.message.GroupProtocol.SequenceList;
 import io.crosscut.protocol.message.ProtocolMessage;
+import io.crosscut.protocol.message.ReplicationProtocol.ExpiryCheck;
+import io.crosscut.protocol.message.ReplicationProtocol.ExpiryCheckResult;
 import io.crosscut.protocol.message.ReplicationProtocol.FloorProposal;
 import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerAddresses;
@@ -95,6 +97,7 @@ public final class Standby {
   private final PeerInstances instances;
   private final RecoveryGate gate;
   private final LossDetector losses;
+  private final ExpiryChecker expiryChecker;
   private final AgentService agents;
   private final CoordinatorService coordinators;
   private final ReportService reportService;
@@ -165,7 +168,22 @@ public final class Standby {
     gate = new RecoveryGate(platform.loop(), writer, admission, peerNames);
     losses =
         new LossDetector(
-            platform, self.name(), writer, gate, this::pollClaimedBreaks, this::sendLossReport);
+            platform,
+            self.name(),
+            writer,
+            gate,
+            this::pollClaimedBreaks,
+            this::createExpiryCheckResult,
+            this::sendLossReport);
+    expiryChecker =
+        new ExpiryChecker(
+            platform,
+            layout,
+            writer,
+            compactor,
+            this::listExpiryChecks,
+            losses::publishClaimedBreaks);
+    FloorSelector floorSelector = new FloorSelector(platform.clock(), writer, losses);
     LinkScheduler scheduler = new LinkScheduler(platform.clock(), config.getEpochInterval());
     groups =
         new GroupService(
@@ -174,7 +192,8 @@ public final class Standby {
             backupIdFile,
             scheduler,
             this::listSealedTimelines,
-            floorEpoch -> budget.isFull() && compactor.isCompactionCostEffective(floorEpoch));
+            floorEpoch -> budget.isFull() && compactor.isCompactionCostEffective(floorEpoch),
+            floorSelector);
     agents =
         new AgentService(
             platform,
@@ -197,7 +216,14 @@ public final class Standby {
             self,
             hello,
             new StandbyCatalogHost(
-                writer, gate, compactor, agents, groups, losses, evidence.getLosses()));
+                writer,
+                gate,
+                compactor,
+                agents,
+                groups,
+                losses,
+                evidence.getLosses(),
+                floorSelector));
     backupIdFile.bindDirectory(catalog.getLogGroupId());
     reportService =
         new ReportService(
@@ -307,6 +333,17 @@ public final class Standby {
         Stream.concat(claimed.overdue().stream(), evidence.getLosses().listBreaks().stream())
             .toList(),
         claimed.pending());
+  }
+
+  private List<ExpiryCheck> listExpiryChecks() {
+    return catalogLinks
+        .map(CatalogLinks::listExpiryChecks)
+        .orElseGet(groups::listExpiryChecks)
+        .toList();
+  }
+
+  private ExpiryCheckResult createExpiryCheckResult() {
+    return expiryChecker.createResult();
   }
 
   private void sendLossReport(ProtocolMessage report) {

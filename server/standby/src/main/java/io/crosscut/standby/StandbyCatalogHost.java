@@ -10,6 +10,7 @@ import io.crosscut.standby.compaction.ExpiryEstimate;
 import io.crosscut.standby.store.DurableState;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Connects the catalog log to the rest of a standby. */
 record StandbyCatalogHost(
@@ -19,7 +20,8 @@ record StandbyCatalogHost(
     AgentService agents,
     GroupService groups,
     LossDetector losses,
-    ProvenLosses provenLosses)
+    ProvenLosses provenLosses,
+    FloorSelector floorSelector)
     implements CatalogHost {
   @Override
   public int getTimeline() {
@@ -64,6 +66,11 @@ record StandbyCatalogHost(
   @Override
   public long getFloorLimit() {
     return losses.getFloorLimit();
+  }
+
+  @Override
+  public long selectFloor(Retention retention, long candidateEpoch, LongPredicate isExpiryDue) {
+    return floorSelector.selectFloor(retention, findClosedEpoch(), candidateEpoch, isExpiryDue);
   }
 
   @Override

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.MutationWriter;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.protocol.frame.DeltaEncoder;
 import io.crosscut.protocol.frame.DeltaManifest;
@@ -33,9 +32,9 @@ final class ScrubProgressTest {
 
   private final Simulation simulation = new Simulation(1);
   private StoreWriter writer;
+  private long maxPassSeconds = Duration.ofDays(1).toSeconds();
 
   @Test
-  @KnownBug(ids = "KB170", failure = "damage found despite restarts")
   void passContinuesAfterARestart() throws IOException {
     SimulatedProcess process = startStandby();
     writer.storeFrames(SEQUENCE, createFramesWithACorruptLastBlob(), () -> {});
@@ -57,6 +56,19 @@ final class ScrubProgressTest {
     assertThat(wasFoundDespiteRestarts).as("damage found despite restarts").isTrue();
   }
 
+  /** At the minimum rate, the overhead of these small deltas alone takes 16 s. */
+  @Test
+  void passOverManySmallDeltasEndsInTime() throws IOException {
+    maxPassSeconds = 2;
+    var _ = startStandby();
+    writer.storeFrames(SEQUENCE, createFramesWithACorruptLastBlob(), () -> {});
+
+    // The first pass with data starts after two pauses of 10 s.
+    simulation.runFor(Duration.ofSeconds(20 + maxPassSeconds));
+
+    assertThat(hasFoundDamage()).as("damage found within maxPassSeconds").isTrue();
+  }
+
   private boolean hasFoundDamage() {
     return writer.getDurableState().getSequence(SEQUENCE).corruptEpochs().contains(EPOCH_COUNT);
   }
@@ -72,7 +84,7 @@ final class ScrubProgressTest {
                   writer =
                       new StoreWriter(
                           platform, layout, new UUID(1, 1), StandbyFixture.SELF, 1, () -> {});
-                  var _ = new Scrubber(platform, layout, writer);
+                  var _ = new Scrubber(platform, layout, writer, maxPassSeconds);
                 });
     simulation.runFor(Duration.ofSeconds(1));
     return process;

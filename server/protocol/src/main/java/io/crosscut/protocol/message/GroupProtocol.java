@@ -74,6 +74,7 @@ public sealed interface GroupProtocol extends ProtocolMessage {
    * @param oldestBacklogEpoch the least such value of the other groups
    * @param sealedTimelines the timelines that a planned switchover has ended
    * @param backupId see {@link SessionProtocol.StoredHistory}
+   * @param expiryCheck the sender's request as the catalog's leader
    */
   record CatalogUpdate(
       int timeline,
@@ -83,7 +84,8 @@ public sealed interface GroupProtocol extends ProtocolMessage {
       long floorCandidate,
       long oldestBacklogEpoch,
       List<Integer> sealedTimelines,
-      long backupId)
+      long backupId,
+      ReplicationProtocol.@Nullable ExpiryCheck expiryCheck)
       implements GroupProtocol {}
 
   /**

@@ -7,6 +7,7 @@ import io.crosscut.protocol.message.ShippingProtocol.Inventory;
 import io.crosscut.protocol.topology.HistoryBreak;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Messages between the standbys of a replica group. */
 public sealed interface ReplicationProtocol extends ProtocolMessage {
@@ -54,8 +55,21 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
    *
    * @param candidateEpoch the floor that the sender last offered as the catalog's leader, or 0
    * @param requestedEpoch a peer's candidate that would free space on the full sender, or 0
+   * @param expiryCheck the sender's request as the catalog's leader
    */
-  record FloorProposal(long candidateEpoch, long requestedEpoch) {}
+  record FloorProposal(
+      long candidateEpoch, long requestedEpoch, @Nullable ExpiryCheck expiryCheck) {}
+
+  /**
+   * Asks every standby to read the data of the cuts up to {@code lastEpoch} from its device, before
+   * the floor moves there from {@code floorEpoch}.
+   */
+  record ExpiryCheck(long id, long floorEpoch, long lastEpoch) {}
+
+  /** The cuts that a node lacks after it has finished the {@link ExpiryCheck} with {@code id}. */
+  record ExpiryCheckResult(long id, LostCuts missingCuts) {
+    public static final ExpiryCheckResult NONE = new ExpiryCheckResult(0, LostCuts.NONE);
+  }
 
   /**
    * From a node of any group, to its peers and the catalog nodes.
@@ -65,13 +79,15 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
    *     another group is responsible for them
    * @param overdueBreaks those that the sender knows from claims, and that no commit has followed
    * @param pendingBreaks like {@code overdueBreaks}, but the timeout for the commit is running
+   * @param expiryCheck null from a node of protocol 3
    */
   record MissingCuts(
       int group,
       LostCuts cuts,
       Map<String, IntervalSet> foreignCopies,
       List<HistoryBreak> overdueBreaks,
-      List<HistoryBreak> pendingBreaks)
+      List<HistoryBreak> pendingBreaks,
+      @Nullable ExpiryCheckResult expiryCheck)
       implements ReplicationProtocol {}
 
   /**

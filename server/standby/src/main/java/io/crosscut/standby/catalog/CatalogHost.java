@@ -6,6 +6,7 @@ import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.Topology;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** What a standby offers to its member of the catalog log. Everything runs on the event loop. */
 public interface CatalogHost {
@@ -25,6 +26,13 @@ public interface CatalogHost {
 
   /** Returns the highest floor that keeps an intact cut. */
   long getFloorLimit();
+
+  /**
+   * Returns the floor to commit now, from that of {@code retention} up to {@code candidateEpoch}.
+   * Once {@code isExpiryDue} accepts a floor, the standbys first read the data of its cut, so the
+   * leader calls this repeatedly.
+   */
+  long selectFloor(Retention retention, long candidateEpoch, LongPredicate isExpiryDue);
 
   /** Returns this node's durable topology. */
   Topology getTopology();

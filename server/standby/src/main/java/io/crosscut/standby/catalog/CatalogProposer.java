@@ -170,12 +170,13 @@ final class CatalogProposer {
         candidateEpoch = Math.min(candidateEpoch, lease.grant().floorLimit());
       }
     }
-    long floorEpoch = state.retention().floorEpoch();
-    if (candidateEpoch > floorEpoch
-        && host.getWatermark().savedEpochs().contains(candidateEpoch)
-        && host.isCompactionCostEffective(candidateEpoch)) {
-      floorEpoch = candidateEpoch;
-    }
+    long floorEpoch =
+        host.selectFloor(
+            state.retention(),
+            candidateEpoch,
+            epoch ->
+                host.getWatermark().savedEpochs().contains(epoch)
+                    && host.isCompactionCostEffective(epoch));
     return new Tick(
         timeMs,
         retentionMs,

@@ -41,6 +41,9 @@ public final class Compactor {
   /** Each job needs space for its sorted runs and its new base. */
   private static final int MAX_JOBS_WHEN_SHORT_OF_SPACE = 2;
 
+  /** Lets the check before a floor take at most half as long as the compaction after it. */
+  private static final double CHECK_SPEED_FACTOR = 2;
+
   private final Platform platform;
   private final DeferredDeletionDisk disk;
   private final SpaceReclaimer reclaimer;
@@ -101,6 +104,13 @@ public final class Compactor {
   /** See {@link DiskBudget#isShortOfSpace}. */
   public boolean isShortOfSpace() {
     return budget.isShortOfSpace();
+  }
+
+  /** Returns the time to allow for reading {@code byteCount} bytes before the floor moves. */
+  public long computeCheckNanos(long byteCount) {
+    return budget.isAlmostFull()
+        ? 0
+        : (long) (1e9 * byteCount / (CHECK_SPEED_FACTOR * pacer.getBytesPerSecond()));
   }
 
   public boolean isCompacting() {

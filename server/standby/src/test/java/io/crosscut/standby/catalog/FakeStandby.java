@@ -9,6 +9,7 @@ import io.crosscut.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** A model of one standby's store. All fields but the seal request survive a restart. */
 final class FakeStandby implements CatalogHost {
@@ -97,6 +98,13 @@ final class FakeStandby implements CatalogHost {
   @Override
   public long getFloorLimit() {
     return Long.MAX_VALUE;
+  }
+
+  @Override
+  public long selectFloor(Retention committed, long candidateEpoch, LongPredicate isExpiryDue) {
+    return candidateEpoch > committed.floorEpoch() && isExpiryDue.test(candidateEpoch)
+        ? candidateEpoch
+        : committed.floorEpoch();
   }
 
   @Override

@@ -16,7 +16,6 @@ final class DamagedExpiryScenarioTest extends Scenario {
   private long damagedEpoch;
 
   @Test
-  @KnownBug(ids = "KB5", failure = "intact cuts after compaction has read the damage")
   void keepsAnIntactCutWhenCompactionIsTheFirstReader() {
     startWithLease(ClusterLayout.ONE_GROUP);
     system.getNode("agent-0").getProcess().kill();
@@ -33,7 +32,6 @@ final class DamagedExpiryScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB6", failure = "lost cuts once both groups are connected again")
   void keepsAHeldCutThatOnlyTheNewGroupOfItsSourceHas() {
     startWithLease(ClusterLayout.create(3, 2, 1));
     var _ = operator.getOperator().holdCut(damagedEpoch);
