@@ -71,7 +71,7 @@ copy now counts only from the floor to its group's last assigned cut of the gene
 group repairs itself from them. The checker was right, and is unchanged. Repairing from the later deltas too was not built: it would poll
 the other group whenever a node lacks the newest cut, for data that is there only by chance.
 
-The other group keeps no base for a held cut. If the responsible group cannot repair it before the floor passes, the cut is then reported as lost.
+The other group keeps no base for a held cut. The floor therefore [waits](kb6-held-cut-after-move.md) until the responsible group has repaired it.
 
 The reports now also go to a node's peers. A standby outside group 1 had not known that its group's cuts were lost, and its health
 endpoint showed `repairing` until they expired.
@@ -81,9 +81,7 @@ endpoint showed `repairing` until they expired.
 A hold on a lost cut has no base, so the standbys keep the log from there on, which one seed found. Deleting it automatically was rejected:
 three nodes that each lack a different delta for a moment would destroy a held cut. Status asks the operator to release the hold.
 
-Compaction runs after the floor is committed, and is often the first reader of a frame. If it finds all three copies damaged, the cuts
-below the floor have already expired, and other sources have deleted them. Nothing is then restorable until the reseed ends. Reading all
-input before each floor would double compaction's reads to guard against a triple fault, and was not built.
+Compaction runs after the floor is committed, so the standbys now [read its input first](kb5-compaction-read-first.md).
 
 ## "No intact copy" without damage
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * On the catalog's leader, lets the floor move only to a cut that every group has just read from
- * its devices (rules 14 and 19). See journal/kb005-compaction-read-first.md.
+ * its devices (rules 14 and 19). See journal/kb5-compaction-read-first.md.
  */
 final class FloorSelector {
   /** A node that no longer selects floors is not the leader. */

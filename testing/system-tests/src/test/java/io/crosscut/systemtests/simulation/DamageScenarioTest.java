@@ -305,7 +305,7 @@ final class DamageScenarioTest extends Scenario {
     victim.getProcess().kill();
     victim.startIfStopped();
     simulation.runFor(FAULT_DURATION);
-    system.getNode("standby-4").getProcess().kill();
+    simulation.getNetwork().partition(List.of(victim.name), List.of("standby-4"));
     DurableImage image = system.checker.getImage(victim.name);
     LogImage log = image.listLogs().getFirst();
     // Without clients a delta has one frame, so no intact frame keeps its segment.
@@ -319,6 +319,13 @@ final class DamageScenarioTest extends Scenario {
     simulation.runFor(Duration.ofMillis(100));
 
     release.run();
+    // The floor reaches only a cut that a node has just read.
+    system.runUntil(
+        "the floor is at the last cut",
+        () -> system.checker.expected.getRetention().floorEpoch() == epoch,
+        TIMEOUT);
+    system.getNode("standby-4").getProcess().kill();
+    simulation.getNetwork().healAll();
     system.runUntil(
         "the damaged frame is deleted", () -> !image.getStoredCuts().contains(epoch), TIMEOUT);
 

@@ -1,5 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.knownbugs.KnownBug;
@@ -15,11 +17,12 @@ final class DamagedExpiryScenarioTest extends Scenario {
   /** A cut that needs the damaged delta. */
   private long damagedEpoch;
 
-  @Test
-  void keepsAnIntactCutWhenCompactionIsTheFirstReader() {
-    startWithLease(ClusterLayout.ONE_GROUP);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsAnIntactCutWhenCompactionIsTheFirstReader(int group) {
+    startWithLease(group == 1 ? ClusterLayout.ONE_GROUP : ClusterLayout.create(3, 2, 1));
     system.getNode("agent-0").getProcess().kill();
-    destroyDelta(1);
+    destroyDelta(group);
 
     leaseRelease.run();
     system.runUntil(
