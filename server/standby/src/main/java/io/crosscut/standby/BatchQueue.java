@@ -24,6 +24,9 @@ final class BatchQueue<T> {
   /** Bounds how long a watermark or an acknowledgement waits behind a backlog. */
   static final int MAX_BATCH_BYTES = 8 << 20;
 
+  /** The store keeps the manifests of a batch decoded, at several times this uncompressed size. */
+  private static final int MAX_BATCH_MANIFEST_BYTES = 8 << 20;
+
   private static final long CONGESTION_BYTES = 32 << 20;
   private static final int FRAME_OVERHEAD_BYTES = 256;
   private static final long BATCH_BYTES = 1 << 20;
@@ -144,9 +147,14 @@ final class BatchQueue<T> {
   private List<Frame> takeFrames() {
     List<Frame> frames = new ArrayList<>();
     long remainingBytes = queuedBytes - MAX_BATCH_BYTES;
-    while (!queuedFrames.isEmpty() && queuedBytes > remainingBytes) {
-      frames.add(queuedFrames.removeFirst());
-      queuedBytes -= getQueueBytes(frames.getLast());
+    long manifestBytes = 0;
+    while (!queuedFrames.isEmpty()
+        && queuedBytes > remainingBytes
+        && manifestBytes < MAX_BATCH_MANIFEST_BYTES) {
+      Frame frame = queuedFrames.removeFirst();
+      frames.add(frame);
+      queuedBytes -= getQueueBytes(frame);
+      manifestBytes += frame.set().kind() == FrameSetId.Kind.MANIFEST ? frame.contentBytes() : 0;
     }
     takenFrameCount += frames.size();
     return frames;

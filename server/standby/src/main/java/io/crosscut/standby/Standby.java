@@ -183,6 +183,8 @@ public final class Standby {
             compactor,
             this::listExpiryChecks,
             losses::publishClaimedBreaks);
+    LostHolds lostHolds = new LostHolds(writer, losses, repairer, compactor);
+    platform.loop().scheduleRepeatedly(LostHolds.INTERVAL_NANOS, lostHolds::updateLostBases);
     FloorSelector floorSelector = new FloorSelector(platform.clock(), writer, losses);
     LinkScheduler scheduler = new LinkScheduler(platform.clock(), config.getEpochInterval());
     groups =

@@ -61,7 +61,6 @@ final class UnusualManifestTest {
 
   /** The store keeps each manifest of a batch decoded until the batch ends. */
   @Test
-  @KnownBug(ids = "KB140", failure = "uncompressed bytes of the largest batch")
   void batchOfManifestsWithManyStreamsFitsIntoTheHeap() {
     Frame manifest = createManifest(LogPosition.START.toMarker(1, 65_000));
     List<Long> batchSizes = new ArrayList<>();

@@ -20,6 +20,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,6 +57,7 @@ public final class Compactor {
   private final Deque<Worker> idleThreads = new ArrayDeque<>();
   private final CompactionPlanner planner;
   private final PeerBases peerBases;
+  private Set<SequenceId> lostBases = Set.of();
   private boolean deleting;
 
   public Compactor(
@@ -113,6 +115,11 @@ public final class Compactor {
         : (long) (1e9 * byteCount / (CHECK_SPEED_FACTOR * pacer.getBytesPerSecond()));
   }
 
+  /** Sets the bases of held cuts for which no data is to be retained. */
+  public void setLostBases(Set<SequenceId> bases) {
+    lostBases = bases;
+  }
+
   public boolean isCompacting() {
     return isChangingStores() || reclaimer.getCountedBytes() > 0;
   }
@@ -160,7 +167,7 @@ public final class Compactor {
       return;
     }
     DurableState durableState = writer.getDurableState();
-    ExpiryRules rules = new ExpiryRules(durableState, peerBases.getEpochsByGeneration());
+    ExpiryRules rules = new ExpiryRules(durableState, peerBases.getEpochsByGeneration(), lostBases);
     List<SequenceId> abandonedBases = listAbandonedBases(rules);
     if (!abandonedBases.isEmpty()) {
       deleting = true;

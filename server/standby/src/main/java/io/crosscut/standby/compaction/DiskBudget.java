@@ -346,7 +346,7 @@ public final class DiskBudget {
   }
 
   /** Ignores the file system, whose polled free space is inexact while data is written. */
-  boolean wouldExceedConfiguredLimit(long addedBytes) {
+  public boolean wouldExceedConfiguredLimit(long addedBytes) {
     return getUsedBytes() + addedBytes >= configuredLimitBytes;
   }
 

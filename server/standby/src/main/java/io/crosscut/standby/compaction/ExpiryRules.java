@@ -25,13 +25,19 @@ public final class ExpiryRules {
   private final long floorEpoch;
   private final NavigableSet<Long> baseEpochs;
   private final Map<SequenceId, Long> peerBaseEpochs;
+  private final Set<SequenceId> lostBases;
 
   public ExpiryRules(DurableState durableState) {
-    this(durableState, Map.of());
+    this(durableState, Map.of(), Set.of());
   }
 
-  /** See {@link PeerBases} for {@code peerBaseEpochs}. */
-  ExpiryRules(DurableState durableState, Map<SequenceId, Long> peerBaseEpochs) {
+  /**
+   * See {@link PeerBases} for {@code peerBaseEpochs}. No data is retained for {@code lostBases},
+   * which no node can build.
+   */
+  public ExpiryRules(
+      DurableState durableState, Map<SequenceId, Long> peerBaseEpochs, Set<SequenceId> lostBases) {
+    this.lostBases = lostBases;
     this.peerBaseEpochs = peerBaseEpochs;
     this.durableState = durableState;
     floorEpoch = durableState.getRetention().floorEpoch();
@@ -204,6 +210,7 @@ public final class ExpiryRules {
     Set<Long> present = durableState.listBaseEpochs(generation);
     return baseEpochs.stream()
         .filter(epoch -> needsBase(generation, epoch) && !present.contains(epoch))
+        .filter(epoch -> !lostBases.contains(generation.getBaseAt(epoch)))
         .toList();
   }
 

@@ -19,10 +19,12 @@ import io.crosscut.standby.compaction.ExpiryRules;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.SequenceSnapshot;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -92,6 +94,9 @@ public final class Repairer {
     @Nullable SentRequest sentRequest;
     boolean storing;
 
+    /** The peers that have replied without a frame since the last reply that had one. */
+    final Set<String> exhaustedPeers = new HashSet<>();
+
     Stripe(int index) {
       this.index = index;
       peerRotation = index;
@@ -104,6 +109,7 @@ public final class Repairer {
   private final DiskBudget budget;
   private final Map<String, PeerProgress> peers = new TreeMap<>();
   private final Map<SequenceId, SequenceRepair> repairs = new LinkedHashMap<>();
+  private Set<SequenceId> lostBases = Set.of();
   private long repairedBytes;
   private long storingBytes;
   private long bytesSinceFull;
@@ -128,6 +134,36 @@ public final class Repairer {
   public boolean isCatchingUp() {
     return writer.getNanosSinceSavedCut() < STALLED_SAVING_NANOS
         && isBehindBothPeers(this::isAssigned);
+  }
+
+  /**
+   * Returns whether both peers are connected, and neither has had a frame for the oldest missing
+   * delta or part from which {@code base} could be built.
+   */
+  public boolean hasExhaustedPeers(SequenceId base) {
+    if (peers.values().stream().filter(progress -> progress.peer() instanceof Peer).count() < 2) {
+      return false;
+    }
+    return repairs.entrySet().stream()
+        .filter(entry -> entry.getKey().getDeltas().equals(base.getDeltas()))
+        .allMatch(
+            entry -> {
+              SequenceId sequence = entry.getKey();
+              long missingEpoch = writer.getDurableState().getCompleteThrough(sequence) + 1;
+              Stripe stripe =
+                  entry
+                      .getValue()
+                      .stripes
+                      .get(Math.floorMod(missingEpoch, RepairRequest.STRIPE_COUNT));
+              return missingEpoch > entry.getValue().overdueThroughEpoch
+                  || (sequence.isBase() ? sequence.baseEpoch() : missingEpoch) > base.baseEpoch()
+                  || stripe.exhaustedPeers.size() > 1;
+            });
+  }
+
+  /** Sets the bases of held cuts whose input is no longer worth fetching. */
+  public void setLostBases(Set<SequenceId> bases) {
+    lostBases = bases;
   }
 
   private boolean isAssigned(SequenceId sequence) {
@@ -160,6 +196,11 @@ public final class Repairer {
     }
     Stripe stripe = repair.stripes.get(reply.stripe());
     stripe.sentRequest = null;
+    if (!reply.frames().isEmpty()) {
+      stripe.exhaustedPeers.clear();
+    } else if (peer instanceof Peer) {
+      stripe.exhaustedPeers.add(peer.getName());
+    }
     List<Frame> frames = new ArrayList<>();
     // Whole replies of all stripes could take the reserve for compaction of a nearly full disk.
     long remainingBytes = budget.getWindowBytes() / RepairRequest.STRIPE_COUNT;
@@ -242,7 +283,8 @@ public final class Repairer {
             repair.overdueThroughEpoch =
                 Math.min(
                     repair.overdueThroughEpoch,
-                    new ExpiryRules(durableState).findLastNeededEpoch(sequence));
+                    new ExpiryRules(durableState, Map.of(), lostBases)
+                        .findLastNeededEpoch(sequence));
             startIdleStripes(sequence, repair, completeThrough);
           }
         });
@@ -298,7 +340,9 @@ public final class Repairer {
         sequence.isBase()
             ? content.partCount()
             : Math.min(savedEpoch, content.newestMarker().epoch());
-    if (budget.isExhausted()) {
+    // Once the allowance is used, the same amount stays free for replies in flight and metadata.
+    if (budget.isExhausted()
+        || budget.wouldExceedConfiguredLimit(storingBytes + getExcessBytes())) {
       return mayExceedLimit() ? begunEpoch : 0;
     }
     if (bytesSinceFull >= budget.getLimitBytes() / EXCESS_DIVISOR
@@ -314,9 +358,12 @@ public final class Repairer {
 
   /** A node that repair itself has filled up to its limit has used this allowance. */
   private boolean mayExceedLimit() {
+    return bytesSinceFull < getExcessBytes();
+  }
+
+  private long getExcessBytes() {
     long limitBytes = budget.getLimitBytes();
-    return bytesSinceFull
-        < Math.clamp(MIN_EXCESS_BYTES, limitBytes / EXCESS_DIVISOR, limitBytes / 8);
+    return Math.clamp(MIN_EXCESS_BYTES, limitBytes / EXCESS_DIVISOR, limitBytes / 8);
   }
 
   /** A sequence without a request always gets one, so that none waits for the others to finish. */

@@ -1,14 +1,13 @@
 package io.crosscut.systemtests.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.IntervalSet;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The floor passes a delta that is damaged on every standby of its group (rule 14). */
 final class DamagedExpiryScenarioTest extends Scenario {
@@ -57,7 +56,6 @@ final class DamagedExpiryScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB37", failure = "loss window beside a hold on a lost cut")
   void holdOnALostCutDoesNotFillTheStandbys() {
     startWithLease(ClusterLayout.ONE_GROUP);
     var _ = operator.getOperator().holdCut(damagedEpoch);
@@ -72,11 +70,17 @@ final class DamagedExpiryScenarioTest extends Scenario {
         TIMEOUT);
 
     leaseRelease.run();
-    simulation.runFor(Duration.ofSeconds(90));
+    for (int second = 0; second < 90; second++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      system.lostCopies.recordDestroyedHolds();
+    }
 
     assertThat(getMaxLossWindow())
         .as("loss window beside a hold on a lost cut")
         .isLessThan(TIMEOUT);
+    assertThat(system.checker.heldEpochs).containsExactly(damagedEpoch);
+    assertThat(system.lostCopies.getReportedCuts())
+        .isEqualTo(IntervalSet.ofRange(damagedEpoch, damagedEpoch));
   }
 
   /** The lease keeps the floor below {@link #damagedEpoch} until {@link #leaseRelease} runs. */

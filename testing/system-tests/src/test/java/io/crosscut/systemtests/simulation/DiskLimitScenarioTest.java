@@ -12,7 +12,6 @@ final class DiskLimitScenarioTest extends Scenario {
   private static final long LIMIT_BYTES = 2_000_000;
 
   @Test
-  @KnownBug(ids = "KB44", failure = "greatest disk use of the repaired standby")
   void repairStaysWithinTheLimit() {
     startSystem(
         SystemParameters.createBuilder().withMaxThinkTimeMs(100).withValueBytes(20_000).build(),

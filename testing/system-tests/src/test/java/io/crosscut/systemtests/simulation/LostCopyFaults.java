@@ -40,7 +40,24 @@ final class LostCopyFaults {
     releaseLostHolds(operator);
   }
 
+  /**
+   * Lets the standbys delete the rest of each held cut below the floor that readers report as lost
+   * because of a destroyed frame. The disks' images still count such a frame as a copy.
+   */
+  void recordDestroyedHolds() {
+    long floorEpoch = system.checker.expected.getRetention().floorEpoch();
+    system.checker.destroyedCuts =
+        system.checker.destroyedCuts.unite(
+            system
+                .getLatestReading()
+                .getLostCuts()
+                .getEpochs()
+                .subtract(findUnexplainedCuts())
+                .intersect(IntervalSet.ofRange(1, floorEpoch - 1)));
+  }
+
   private void releaseLostHolds(OperatorActions operator) {
+    recordDestroyedHolds();
     // A pending request for a hold could be granted after its release.
     if (operator.isIdle()) {
       IntervalSet lostCuts = system.getLatestReading().getLostCuts().getEpochs();

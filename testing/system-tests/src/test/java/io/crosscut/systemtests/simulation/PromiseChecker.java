@@ -37,6 +37,9 @@ final class PromiseChecker {
   /** Likewise for leases, which also stop the floor. */
   final Set<Long> leasedEpochs = new TreeSet<>();
 
+  /** Held cuts below the floor that need a frame which the faults have destroyed on every disk. */
+  IntervalSet destroyedCuts = IntervalSet.EMPTY;
+
   private final Simulation simulation;
 
   private final NavigableMap<Integer, GroupImage> groups = new TreeMap<>();
@@ -191,7 +194,8 @@ final class PromiseChecker {
         || !expected.getTopology().equals(previousTopology)) {
       changedGroups.addAll(groups.values());
     }
-    changedGroups.forEach(group -> group.checkDurability(restorable, saved.epoch()));
+    IntervalSet durable = restorable.subtract(destroyedCuts);
+    changedGroups.forEach(group -> group.checkDurability(durable, saved.epoch()));
     changedGroups.clear();
     for (IntervalSet.Range range : saved.savedEpochs().subtract(previousEpochs).listRanges()) {
       for (long epoch = range.first(); epoch <= range.last(); epoch++) {
