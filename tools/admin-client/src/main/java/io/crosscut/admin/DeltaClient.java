@@ -20,23 +20,29 @@ public final class DeltaClient implements Closeable {
   private final List<SystemEventLoop> loops = new ArrayList<>();
   private final List<Platform> platforms = new ArrayList<>();
   private final CatalogClient catalog;
-  private final GroupRouter router;
+  private final CountingDeltaReader reader;
   private int connectionCount;
 
   /** Creates a client for the standbys of {@code catalog}, which must stay open. */
   public DeltaClient(CatalogClient catalog) {
     this.catalog = catalog;
-    router =
-        new GroupRouter(
-            catalog,
-            standby ->
-                Stream.generate(() -> openConnection(standby))
-                    .limit(CONNECTIONS_PER_NODE)
-                    .toList());
+    reader =
+        new CountingDeltaReader(
+            new GroupRouter(
+                catalog,
+                standby ->
+                    Stream.generate(() -> openConnection(standby))
+                        .limit(CONNECTIONS_PER_NODE)
+                        .toList()));
   }
 
   public DeltaReader getReader() {
-    return router;
+    return reader;
+  }
+
+  /** Returns the number of successful reads, as a measure of progress. Thread-safe. */
+  public long getReadCount() {
+    return reader.getReadCount();
   }
 
   private synchronized StandbyClient openConnection(StandbyConfig standby) {

@@ -63,6 +63,7 @@ final class FollowCommand extends ClusterCommand implements Callable<Integer> {
         BackgroundLease lease =
             new BackgroundLease(
                 config,
+                deltas,
                 "follow",
                 () -> catalog.readWatermark().watermark().epoch(),
                 reportOption::printWarning);
@@ -88,6 +89,8 @@ final class FollowCommand extends ClusterCommand implements Callable<Integer> {
     private long nextReportNanos = System.nanoTime();
     private long nextWarningNanos = nextReportNanos;
     private long maxApplyMs;
+    private long leasedEpoch;
+    private boolean wasUnavailable;
     private List<HistoryBreak> reportedBreaks = List.of();
 
     Reporter(
@@ -104,7 +107,12 @@ final class FollowCommand extends ClusterCommand implements Callable<Integer> {
     @Override
     public void onCutDurable(long epoch, Duration maxApplyDuration) throws IOException {
       initialProgress.close();
-      lease.advanceTo(epoch);
+      // A follower that cannot read the next cut makes no progress, unlike one that has none.
+      if (epoch > leasedEpoch || !wasUnavailable) {
+        lease.advanceTo(epoch);
+        leasedEpoch = epoch;
+      }
+      wasUnavailable = false;
       maxApplyMs = Math.max(maxApplyMs, maxApplyDuration.toMillis());
       // The report of a break can follow the cut that it flags.
       CutCaveats caveats = catalog.readCaveats(epoch, reportedBreaks);
@@ -127,6 +135,7 @@ final class FollowCommand extends ClusterCommand implements Callable<Integer> {
 
     @Override
     public void onUnavailable(String cause) {
+      wasUnavailable = true;
       if (System.nanoTime() - nextWarningNanos >= 0) {
         nextWarningNanos = System.nanoTime() + reportInterval.toNanos();
         reportOption.printWarning("retrying: " + cause);

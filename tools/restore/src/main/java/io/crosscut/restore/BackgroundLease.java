@@ -1,5 +1,6 @@
 package io.crosscut.restore;
 
+import io.crosscut.admin.DeltaClient;
 import io.crosscut.admin.TaskScope;
 import io.crosscut.admin.decision.CatalogUnavailableException;
 import io.crosscut.admin.decision.DecisionClient;
@@ -22,16 +23,25 @@ public final class BackgroundLease implements AutoCloseable {
   private final TaskScope scope = new TaskScope(Executors.newVirtualThreadPerTaskExecutor());
   private final Future<Lease> lease;
 
-  /** Tries to lease the cut that {@code cutEpoch} returns until it succeeds or is closed. */
+  /**
+   * Tries to lease the cut that {@code cutEpoch} returns until it succeeds or is closed. Each read
+   * of {@code deltas} counts as the progress that the lease requires.
+   */
   public BackgroundLease(
-      ClusterConfig config, String purpose, Callable<Long> cutEpoch, Consumer<String> warnings) {
+      ClusterConfig config,
+      DeltaClient deltas,
+      String purpose,
+      Callable<Long> cutEpoch,
+      Consumer<String> warnings) {
     decisions = new DecisionClient(config);
     lease =
         scope.submitTask(
             () -> {
               for (boolean hasWarned = false; ; Restorer.sleepBeforeRetry()) {
                 try {
-                  return decisions.acquireLease(cutEpoch.call(), purpose);
+                  Lease acquired = decisions.acquireLease(cutEpoch.call(), purpose);
+                  acquired.watchProgress(deltas::getReadCount);
+                  return acquired;
                 } catch (CatalogUnavailableException e) {
                   if (!hasWarned) {
                     warnings.accept("continuing without a lease: " + e.getMessage());

@@ -73,7 +73,10 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
    * @param floorLimit null for the present floor
    */
   record PutLease(long id, long cutEpoch, @Nullable Long floorLimit, String purpose)
-      implements LogOperation {}
+      implements LogOperation {
+    /** The {@code floorLimit} of a lease that keeps its cut like a hold. */
+    public static final long NO_FLOOR_LIMIT = Long.MAX_VALUE;
+  }
 
   /** Removes a lease. */
   record ReleaseLease(long id) implements LogOperation {}

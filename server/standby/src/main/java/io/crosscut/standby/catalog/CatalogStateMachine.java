@@ -206,7 +206,7 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
    */
   private static RenewedLease createGraceLease(long epoch, long endMs) {
     return new RenewedLease(
-        new LeaseGrant(epoch, epoch, Long.MAX_VALUE, GRACE_PURPOSE),
+        new LeaseGrant(epoch, epoch, PutLease.NO_FLOOR_LIMIT, GRACE_PURPOSE),
         endMs - DecisionProtocol.LEASE_DURATION.toMillis());
   }
 

@@ -43,7 +43,7 @@ final class OperationValidator {
     }
     return switch (operation) {
       case PlaceHold hold -> validateHold(hold.epoch(), view.retention(), host);
-      case PutLease lease -> validateLease(lease, view);
+      case PutLease lease -> validateLease(lease, view, host);
       case CommitPromotion commit -> validatePromotion(commit.promotion(), view);
       case SetRetention request -> validateRetention(request.periodMs(), configuredRetentionMs);
       case AcknowledgeBreaks request -> requireAnnounced(request.epoch(), host);
@@ -85,8 +85,9 @@ final class OperationValidator {
         : Optional.of(new Unavailable("does not know cut " + epoch + " as saved"));
   }
 
-  /** The cut need not be known as saved: the floor cannot pass it, so no base is built for it. */
-  private static Optional<Outcome> validateLease(PutLease lease, CatalogView view) {
+  /** Only a cut that the floor can pass must be known as saved, because it then needs a base. */
+  private static Optional<Outcome> validateLease(
+      PutLease lease, CatalogView view, CatalogHost host) {
     Retention retention = view.retention();
     Long floorLimit = lease.floorLimit();
     if (lease.purpose().length() > MAX_PURPOSE_LENGTH) {
@@ -102,7 +103,10 @@ final class OperationValidator {
     if (floorLimit != null && floorLimit < retention.floorEpoch()) {
       return refuseExpiredCut(floorLimit, retention);
     }
-    if (floorLimit != null && floorLimit > Math.max(lease.cutEpoch(), retention.floorEpoch())) {
+    boolean isLikeHold = floorLimit != null && floorLimit == PutLease.NO_FLOOR_LIMIT;
+    if (floorLimit != null
+        && !isLikeHold
+        && floorLimit > Math.max(lease.cutEpoch(), retention.floorEpoch())) {
       return createRefusal("floorLimit " + floorLimit + " exceeds cutEpoch " + lease.cutEpoch());
     }
     long ownedLeaseCount =
@@ -113,7 +117,7 @@ final class OperationValidator {
               + MAX_LEASE_COUNT
               + " leases is reached; wait until a restore or follow ends");
     }
-    return Optional.empty();
+    return isLikeHold ? requireAnnounced(lease.cutEpoch(), host) : Optional.empty();
   }
 
   private static Optional<Outcome> validatePromotion(Promotion promotion, CatalogView view) {

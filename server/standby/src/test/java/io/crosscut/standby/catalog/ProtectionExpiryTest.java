@@ -8,6 +8,7 @@ import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.simulation.Simulation;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** The time at which a hold or a lease stops protecting its cut. */
@@ -39,7 +40,6 @@ final class ProtectionExpiryTest {
 
   /** A hung disk blocks the thread that applies cuts, but not the event loop of the lease. */
   @Test
-  @KnownBug(ids = "KB169", failure = "floor beside a follower without progress")
   void leaseOfAFollowerWithoutProgressLapses() {
     LeaseRenewer lease = operator.runCall(session -> session.acquireLease(0, "follow"));
     simulation.runFor(Duration.ofSeconds(10));
@@ -52,5 +52,64 @@ final class ProtectionExpiryTest {
     assertThat(catalog.getRetention().floorEpoch())
         .as("floor beside a follower without progress")
         .isGreaterThan(appliedEpoch);
+  }
+
+  @Test
+  void followerThatContinuesHasItsLeaseAgain() {
+    LeaseRenewer lease = operator.runCall(session -> session.acquireLease(0, "follow"));
+    simulation.runFor(Duration.ofSeconds(10));
+    lease.advanceLease(catalog.getAnnouncedEpoch());
+    simulation.runFor(DecisionProtocol.LEASE_DURATION.plusSeconds(5));
+    assertThat(catalog.getRetention().leasedEpochs()).isEmpty();
+
+    long appliedEpoch = catalog.getAnnouncedEpoch();
+    lease.advanceLease(appliedEpoch);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(catalog.getRetention().leasedEpochs()).containsExactly(appliedEpoch);
+  }
+
+  @Test
+  void restoreStopsTheFloorOnlyWhileItReadsAndKeepsItsCut() {
+    simulation.runFor(Duration.ofSeconds(10));
+    long epoch = catalog.getAnnouncedEpoch();
+    LeaseRenewer lease = operator.runCall(session -> session.acquireLease(epoch, "restore"));
+    AtomicLong readCount = new AtomicLong();
+    lease.watchProgress(readCount::get);
+    for (int index = 0; index < 10; index++) {
+      simulation.runFor(DecisionProtocol.LEASE_DURATION.dividedBy(2));
+      readCount.incrementAndGet();
+    }
+    assertThat(catalog.getRetention().floorEpoch()).isZero();
+
+    simulation.runFor(DecisionProtocol.LEASE_DURATION.multipliedBy(3));
+    readCount.incrementAndGet();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(catalog.getRetention().floorEpoch()).isGreaterThan(epoch);
+    assertThat(catalog.getRetention().leasedEpochs()).containsExactly(epoch);
+    assertThat(lease.isLapsed()).isFalse();
+  }
+
+  @Test
+  @KnownBug(ids = "KB37", failure = "floor beside overlapping restores")
+  void overlappingRestoresDoNotStopExpiry() {
+    simulation.runFor(Duration.ofSeconds(10));
+    LeaseRenewer lease = leaseNewestCut();
+    for (int index = 0; index < 10; index++) {
+      simulation.runFor(RETENTION);
+      LeaseRenewer previous = lease;
+      lease = leaseNewestCut();
+      operator.runCall(_ -> previous.releaseLease());
+    }
+
+    assertThat(catalog.getRetention().floorEpoch())
+        .as("floor beside overlapping restores")
+        .isPositive();
+  }
+
+  private LeaseRenewer leaseNewestCut() {
+    return operator.runCall(
+        session -> session.acquireLease(catalog.getAnnouncedEpoch(), "restore"));
   }
 }

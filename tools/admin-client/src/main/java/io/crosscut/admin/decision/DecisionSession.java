@@ -101,8 +101,7 @@ public final class DecisionSession {
   public CompletableFuture<LeaseRenewer> acquireLease(long cutEpoch, String purpose) {
     long id = platform.random().nextLong();
     return commitOperation(new PutLease(id, cutEpoch, null, purpose))
-        .thenApply(
-            view -> new LeaseRenewer(platform.loop(), this, view.findLease(id).orElseThrow()));
+        .thenApply(view -> new LeaseRenewer(platform, this, view.findLease(id).orElseThrow()));
   }
 
   /** Asks the agents of {@code timeline} to seal their sources until the result is cancelled. */

@@ -4,6 +4,7 @@ import io.crosscut.platform.EventLoop;
 import io.crosscut.protocol.message.DecisionProtocol;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,11 @@ public final class Lease implements Closeable {
   /** Declares that the owner needs only the deltas after cut {@code epoch}. Does not block. */
   public void advance(long epoch) {
     loop.execute(() -> renewer.advanceLease(epoch));
+  }
+
+  /** See {@link LeaseRenewer#watchProgress}. {@code counter} must be thread-safe and not block. */
+  public void watchProgress(LongSupplier counter) {
+    loop.execute(() -> renewer.watchProgress(counter));
   }
 
   /** Releases the lease. Call it before the client is closed. */

@@ -48,9 +48,9 @@ public record ColdRestore(
       directory.requireLock();
       return;
     }
-    try (BackgroundLease _ =
-            new BackgroundLease(config, purpose, () -> epoch, listener::printWarning);
-        DeltaClient deltas = new DeltaClient(catalog)) {
+    try (DeltaClient deltas = new DeltaClient(catalog);
+        BackgroundLease _ =
+            new BackgroundLease(config, deltas, purpose, () -> epoch, listener::printWarning)) {
       RestorePlan plan = catalog.planRestore(epoch);
       directory.requireLock();
       directory.initializeState(new RestoreState.Request(selection.formatOption(), epoch));

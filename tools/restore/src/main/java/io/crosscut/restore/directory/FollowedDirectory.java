@@ -1,5 +1,7 @@
 package io.crosscut.restore.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.DataUnavailableException;
 import io.crosscut.admin.DeltaClient;
@@ -82,7 +84,8 @@ final class FollowedDirectory implements Closeable {
       long startNanos = System.nanoTime();
       long epoch = catalog.readWatermark().watermark().epoch();
       RestorePlan plan;
-      try (Lease _ = decisions.acquireLease(epoch, "promote")) {
+      try (Lease lease = decisions.acquireLease(epoch, "promote")) {
+        lease.watchProgress(requireNonNull(deltas)::getReadCount);
         plan = catalog.planRestore(epoch);
         opened.applyCut(plan);
       } catch (DataUnavailableException e) {

@@ -1,0 +1,38 @@
+package io.crosscut.admin;
+
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.CatalogProtocol.Delta;
+import io.crosscut.protocol.message.CatalogProtocol.ReadFrames;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Counts successful reads. Read-ahead is bounded, so the count stops when the output blocks. */
+final class CountingDeltaReader implements DeltaReader {
+  private final DeltaReader reader;
+  private final AtomicLong readCount = new AtomicLong();
+
+  CountingDeltaReader(DeltaReader reader) {
+    this.reader = reader;
+  }
+
+  long getReadCount() {
+    return readCount.get();
+  }
+
+  @Override
+  public List<Delta> readDeltas(SequenceId sequence, long first, long last) throws IOException {
+    return countRead(reader.readDeltas(sequence, first, last));
+  }
+
+  @Override
+  public List<Frame> readFrames(ReadFrames query) throws IOException {
+    return countRead(reader.readFrames(query));
+  }
+
+  private <T> T countRead(T result) {
+    readCount.incrementAndGet();
+    return result;
+  }
+}
