@@ -55,6 +55,12 @@ final class FileNode implements DiskNode {
   private boolean hasUnwrittenCleanBytes;
 
   private boolean mergesAppends;
+  private boolean mayHaveInvalidBytes;
+
+  /** Returns whether a bit was ever flipped, or a write may have reached the device in part. */
+  boolean mayHaveInvalidBytes() {
+    return mayHaveInvalidBytes;
+  }
 
   /** Makes consecutive unsynced writes tear like one, as the buffer of direct I/O does. */
   void mergeAppends() {
@@ -99,6 +105,7 @@ final class FileNode implements DiskNode {
   }
 
   void flipBit(long offset) {
+    mayHaveInvalidBytes = true;
     visible.bytes[(int) offset] ^= 1;
     durable.bytes[(int) offset] ^= 1;
   }
@@ -136,6 +143,7 @@ final class FileNode implements DiskNode {
   @Override
   public FileNode copyDurableState() {
     FileNode copy = new FileNode();
+    copy.mayHaveInvalidBytes = mayHaveInvalidBytes;
     copy.durable = durable.copy();
     copy.visible = durable.copy();
     return copy;
@@ -177,6 +185,7 @@ final class FileNode implements DiskNode {
   private void applyPartly(Change change, RandomGenerator random) {
     byte[] bytes = change.bytes;
     int outcome = random.nextInt(5);
+    mayHaveInvalidBytes |= outcome >= 2;
     if (outcome < 2) {
       durable.apply(change);
     } else if (outcome == 2 && bytes != null) {

@@ -70,7 +70,6 @@ public final class SimulatedDisk {
   private Runnable syncListener = () -> {};
   private int operationsBeforeFault;
   private int syncsBeforeFailure = -1;
-  private boolean mayHaveInvalidBytes;
   private @Nullable Runnable scheduledFault;
 
   SimulatedDisk(RandomGenerator random) {
@@ -115,12 +114,12 @@ public final class SimulatedDisk {
   /** Damages one byte of a synced file. */
   public void flipDurableBit(Path file, long offset) {
     ((FileNode) requireNonNull(new DurableView(() -> root).findNode(file))).flipBit(offset);
-    mayHaveInvalidBytes = true;
   }
 
-  /** Returns whether a bit was ever flipped, or a write may have been torn. */
-  public boolean mayHaveInvalidBytes() {
-    return mayHaveInvalidBytes;
+  /** Returns whether the synced {@code file} has had a flipped bit or a torn write. */
+  public boolean mayHaveInvalidBytes(Path file) {
+    return new DurableView(() -> root).findNode(file) instanceof FileNode node
+        && node.mayHaveInvalidBytes();
   }
 
   /** Runs {@code listener} inside each sync. */
@@ -177,7 +176,6 @@ public final class SimulatedDisk {
   }
 
   void losePower() {
-    mayHaveInvalidBytes = true;
     if (random.nextBoolean()) {
       unsyncedNameChanges.stream()
           .filter(_ -> random.nextBoolean())
@@ -213,7 +211,6 @@ public final class SimulatedDisk {
     syncCount++;
     syncListener.run();
     if (mayFail && syncsBeforeFailure >= 0 && syncsBeforeFailure-- == 0) {
-      mayHaveInvalidBytes = true;
       file.failSync(random);
       throw new IOException(SYNC_FAILURE_MESSAGE);
     }

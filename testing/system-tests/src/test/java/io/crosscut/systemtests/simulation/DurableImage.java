@@ -145,12 +145,12 @@ final class DurableImage implements LogImage.Listener {
     }
     scannedSyncCount = disk.getSyncCount();
     List<String> baseNames = durableView.listNames(basesDirectory);
-    boolean lostDeltas = deltas.scanLog(disk.mayHaveInvalidBytes());
+    boolean lostDeltas = deltas.scanLog(disk::mayHaveInvalidBytes);
     if (bases.keySet().retainAll(baseNames) || lostDeltas) {
       storedCuts = null;
     }
     for (String name : baseNames) {
-      bases.computeIfAbsent(name, BaseImage::new).log.scanLog(disk.mayHaveInvalidBytes());
+      bases.computeIfAbsent(name, BaseImage::new).log.scanLog(disk::mayHaveInvalidBytes);
     }
     if (!deltas.hasTrimmedDamagedFrame()) {
       return IntervalSet.EMPTY;

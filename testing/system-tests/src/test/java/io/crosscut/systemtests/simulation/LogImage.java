@@ -110,15 +110,25 @@ final class LogImage {
       return;
     }
     long position = frames.get(key).position();
-    String segment =
-        disk.listNames(directory).stream()
-            .filter(
-                name -> LogReader.isSegment(Path.of(name)) && parseSegmentStart(name) <= position)
-            .toList()
-            .getLast();
+    Path segment = findSegment(position);
     target.flipDurableBit(
-        directory.resolve(segment), position - parseSegmentStart(segment) + OFFSET_INSIDE_FRAME);
+        segment,
+        position - parseSegmentStart(segment.getFileName().toString()) + OFFSET_INSIDE_FRAME);
     damagedPosition = position;
+  }
+
+  private List<Path> listSegments() throws IOException {
+    return disk.listNames(directory).stream()
+        .map(directory::resolve)
+        .filter(LogReader::isSegment)
+        .toList();
+  }
+
+  private Path findSegment(long position) throws IOException {
+    return listSegments().stream()
+        .filter(segment -> parseSegmentStart(segment.getFileName().toString()) <= position)
+        .toList()
+        .getLast();
   }
 
   /** Records a flipped bit at {@code offset} of {@code file}, if that is a segment of this log. */
@@ -161,29 +171,31 @@ final class LogImage {
 
   /**
    * Reads what was synced or deleted since the last call, and returns whether deltas were lost.
-   * Invalid bytes before a later segment fail the run unless {@code mayHaveDamage}. A torn write
-   * counts, because recovery takes one that lacks only a single set bit for damage.
+   * Invalid bytes before a later segment fail the run unless theirs {@code mayHaveDamage}. A torn
+   * write counts, because recovery takes one that lacks only a single set bit for damage.
    */
-  boolean scanLog(boolean mayHaveDamage) throws IOException {
+  boolean scanLog(Predicate<Path> mayHaveDamage) throws IOException {
     // After damage, a node replaces its last segment if that is empty.
     reader.close();
     long previousStart = startPosition;
     startPosition = RecordLog.findStartPosition(disk, directory);
     long previousEnd = scannedPosition;
     // A node appends after erased bytes that precede its checkpoint, because it does not read them.
-    long minEndPosition = previousEnd == 0 && mayHaveDamage ? readCheckpointPosition() : 0;
+    long minEndPosition =
+        previousEnd == 0 && listSegments().stream().anyMatch(mayHaveDamage)
+            ? readCheckpointPosition()
+            : 0;
     scannedPosition = Math.max(scannedPosition, startPosition);
-    while (true) {
+    for (long holePosition = -1; ; holePosition = ++scannedPosition) {
       scannedPosition = reader.scanEntries(scannedPosition, this::addEntry);
       if (scannedPosition >= minEndPosition && reader.findNextSegment(scannedPosition).isEmpty()) {
         break;
       }
       requireTrue(
-          mayHaveDamage,
+          scannedPosition == holePosition || mayHaveDamage.test(findSegment(scannedPosition)),
           "P1: %s has a hole at position %d without any damage",
           directory,
           scannedPosition);
-      scannedPosition++;
     }
     if (scannedPosition > previousEnd) {
       assembleDeltas(true);

@@ -189,14 +189,6 @@ final class SimulatedSystem {
     return divergences.listDivergedSources();
   }
 
-  /** Returns a test of whether a later process of standby {@code name} has the catalog log. */
-  BooleanSupplier createCatalogRepairCheck(String name) {
-    Standby previous = runningStandbys.get(name);
-    return () ->
-        !runningStandbys.get(name).equals(previous)
-            && !runningStandbys.get(name).isCatalogRecovering();
-  }
-
   /** Edits {@code disk_limit_bytes} of a running standby. */
   void setDiskLimit(String name, long limitBytes) {
     StandbyConfig standby = primary.config.getStandby(name);
