@@ -1,5 +1,6 @@
 package io.crosscut.standby.store;
 
+import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
@@ -32,7 +33,12 @@ public final class OptionalValueFile<T> {
 
   /** Returns empty if the file is absent or damaged. */
   public Optional<T> readValue() throws IOException {
-    return AtomicFiles.readUndamagedValue(disk, path, format, type);
+    try {
+      return AtomicFiles.readValue(disk, path, format, type);
+    } catch (CorruptDataException e) {
+      LOGGER.warn("{}; continuing without it, but check the disk", e.getMessage());
+      return Optional.empty();
+    }
   }
 
   /** Durably replaces the file, unless the disk is full. */

@@ -41,6 +41,7 @@ final class FileDamageScenarioTest extends Scenario {
     "standby-0, catalog/checkpoint",
     "standby-0, checkpoint",
     "standby-0, group",
+    "standby-0, peers",
     "standby-0, identity"
   })
   void nodeRebuildsADamagedOrDeletedSmallFile(String name, String fileName) throws IOException {
