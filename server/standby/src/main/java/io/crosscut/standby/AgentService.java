@@ -282,9 +282,9 @@ final class AgentService {
           subscribed = true;
           subscribedBase = base;
         }
-        case Request(long id, ReadDeltas query) when ownsSequence(query.sequence()) ->
+        case Request(long id, ReadDeltas query, _) when ownsSequence(query.sequence()) ->
             readService.scheduleRead(connection, id, reply -> readService.readDeltas(query, reply));
-        case Request(long id, CheckProofs query) when ownsSequence(query.sequence()) ->
+        case Request(long id, CheckProofs query, _) when ownsSequence(query.sequence()) ->
             readService.checkProofs(query, answer -> connection.send(new Reply(id, answer)));
         default -> connection.close();
       }

@@ -34,6 +34,11 @@ final class BackupIdFile {
     return backupId;
   }
 
+  /** Returns whether the directory is bound, and {@code otherId} is neither 0 nor its id. */
+  boolean isOtherBackup(long otherId) {
+    return backupId != 0 && otherId != 0 && otherId != backupId;
+  }
+
   /** Stores {@code newBackupId} unless it is 0 or the directory is bound. */
   void bindDirectory(long newBackupId) {
     if (backupId != 0 || newBackupId == 0) {

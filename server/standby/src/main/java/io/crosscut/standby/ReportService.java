@@ -57,6 +57,7 @@ final class ReportService {
   private final long epochIntervalNanos;
   private final StoreWriter writer;
   private final RecoveryGate gate;
+  private final BackupIdFile backupIdFile;
   private final AgentService agents;
   private final CoordinatorService coordinators;
   private final DiskBudget budget;
@@ -78,6 +79,7 @@ final class ReportService {
       String nodeName,
       StoreWriter writer,
       RecoveryGate gate,
+      BackupIdFile backupIdFile,
       AgentService agents,
       CoordinatorService coordinators,
       DiskBudget budget,
@@ -90,6 +92,7 @@ final class ReportService {
     epochIntervalNanos = config.getEpochInterval().toNanos();
     this.writer = writer;
     this.gate = gate;
+    this.backupIdFile = backupIdFile;
     this.agents = agents;
     this.coordinators = coordinators;
     this.budget = budget;
@@ -102,9 +105,12 @@ final class ReportService {
     ages = new AgeRecorder(ratesSampledAtNanos);
   }
 
-  void answerQuery(ReadReport query, Consumer<Answer> callback) {
-    // Only a peer can show that a watermark is of this backup, and drops no announced cut.
-    if (gate.isOpen() && query.knownWatermark().timeline() <= writer.getTimeline()) {
+  /** {@code backupId} is that of the query's known watermark, or 0 from an earlier release. */
+  void answerQuery(ReadReport query, long backupId, Consumer<Answer> callback) {
+    // Only a peer can show that this directory is the backup's, and drops no announced cut.
+    if (gate.isOpen()
+        && (backupId == 0 || backupId == backupIdFile.getBackupId())
+        && query.knownWatermark().timeline() <= writer.getTimeline()) {
       writer.adoptWatermark(query.knownWatermark());
     }
     Waiter waiter = new Waiter(nextWaiterId++, query, callback);
@@ -203,7 +209,9 @@ final class ReportService {
         gate.describeObstacle(catalog.isRecovering()).orElse(null),
         peers.stream().collect(Collectors.toMap(Peer::getName, Peer::getConnectionId)),
         durableState.getState().recoveredAfterFence(),
-        durableState.getState().findAnnouncedEpoch());
+        durableState.getState().findAnnouncedEpoch(),
+        backupIdFile.getBackupId(),
+        catalog.hasWithdrawnSeal());
   }
 
   private Map<String, Long> getPeerConnectionAgesNanos() {

@@ -32,6 +32,9 @@ import io.crosscut.protocol.message.CatalogProtocol.StoredTopology;
 import io.crosscut.protocol.message.CatalogProtocol.Verify;
 import io.crosscut.protocol.message.ConsensusProtocol;
 import io.crosscut.protocol.message.DecisionProtocol;
+import io.crosscut.protocol.message.DecisionProtocol.DecisionReply;
+import io.crosscut.protocol.message.DecisionProtocol.DecisionRequest;
+import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
 import io.crosscut.protocol.message.EvidenceProtocol.ShareLosses;
 import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
 import io.crosscut.protocol.message.GroupProtocol.ListSequences;
@@ -234,6 +237,7 @@ public final class Standby {
             self.name(),
             writer,
             gate,
+            backupIdFile,
             agents,
             coordinators,
             budget,
@@ -289,10 +293,6 @@ public final class Standby {
   /** Returns this node's view, as for a {@link ReadReport}. Call it on the event loop. */
   public NodeReport createReport(boolean detailed) {
     return reportService.createReport(detailed, 0);
-  }
-
-  public boolean isCatalogRecovering() {
-    return catalog.isRecovering();
   }
 
   private void publishDurableState() {
@@ -392,14 +392,18 @@ public final class Standby {
   }
 
   private void answerRequest(Request request, Connection connection) {
-    if (admission.isForeignDirectory() && !(request.query() instanceof ReadReport)) {
+    boolean isForeign =
+        admission.isForeignDirectory()
+            || (backupIdFile.isOtherBackup(request.backupId())
+                && !(request.query() instanceof ReadLocalReport));
+    if (isForeign && !(request.query() instanceof ReadReport)) {
       // Two backups can have sequences of the same name. The reader turns to another node.
       connection.close();
       return;
     }
     Consumer<Answer> reply = answer -> connection.send(new Reply(request.id(), answer));
     switch (request.query()) {
-      case ReadReport query -> reportService.answerQuery(query, reply);
+      case ReadReport query -> reportService.answerQuery(query, request.backupId(), reply);
       case ReadLocalReport _ -> reply.accept(reportService.createLocalReport());
       case AcceptAbsence(String peer) -> {
         if (gate.tryAcceptAbsence(peer)) {
@@ -475,6 +479,10 @@ public final class Standby {
     public void onMessage(Message message) {
       if (message instanceof Request request) {
         answerRequest(request, connection);
+      } else if (message instanceof DecisionRequest request
+          && backupIdFile.isOtherBackup(request.backupId())) {
+        connection.send(
+            new DecisionReply(request.id(), new Unavailable("belongs to another backup")));
       } else if (message instanceof DecisionProtocol decision) {
         catalog.handleOperatorMessage(decision, connection);
       }
@@ -523,6 +531,11 @@ public final class Standby {
         }
         case PeerState state when peers.containsKey(name) ->
             acceptState(requireNonNull(peers.get(name)), state);
+        case DecisionRequest request
+            when peers.containsKey(name)
+                && request.operation().isLeaseOperation()
+                && !request.needsForwarding() ->
+            catalog.handleOperatorMessage(request, connection);
         case RepairRequest request -> readService.scheduleRepairRead(connection, request);
         case ShareLosses shared -> evidence.getLosses().acceptLosses(shared.losses());
         case MissingCuts report -> losses.acceptReport(name, report);

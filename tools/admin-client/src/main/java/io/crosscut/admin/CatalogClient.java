@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -62,6 +63,7 @@ public final class CatalogClient implements Closeable {
       new ConcurrentHashMap<>();
   private final Platform platform;
   private final Hello hello;
+  private final AtomicLong backupId = new AtomicLong();
   private final GroupRouter router;
   private final ClusterStatusReader statusReader;
   private volatile boolean acceptsLastStandby;
@@ -171,6 +173,11 @@ public final class CatalogClient implements Closeable {
     return eventLoop.createPlatform(clock, new SystemDisk(), credentials);
   }
 
+  /** See {@link WatermarkReader#getBackupId}. */
+  long getBackupId() {
+    return backupId.get();
+  }
+
   Hello getHello() {
     return hello;
   }
@@ -195,7 +202,7 @@ public final class CatalogClient implements Closeable {
         requireNonNull(standbysByGroup.get(group)),
         standbys ->
             CompletableFuture.supplyAsync(
-                    () -> new WatermarkReader(platform, hello, standbys), loop)
+                    () -> new WatermarkReader(platform, hello, standbys, backupId), loop)
                 .join());
   }
 

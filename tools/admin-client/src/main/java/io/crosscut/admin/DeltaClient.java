@@ -51,7 +51,10 @@ public final class DeltaClient implements Closeable {
       platforms.add(catalog.createPlatform(loops.getLast()));
     }
     return StandbyClient.connect(
-        platforms.get(connectionCount++ % MAX_LOOP_COUNT), standby, catalog.getHello());
+        platforms.get(connectionCount++ % MAX_LOOP_COUNT),
+        standby,
+        catalog.getHello(),
+        catalog::getBackupId);
   }
 
   @Override

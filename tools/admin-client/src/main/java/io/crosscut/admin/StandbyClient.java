@@ -14,15 +14,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Sends queries to one standby from any thread. */
 public final class StandbyClient {
   private final EventLoop loop;
   private final StandbyConfig config;
   private final RequestChannel<Answer> channel;
+  private final LongSupplier backupId;
 
-  /** Call this on the event loop of {@code platform}. */
-  StandbyClient(Platform platform, StandbyConfig config, Hello hello) {
+  /** Call this on the event loop of {@code platform}. See {@link Request} for {@code backupId}. */
+  StandbyClient(Platform platform, StandbyConfig config, Hello hello, LongSupplier backupId) {
+    this.backupId = backupId;
     this.loop = platform.loop();
     this.config = config;
     channel =
@@ -37,9 +40,10 @@ public final class StandbyClient {
   }
 
   /** Creates a client from a thread other than the event loop. */
-  static StandbyClient connect(Platform platform, StandbyConfig config, Hello hello) {
+  static StandbyClient connect(
+      Platform platform, StandbyConfig config, Hello hello, LongSupplier backupId) {
     return CompletableFuture.supplyAsync(
-            () -> new StandbyClient(platform, config, hello), platform.loop())
+            () -> new StandbyClient(platform, config, hello, backupId), platform.loop())
         .join();
   }
 
@@ -50,6 +54,11 @@ public final class StandbyClient {
   /** Returns the answer, or fails with an IOException if the node is unreachable or too slow. */
   public <T extends Answer> CompletableFuture<T> sendQuery(
       Query query, Class<T> answerType, Duration timeout) {
+    return sendQuery(query, backupId.getAsLong(), answerType, timeout);
+  }
+
+  <T extends Answer> CompletableFuture<T> sendQuery(
+      Query query, long queryBackupId, Class<T> answerType, Duration timeout) {
     CompletableFuture<Answer> answer = new CompletableFuture<>();
     Consumer<String> failureCallback =
         cause ->
@@ -58,7 +67,8 @@ public final class StandbyClient {
     loop.execute(
         () -> {
           long requestId =
-              channel.sendRequest(id -> new Request(id, query), answer::complete, failureCallback);
+              channel.sendRequest(
+                  id -> new Request(id, query, queryBackupId), answer::complete, failureCallback);
           loop.schedule(
               timeout.toNanos(),
               () ->

@@ -317,11 +317,15 @@ final class StatusBuilder {
         nodeBuilder.isAnyCoordinatorReachable()
             || sourcesByName.values().stream()
                 .anyMatch(source -> source.findAgentReport().isPresent());
+    String sealNote =
+        reading.reports().stream().anyMatch(NodeReport::hasWithdrawnSeal)
+            ? "; after a cancelled switchover, its service may still be sealed and refuse writes"
+            : "";
     Map<String, String> reasons = new HashMap<>();
     sourcesByName.forEach(
         (name, source) ->
             findBlockingReason(source, nextEpoch, primaryReachable)
-                .ifPresent(reason -> reasons.put(name, reason)));
+                .ifPresent(reason -> reasons.put(name, reason + sealNote)));
     return reasons;
   }
 

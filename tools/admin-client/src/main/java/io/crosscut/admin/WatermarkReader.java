@@ -21,7 +21,9 @@ import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +34,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -145,6 +148,8 @@ public final class WatermarkReader {
   private final Platform platform;
   private final List<StandbyClient> nodes;
   private final AgeCalculator ages;
+  private final AtomicLong backupId;
+  private final boolean readsCatalog;
 
   /** By node, the {@link NodeReport#peerConnectionIds} of its last report. */
   private final Map<String, Map<String, Long>> connectionIdsByNode = new TreeMap<>();
@@ -161,14 +166,37 @@ public final class WatermarkReader {
    * is announced.
    */
   public WatermarkReader(Platform platform, Hello hello, List<NodeConfig.StandbyConfig> standbys) {
+    this(platform, hello, standbys, new AtomicLong());
+  }
+
+  /** The readers of all groups share {@code backupId}, which that of the catalog sets. */
+  WatermarkReader(
+      Platform platform,
+      Hello hello,
+      List<NodeConfig.StandbyConfig> standbys,
+      AtomicLong backupId) {
+    this.backupId = backupId;
+    readsCatalog =
+        standbys.stream().allMatch(standby -> standby.getGroup() == ClusterConfig.CATALOG_GROUP);
     this.platform = platform;
     ages = new AgeCalculator(platform.clock());
 
-    nodes = standbys.stream().map(standby -> new StandbyClient(platform, standby, hello)).toList();
+    nodes =
+        standbys.stream()
+            .map(standby -> new StandbyClient(platform, standby, hello, backupId::get))
+            .toList();
   }
 
   public List<StandbyClient> getNodes() {
     return nodes;
+  }
+
+  /**
+   * Returns the backup of the catalog's latest reading, or 0 if that is unknown. Nodes of another
+   * backup refuse the queries of {@link #getNodes}. Any thread may call it.
+   */
+  public long getBackupId() {
+    return backupId.get();
   }
 
   /** Like {@link #awaitWatermark}, but with detailed reports. */
@@ -217,18 +245,32 @@ public final class WatermarkReader {
     return answers.thenApply(
         reports ->
             reports.stream()
-                .filter(report -> report.watermark().epoch() > 0 && haveExchangedStates(reports))
+                .filter(
+                    report ->
+                        report.watermark().epoch() > 0
+                            && listBackupIds(reports).size() <= 1
+                            && haveExchangedStates(reports))
                 .reduce(
                     (first, second) ->
                         first.watermark().includes(second.watermark()) ? first : second)
                 .map(
-                    report ->
-                        new Reading(
-                            report.watermark(),
-                            false,
-                            List.of(report),
-                            List.of(),
-                            requestedAtNanos)));
+                    report -> {
+                      backupId.set(report.backupId());
+                      return new Reading(
+                          report.watermark(), false, List.of(report), List.of(), requestedAtNanos);
+                    }));
+  }
+
+  private static List<Long> listBackupIds(Collection<NodeReport> reports) {
+    return reports.stream().map(NodeReport::backupId).filter(id -> id != 0).distinct().toList();
+  }
+
+  private static long findBackupId(Map<String, NodeReport> reports) {
+    return listBackupIds(reports.values()).stream().findFirst().orElse(0L);
+  }
+
+  private static boolean mayBelongToBackup(NodeReport report, long id) {
+    return id == 0 || report.backupId() == 0 || report.backupId() == id;
   }
 
   /** Connected nodes of one backup have the same saved cuts, unless they are fenced. */
@@ -239,7 +281,8 @@ public final class WatermarkReader {
 
   private CompletableFuture<Reading> readWatermark(ReadReport query) {
     long requestedAtNanos = platform.clock().getMonotonicNanos();
-    return collectReports(query).thenCompose(reports -> confirmReports(reports, requestedAtNanos));
+    return collectReports(query, 0, MAX_ATTEMPT_COUNT)
+        .thenCompose(reports -> confirmReports(reports, requestedAtNanos));
   }
 
   private CompletableFuture<Reading> confirmReports(
@@ -254,7 +297,10 @@ public final class WatermarkReader {
           createReading(newest, reports, reports, requestedAtNanos));
     }
     // A later timeline confirms nothing, because its promotion may have dropped the newest cuts.
-    return collectReports(new ReadReport(newest, newest.epoch(), PERSIST_WAIT.toMillis(), false, 0))
+    return collectReports(
+            new ReadReport(newest, newest.epoch(), PERSIST_WAIT.toMillis(), false, 0),
+            findBackupId(reports),
+            MAX_ATTEMPT_COUNT)
         .thenCompose(
             confirmations ->
                 confirmations.values().stream()
@@ -270,6 +316,9 @@ public final class WatermarkReader {
       Map<String, NodeReport> reports,
       Map<String, NodeReport> confirmations,
       long requestedAtNanos) {
+    if (readsCatalog) {
+      backupId.set(findBackupId(reports));
+    }
     long readerAgeNanos = ages.computeReaderAgeNanos(watermark, requestedAtNanos);
     Map<String, Long> agesByNode = new TreeMap<>();
     for (Map<String, NodeReport> answers : List.of(reports, confirmations)) {
@@ -290,18 +339,16 @@ public final class WatermarkReader {
     return reports.values().stream().filter(report -> !report.recoveredAfterFence()).count();
   }
 
-  private CompletableFuture<Map<String, NodeReport>> collectReports(ReadReport query) {
-    return collectReports(query, MAX_ATTEMPT_COUNT);
-  }
-
   /**
    * Repeats {@code query} if a node may have lost its reported watermark, and recovered from a peer
    * before that peer had it. After the last attempt, returns one report, which confirms nothing.
    * See journal/stale-reports.md.
+   *
+   * @param queryBackupId the backup of the query's known watermark, or 0
    */
   private CompletableFuture<Map<String, NodeReport>> collectReports(
-      ReadReport query, int attemptCount) {
-    ReportCollector collector = new ReportCollector(query);
+      ReadReport query, long queryBackupId, int attemptCount) {
+    ReportCollector collector = new ReportCollector(query, queryBackupId);
     // Composed before the queries are sent, so that only the event loop reads the collector.
     CompletableFuture<Map<String, NodeReport>> result =
         collector.result.thenCompose(
@@ -310,7 +357,7 @@ public final class WatermarkReader {
                 return CompletableFuture.completedFuture(reports);
               }
               return attemptCount > 1
-                  ? collectReports(collector.createRepeatedQuery(), attemptCount - 1)
+                  ? collectReports(collector.createRepeatedQuery(), queryBackupId, attemptCount - 1)
                   : CompletableFuture.completedFuture(
                       Map.ofEntries(reports.entrySet().iterator().next()));
             });
@@ -319,8 +366,8 @@ public final class WatermarkReader {
   }
 
   /**
-   * Collects the first two usable answers that include the query's known watermark, or fewer when
-   * all nodes have answered or failed. Fails if there is none.
+   * Collects the first two usable answers of one backup that include the query's known watermark,
+   * or fewer when all nodes have answered or failed. Fails if there is none.
    */
   private final class ReportCollector {
     final CompletableFuture<Map<String, NodeReport>> result = new CompletableFuture<>();
@@ -330,11 +377,13 @@ public final class WatermarkReader {
 
     private final long startedAtNanos = platform.clock().getMonotonicNanos();
     private final ReadReport query;
+    private final long queryBackupId;
     private final Map<String, NodeReport> reports = new LinkedHashMap<>();
     private final List<String> failures = new ArrayList<>();
     private final Map<String, Map<String, Long>> earlierConnectionIds = new TreeMap<>();
 
-    ReportCollector(ReadReport query) {
+    ReportCollector(ReadReport query, long queryBackupId) {
+      this.queryBackupId = queryBackupId;
       this.query = query;
     }
 
@@ -342,11 +391,17 @@ public final class WatermarkReader {
       earlierConnectionIds.putAll(connectionIdsByNode);
       for (StandbyClient node : nodes) {
         var _ =
-            node.sendQuery(query, NodeReport.class, ANSWER_TIMEOUT.plusMillis(query.maxWaitMs()))
+            node.sendQuery(
+                    query,
+                    queryBackupId,
+                    NodeReport.class,
+                    ANSWER_TIMEOUT.plusMillis(query.maxWaitMs()))
                 .whenComplete(
                     (report, failure) -> {
                       if (failure != null) {
                         failures.add(Futures.describeFailure(failure));
+                      } else if (!mayBelongToBackup(report, queryBackupId)) {
+                        failures.add(node.getName() + ": belongs to another backup");
                       } else if (report.recovering()
                           || !report.watermark().includes(query.knownWatermark())) {
                         failures.add(
@@ -400,7 +455,7 @@ public final class WatermarkReader {
             new IOException("no standby can answer (" + String.join("; ", failures) + ")"));
       } else if (reports.size() + failures.size() == nodes.size()) {
         completeResult();
-      } else if (countConfirmations(reports) == QUORUM) {
+      } else if (countConfirmations(selectLargestBackup()) == QUORUM) {
         if (reports.values().stream().filter(report -> report.provenAgeNanos() != null).count() == 1
             || (query.detailed()
                 && reports.values().stream()
@@ -415,7 +470,26 @@ public final class WatermarkReader {
     }
 
     private void completeResult() {
-      result.complete(new LinkedHashMap<>(reports));
+      Map<String, NodeReport> selected = selectLargestBackup();
+      if (selected.size() < Math.min(QUORUM, reports.size())) {
+        result.completeExceptionally(new MixedBackupsException(reports.keySet()));
+      } else {
+        result.complete(selected);
+      }
+    }
+
+    /** Returns a copy of the reports of the backup that has the most. */
+    private Map<String, NodeReport> selectLargestBackup() {
+      return listBackupIds(reports.values()).stream()
+          .map(this::selectReports)
+          .max(Comparator.comparingInt(Map::size))
+          .orElseGet(() -> selectReports(0));
+    }
+
+    private Map<String, NodeReport> selectReports(long id) {
+      Map<String, NodeReport> selected = new LinkedHashMap<>(reports);
+      selected.values().removeIf(report -> !mayBelongToBackup(report, id));
+      return selected;
     }
   }
 }

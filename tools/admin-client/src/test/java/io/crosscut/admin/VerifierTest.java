@@ -134,7 +134,7 @@ class VerifierTest {
               Acceptor.listen(
                   server, standby.address(), Hello.create(config, Role.STANDBY, NAME), sessions));
       return verifier.verifyNode(
-          StandbyClient.connect(client, standby, Hello.createOperator(config)));
+          StandbyClient.connect(client, standby, Hello.createOperator(config), () -> 0));
     }
   }
 }

@@ -19,8 +19,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Read requests to a standby. Each request gets one reply, in any order. */
 public sealed interface CatalogProtocol extends ProtocolMessage {
-  /** A query with an id that the reply repeats. */
-  record Request(long id, Query query) implements CatalogProtocol {}
+  /**
+   * A query with an id that the reply repeats.
+   *
+   * @param backupId unless it is 0, a node of another backup only reports its own state
+   */
+  record Request(long id, Query query, long backupId) implements CatalogProtocol {
+    public Request(long id, Query query) {
+      this(id, query, 0);
+    }
+  }
 
   /** The answer to the request with the same id. */
   record Reply(long id, Answer answer) implements CatalogProtocol {}
@@ -152,6 +160,8 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    *     second node has them, so this report confirms none
    * @param announcedEpoch the newest cut of {@code watermark} that the node knows a peer to have
    *     persisted; null before protocol 4
+   * @param backupId 0 before protocol 4, and until the node's directory is bound to a backup
+   * @param hasWithdrawnSeal a switchover was cancelled, and no later cut shows that the agents work
    */
   record NodeReport(
       boolean recovering,
@@ -169,7 +179,9 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
       @Nullable String obstacle,
       Map<String, Long> peerConnectionIds,
       boolean recoveredAfterFence,
-      @Nullable Long announcedEpoch)
+      @Nullable Long announcedEpoch,
+      long backupId,
+      boolean hasWithdrawnSeal)
       implements Answer {
     /** Creates a report without an obstacle. */
     public NodeReport(
@@ -201,7 +213,9 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
           null,
           Map.of(),
           false,
-          null);
+          null,
+          0,
+          false);
     }
   }
 

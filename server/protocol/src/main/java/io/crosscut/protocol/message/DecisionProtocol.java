@@ -18,8 +18,19 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
   /** The time for which a seal request outlives its last {@link RequestSeal}. */
   Duration SEAL_DURATION = Duration.ofSeconds(3);
 
-  /** An operation with an id that the reply repeats. */
-  record DecisionRequest(long id, Operation operation) implements DecisionProtocol {}
+  /**
+   * An operation with an id that the reply repeats.
+   *
+   * @param backupId unless it is 0, a node of another backup does not perform the operation
+   * @param needsForwarding the sender reaches no other node, so a follower passes a {@linkplain
+   *     Operation#isLeaseOperation lease operation} on to the leader
+   */
+  record DecisionRequest(long id, Operation operation, long backupId, boolean needsForwarding)
+      implements DecisionProtocol {
+    public DecisionRequest(long id, Operation operation) {
+      this(id, operation, 0, false);
+    }
+  }
 
   /** The outcome of the request with the same id. */
   record DecisionReply(long id, Outcome outcome) implements DecisionProtocol {}
@@ -40,7 +51,12 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
       int timeline, Watermark finalWatermark, UUID ownerId, String location, boolean sealed) {}
 
   /** The content of a request. */
-  sealed interface Operation {}
+  sealed interface Operation {
+    /** Returns whether a standby may send this operation too. */
+    default boolean isLeaseOperation() {
+      return this instanceof PutLease || this instanceof ReleaseLease;
+    }
+  }
 
   /** Passes through the catalog log. Only the leader answers it, with a {@link CatalogView}. */
   sealed interface LogOperation extends Operation {}

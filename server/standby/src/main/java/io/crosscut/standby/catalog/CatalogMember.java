@@ -91,6 +91,10 @@ final class CatalogMember {
     member.acceptAbsence(peerName);
   }
 
+  boolean isLeader() {
+    return appliedStatus.isLeader();
+  }
+
   boolean isRecovering() {
     return appliedStatus.state() == MemberStatus.State.RECOVERING;
   }

@@ -47,6 +47,7 @@ public final class CatalogService {
   private final CatalogHost host;
   private final FenceController fenceController;
   private final Optional<CatalogMember> member;
+  private final LeaseForwarder leaseForwarder;
 
   /**
    * Recovers the log under the node's data directory, which the caller has locked. A full {@code
@@ -62,6 +63,7 @@ public final class CatalogService {
       throws IOException {
     this.host = host;
     fenceController = new FenceController(platform, plainDisk, self.dataDirectory(), host);
+    leaseForwarder = new LeaseForwarder(platform, config.listPeers(self), hello);
     member =
         self.getGroup() == ClusterConfig.CATALOG_GROUP
             ? Optional.of(new CatalogMember(platform, config, self, hello, host))
@@ -100,6 +102,11 @@ public final class CatalogService {
         .toList();
   }
 
+  /** See {@link FenceController#hasWithdrawnSeal}. */
+  public boolean hasWithdrawnSeal() {
+    return fenceController.hasWithdrawnSeal();
+  }
+
   /** Returns the group id of this node's log, or 0 if it has none. */
   public long getLogGroupId() {
     return member.map(CatalogMember::getGroupId).orElse(0L);
@@ -122,14 +129,24 @@ public final class CatalogService {
     return member.flatMap(log -> log.openPeerSession(peerName, connection));
   }
 
-  /** Performs an operator's request, and replies on {@code connection}. */
+  /**
+   * Performs an operator's request, or a lease operation that a peer forwards, and replies on
+   * {@code connection}.
+   */
   public void handleOperatorMessage(DecisionProtocol message, Connection connection) {
-    if (!(message instanceof DecisionRequest(long id, Operation operation))) {
+    if (!(message
+        instanceof DecisionRequest(long id, Operation operation, _, boolean needsForwarding))) {
       connection.close();
       return;
     }
     Consumer<Outcome> callback = outcome -> connection.send(new DecisionReply(id, outcome));
     switch (operation) {
+      case LogOperation _
+          when needsForwarding
+              && operation.isLeaseOperation()
+              && !host.isRecovering()
+              && member.filter(log -> !log.isLeader()).isPresent() ->
+          leaseForwarder.forwardOperation(operation, callback);
       case LogOperation _ when isRecovering() -> callback.accept(RECOVERING);
       case LogOperation logOperation ->
           member.ifPresentOrElse(

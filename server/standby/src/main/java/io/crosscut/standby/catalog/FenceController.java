@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,9 @@ final class FenceController {
 
   private static final Unavailable SEAL_UNCONFIRMED =
       new Unavailable("an agent has not confirmed that its source is intact and sealed");
+
+  /** Exceeds the time in which a working agent unseals its source. */
+  private static final long UNSEALING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** One uninterrupted request. */
   private static final class Seal {
@@ -61,6 +65,9 @@ final class FenceController {
   private final Map<Long, Long> renewedAtNanosByRequester = new HashMap<>();
   private @Nullable Seal seal;
   private int pendingFenceCount;
+
+  /** After a withdrawn request, the watermark's epoch up to which sources may still be sealed. */
+  private long lastSealedEpoch = -1;
 
   FenceController(Platform platform, Disk disk, Path dataDirectory, CatalogHost host)
       throws IOException {
@@ -114,6 +121,14 @@ final class FenceController {
     return Optional.ofNullable(seal).filter(last -> last.endedByFence).map(last -> last.timeline);
   }
 
+  /**
+   * Returns whether a withdrawn request may have left a source sealed. Whatever keeps an agent from
+   * unsealing also stops the cuts.
+   */
+  boolean hasWithdrawnSeal() {
+    return host.getWatermark().epoch() <= lastSealedEpoch;
+  }
+
   void cancelSeal(long requesterId) {
     renewedAtNanosByRequester.remove(requesterId);
     removeUnusedSeal();
@@ -140,6 +155,10 @@ final class FenceController {
       LOGGER.warn(
           "the planned switchover ended before this node was fenced; withdrawing the seal request");
       seal = null;
+      lastSealedEpoch = Long.MAX_VALUE;
+      platform
+          .loop()
+          .schedule(UNSEALING_DELAY_NANOS, () -> lastSealedEpoch = host.getWatermark().epoch());
       host.setSealRequested(false);
     }
   }

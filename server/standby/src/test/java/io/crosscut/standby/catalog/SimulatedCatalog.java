@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.decision.DecisionSession;
 import io.crosscut.platform.Connection;
+import io.crosscut.platform.Message;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
@@ -174,9 +175,24 @@ final class SimulatedCatalog {
 
   private static Acceptor.Session openSession(
       CatalogService service, Hello peer, Connection connection) {
-    return peer.role() == Role.STANDBY
-        ? service.openPeerSession(peer.name(), connection).orElseThrow()
-        : message -> service.handleOperatorMessage((DecisionProtocol) message, connection);
+    return new Acceptor.Session() {
+      private Optional<Acceptor.Session> peerSession = Optional.empty();
+
+      @Override
+      public void onMessage(Message message) {
+        if (message instanceof DecisionProtocol decision) {
+          service.handleOperatorMessage(decision, connection);
+        } else {
+          peerSession = peerSession.or(() -> service.openPeerSession(peer.name(), connection));
+          peerSession.orElseThrow().onMessage(message);
+        }
+      }
+
+      @Override
+      public void onClose() {
+        peerSession.ifPresent(Acceptor.Session::onClose);
+      }
+    };
   }
 
   /** One random step of shipping, saving and repair, so that the watermarks usually differ. */

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.crosscut.admin.decision.DecisionSession;
 import io.crosscut.admin.decision.DecisionSession.PromotionRequest;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.standby.catalog.SimulatedCatalog.Operator;
 import java.util.List;
 import java.util.UUID;
@@ -79,7 +78,6 @@ class UnreachableLeaderTest {
   }
 
   @Test
-  @KnownBug(ids = "KB46", failure = "a lease through standby")
   void oneReachableStandbyGrantsALeaseWhileTheCatalogWorks() {
     for (String name : NAMES) {
       SimulatedCatalog catalog =

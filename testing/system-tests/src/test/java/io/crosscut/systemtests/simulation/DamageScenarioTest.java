@@ -8,6 +8,7 @@ import io.crosscut.admin.WatermarkReader;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationWriter;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.Platform;
@@ -120,6 +121,28 @@ final class DamageScenarioTest extends Scenario {
     assertThat(readOwnStates(group)).containsOnly(NodeStatus.UP);
     system.getNode("agent-0").startIfStopped();
     awaitIntactBackup();
+  }
+
+  @Test
+  @KnownBug(ids = "KB40", failure = "a promotion after the newest cut is lost")
+  void promotionContinuesFromTheNewestIntactCut() {
+    startSystem(SystemParameters.DEFAULT, ClusterLayout.ONE_GROUP, 5);
+    system.getPrimary().hosts.forEach(name -> simulation.getHost(name).losePower());
+    // A restart writes a checkpoint.
+    for (String standby : system.getLayout().listStandbys()) {
+      system.getNode(standby).getProcess().kill();
+      system.getNode(standby).startIfStopped();
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    long epoch = system.checker.getSavedEpoch();
+    destroyFrame(1, frame -> !frame.sequence().isBase() && frame.set().getEpoch() == epoch);
+    system.runUntil(
+        "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
+
+    operator.promoteTimeline();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(operator.findPromotion()).as("a promotion after the newest cut is lost").isPresent();
   }
 
   /** The restarted agent finds no standby with all deltas from before the move. */

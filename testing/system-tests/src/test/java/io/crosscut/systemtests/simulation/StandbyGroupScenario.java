@@ -26,7 +26,7 @@ import java.util.TreeMap;
 abstract class StandbyGroupScenario {
   static final Duration SETTLING_DURATION = Duration.ofSeconds(8);
 
-  private static final ReserveDisk.Options RESERVE_OPTIONS =
+  static final ReserveDisk.Options RESERVE_OPTIONS =
       new ReserveDisk.Options(
           1 << 10,
           failure -> {

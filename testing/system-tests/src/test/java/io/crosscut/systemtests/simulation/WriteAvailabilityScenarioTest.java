@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Disk;
+import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
@@ -35,6 +36,19 @@ final class WriteAvailabilityScenarioTest extends PaymentScenario {
   @Test
   void cancelledSwitchoverEndsTheSeal() {
     assertCancellationEndsTheSeal(() -> {});
+    assertThat(system.getLatestReading().reports()).noneMatch(NodeReport::hasWithdrawnSeal);
+  }
+
+  @Test
+  void standbysReportASealThatNoAgentHasEnded() {
+    cancelSwitchoverAfter(databaseAgent.getProcess()::kill);
+    assertThat(system.getLatestReading().reports()).allMatch(NodeReport::hasWithdrawnSeal);
+
+    databaseAgent.startIfStopped();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(system.getLatestReading().reports()).noneMatch(NodeReport::hasWithdrawnSeal);
+    assertThat(tryWriteRow()).as(UNSEALED).isTrue();
   }
 
   @Test
@@ -72,13 +86,17 @@ final class WriteAvailabilityScenarioTest extends PaymentScenario {
   }
 
   private void assertCancellationEndsTheSeal(Runnable fault) {
+    cancelSwitchoverAfter(fault);
+
+    assertThat(tryWriteRow()).as(UNSEALED).isTrue();
+  }
+
+  private void cancelSwitchoverAfter(Runnable fault) {
     Runnable cancellation = operator.getOperator().requestSeal();
     system.runUntil("the service is sealed", region.getService(database.name)::isSealed, TIMEOUT);
     fault.run();
     cancellation.run();
     simulation.runFor(TIMEOUT);
-
-    assertThat(tryWriteRow()).as(UNSEALED).isTrue();
   }
 
   /** Starts the database of the first timeline, and not its agent. */

@@ -12,13 +12,18 @@ import io.crosscut.protocol.message.SessionProtocol.Hello;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Sends operations to one standby, on the event loop. */
-final class DecisionChannel {
+public final class DecisionChannel {
   private final String name;
   private final RequestChannel<Outcome> channel;
+  private final LongSupplier backupId;
 
-  DecisionChannel(Platform platform, StandbyConfig standby, Hello hello) {
+  /** See {@link DecisionRequest} for {@code backupId}. */
+  public DecisionChannel(
+      Platform platform, StandbyConfig standby, Hello hello, LongSupplier backupId) {
+    this.backupId = backupId;
     name = standby.name();
     channel =
         new RequestChannel<>(
@@ -46,10 +51,14 @@ final class DecisionChannel {
   }
 
   /** Passes the reply to {@code callback}, or {@link Unavailable} if the connection fails first. */
-  void sendOperation(Operation operation, Consumer<Outcome> callback) {
+  public void sendOperation(Operation operation, Consumer<Outcome> callback) {
+    sendOperation(operation, /* needsForwarding= */ false, callback);
+  }
+
+  void sendOperation(Operation operation, boolean needsForwarding, Consumer<Outcome> callback) {
     var _ =
         channel.sendRequest(
-            id -> new DecisionRequest(id, operation),
+            id -> new DecisionRequest(id, operation, backupId.getAsLong(), needsForwarding),
             callback,
             cause -> callback.accept(new Unavailable(cause)));
   }

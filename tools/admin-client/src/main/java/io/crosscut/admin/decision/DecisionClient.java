@@ -1,5 +1,7 @@
 package io.crosscut.admin.decision;
 
+import io.crosscut.admin.MixedBackupsException;
+import io.crosscut.admin.WatermarkReader;
 import io.crosscut.admin.decision.DecisionSession.PromotionRequest;
 import io.crosscut.platform.Futures;
 import io.crosscut.platform.Platform;
@@ -11,6 +13,7 @@ import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.transport.SystemEventLoop;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -23,14 +26,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DecisionClient implements Closeable {
   private final SystemEventLoop loop;
+  private final WatermarkReader reader;
   private final DecisionSession session;
+  private volatile boolean backupIdentified;
 
   public DecisionClient(ClusterConfig config) {
     StandbyConfig.requireNonEmpty(config.standbys());
     loop = new SystemEventLoop();
     Platform platform = loop.createOperatorPlatform(config);
+    reader =
+        CompletableFuture.supplyAsync(() -> new WatermarkReader(platform, config), loop).join();
     session =
-        CompletableFuture.supplyAsync(() -> new DecisionSession(platform, config), loop).join();
+        CompletableFuture.supplyAsync(
+                () -> new DecisionSession(platform, config, reader::getBackupId), loop)
+            .join();
   }
 
   public CatalogView readCatalog() throws IOException {
@@ -73,8 +82,23 @@ public final class DecisionClient implements Closeable {
 
   /** Runs {@code call} on the event loop, and waits for its result. */
   <T> T callSession(Function<DecisionSession, CompletableFuture<T>> call) throws IOException {
+    identifyBackup();
     return Futures.awaitResult(
         CompletableFuture.completedFuture(session).thenComposeAsync(call, loop));
+  }
+
+  /** Keeps an operation from reaching another backup that the configuration also names. */
+  private void identifyBackup() throws IOException {
+    try {
+      if (!backupIdentified) {
+        Futures.awaitResult(reader.awaitWatermark(0, Duration.ZERO));
+        backupIdentified = true;
+      }
+    } catch (MixedBackupsException | InterruptedIOException e) {
+      throw e;
+    } catch (IOException _) {
+      // No node can answer. The operation waits for them, and reports the state of each.
+    }
   }
 
   @Override

@@ -37,6 +37,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,11 +59,20 @@ public final class DecisionSession {
 
   private final Platform platform;
   private final Hello hello;
+  private final LongSupplier backupId;
   private final NavigableMap<Integer, List<StandbyConfig>> standbysByGroup;
   private final Map<Integer, List<DecisionChannel>> channelsByGroup = new HashMap<>();
   private final ElectionRequester elections;
 
   public DecisionSession(Platform platform, ClusterConfig config) {
+    this(platform, config, () -> 0);
+  }
+
+  /**
+   * Creates a session whose operations only the nodes of {@code backupId} perform, unless it is 0.
+   */
+  public DecisionSession(Platform platform, ClusterConfig config, LongSupplier backupId) {
+    this.backupId = backupId;
     this.platform = platform;
     hello = Hello.createOperator(config);
     standbysByGroup = StandbyConfig.indexByGroup(config.standbys());
@@ -220,7 +230,7 @@ public final class DecisionSession {
         group,
         _ ->
             requireNonNull(standbysByGroup.get(group)).stream()
-                .map(standby -> new DecisionChannel(platform, standby, hello))
+                .map(standby -> new DecisionChannel(platform, standby, hello, backupId))
                 .toList());
   }
 

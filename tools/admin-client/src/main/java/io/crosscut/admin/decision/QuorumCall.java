@@ -66,11 +66,21 @@ final class QuorumCall<T extends Outcome> {
 
   private void sendOperation(DecisionChannel channel) {
     if (!result.isDone()) {
-      channel.sendOperation(operationSupplier.get(), outcome -> acceptOutcome(channel, outcome));
+      Operation operation = operationSupplier.get();
+      boolean needsForwarding =
+          operation.isLeaseOperation()
+              && channels.stream()
+                  .allMatch(other -> other.isConnectedWith(0) == other.equals(channel));
+      // Two unreachable nodes end a lease operation only after the third has tried to forward it.
+      boolean mayAwaitForwarding = operation.isLeaseOperation() && !needsForwarding;
+      channel.sendOperation(
+          operation,
+          needsForwarding,
+          outcome -> acceptOutcome(channel, outcome, mayAwaitForwarding));
     }
   }
 
-  private void acceptOutcome(DecisionChannel channel, Outcome outcome) {
+  private void acceptOutcome(DecisionChannel channel, Outcome outcome, boolean mayAwaitForwarding) {
     if (channel.isUnreachable()) {
       unreachableNodes.add(channel.getName());
     } else {
@@ -81,7 +91,8 @@ final class QuorumCall<T extends Outcome> {
       case Unavailable(String reason) -> {
         stateByNode.put(channel.getName(), reason);
         loop.schedule(RETRY_DELAY_NANOS, () -> sendOperation(channel));
-        if (unreachableNodes.size() >= Math.min(QUORUM, channels.size())) {
+        if (unreachableNodes.size()
+            >= (mayAwaitForwarding ? channels.size() : Math.min(QUORUM, channels.size()))) {
           failCall("the catalog needs two running standbys");
         }
       }
