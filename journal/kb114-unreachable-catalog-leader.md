@@ -21,8 +21,7 @@ enables MicroRaft's log and takes the node that logged its election last; its tr
 **Cost.** A new operation, sent only to nodes of protocol 4. The first command waits 1 s and an election. If the two reachable nodes cannot reach each other either, each
 request leaves the log without a leader for 5 s; requests back off to one in 48 s. Saving cuts does not use the log.
 
-**Still open (KB46).** A restore that reaches only one follower has no lease while the other two keep expiring cuts. It then fails with an error; it returns no wrong data.
-`UnreachableLeaderTest.oneReachableStandbyGrantsALeaseWhileTheCatalogWorks` is the expected failure. Forwarding only lease operations would close it.
+A restore that reaches only one follower has [its lease forwarded](kb46-lease-through-one-standby.md).
 
 **An independent test of the fix** read the change and the copy of KB46's script, and ran neither. The copy is as strict as the original: the partition, rate limit,
 writes and verdict are unchanged. It reads the leader from the logs directly before the partition, and its second call only prints the elections.

@@ -29,7 +29,8 @@ which catches the mutant `rule-11-trust-unproven-disk`.
 or with a new `/dev/shm`. The request needs protocol 4.
 
 **Limit.** A snapshot that includes the host's memory restores the proof too. Only a peer that has seen the newer state exposes it.
-`MemorySnapshotScenarioTest` shows it, and is expected to fail.
+`MemorySnapshotScenarioTest` shows it, and is expected to fail. The two nodes then have the same state as after a pause of that host, in which the third
+saved nothing and failed. Waiting would stop the backup in that case too. Only wall clocks could show that the host has missed time; that has not been tried.
 
 **An independent test of the fix** found [KB196](kb196-stale-continuity-record.md) and [KB200](kb200-disk-loss-between-fence-and-commit.md). In five rounds with two groups, each group lost one standby, and the others were rebooted,
 killed or wiped. `recover` succeeded each time, the holds stayed, and the promotion had every row. An unprivileged user with umask 077 creates the record; the units themselves were read, not run.

@@ -16,7 +16,6 @@ A copy starts that standby after a refusal, and repeats the command. It passes a
 
 **Cost.** That of KB2.
 
-**Open (KB189).** If an operator recovers with a disk that really is old, and the absent standby later returns with a higher floor or retention version, its holds replace those placed
-since. Retentions are ordered, not merged, and a store applies one before the log could merge it. `returningStandbyKeepsAHoldThatWasPlacedInItsAbsence` shows it.
+A returning standby could then [replace newer holds](kb189-hold-after-recover.md).
 
 **An independent test of the fix** is described with [KB2](kb2-old-standby-disk-voted.md). The changed script is as strict: it starts the third standby early only after a refusal, and still requires the held cut to restore below the floor.

@@ -14,7 +14,6 @@ The patches are in [unlanded/](unlanded). Most are based on `reverted`. None has
 
 | Patches | Bugs |
 |---|---|
-| `failover` | KB4, KB7, KB8, KB29, KB40, KB189, KB200 |
 | `proofs` | KB11, KB12, KB21: writes carry their dependencies' proofs. With it, standby traffic grows with the sources that each client uses (KB211) |
 | `expiry` | Parts of expiry and leases, and the original assertion of the tight-disk test |
 | `reverted` | KB17, KB19, KB20, KB22, KB32, KB142, KB144, KB151, KB167 and others. With it, seed 13 fails P1 for an unknown cause: cuts count as saved that only one disk of group 2 has. With `evidence`, seed 57 failed likewise |
@@ -29,7 +28,8 @@ or read the tests that they changed.
 | KB68 for standbys, KB72 | Lifted: the seeds inject undetectable standby rollbacks and wide log damage |
 | None | `GroupImage.isFullAfterExpiry` accepts a reseed from 5/8 of a disk instead of 3/4. One [tight-disk test](tight-disk-loss-window.md) judges 95% of its samples, and a change of the system that passed the old test is still to be tried on real disks |
 | KB66, KB67 | Their right behaviour is an expected failure. `SlowStandbyScenarioTest` still allows 1,500 ms |
-| KB68 for sources, KB69 to KB71, KB73 to KB81 | Open: the simulator and `bench` still avoid or excuse these faults ([test-changes.md](test-changes.md)) |
+| KB71, KB73 | Partly lifted: a second catalog disk is lost after a fence, and a hole is excused only in a segment that was damaged or torn. No loss follows file damage, and no promotion the loss of every copy |
+| KB68 for sources, KB69, KB70, KB74 to KB81 | Open: the simulator and `bench` still avoid or excuse these faults ([test-changes.md](test-changes.md)) |
 
 ## Leads
 
