@@ -1,7 +1,7 @@
 package io.crosscut.standby.store;
 
-import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
 import java.io.IOException;

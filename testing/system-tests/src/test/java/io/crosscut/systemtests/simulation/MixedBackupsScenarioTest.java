@@ -126,7 +126,10 @@ final class MixedBackupsScenarioTest extends StandbyGroupScenario {
     simulation
         .getHost("operator")
         .startProcess("command", platform -> results.add(command.apply(platform)));
-    simulation.runUntil("the command has ended", () -> !results.isEmpty() && results.getFirst().isDone(), TIMEOUT.multipliedBy(2));
+    simulation.runUntil(
+        "the command has ended",
+        () -> !results.isEmpty() && results.getFirst().isDone(),
+        TIMEOUT.multipliedBy(2));
     return results.getFirst();
   }
 
