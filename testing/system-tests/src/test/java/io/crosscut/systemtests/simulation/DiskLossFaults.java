@@ -1,5 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
+import java.util.List;
+import io.crosscut.simulation.SimulatedProcess;
 import io.crosscut.coordinator.Coordinator;
 import io.crosscut.platform.Disk;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
@@ -131,9 +133,7 @@ final class DiskLossFaults {
     }
     SimulatedHost host = system.getPrimary().getHost(source);
     AgentConfig agent = system.getPrimary().config.findAgentOf(source.name).orElseThrow();
-    system.getPrimary().nodes.stream()
-        .filter(node -> node.name.startsWith(agent.name()))
-        .forEach(node -> node.getProcess().kill());
+    listAgentProcesses(source).forEach(SimulatedProcess::kill);
     try {
       source.recordJournalLoss(system.getPrimary().readLastMarkerEpoch(source));
       Disk disk = host.getDisk().openDirectly();
@@ -181,6 +181,43 @@ final class DiskLossFaults {
     snapshot.restoreHost();
     source.rolledBack = true;
     return true;
+  }
+
+  /**
+   * Kills the agents of {@code source}. The end of the fault returns the host to its disk of this
+   * instant, unless another fault has started an agent or lost data there, and runs {@code restart}.
+   * Returns null if that does not apply.
+   */
+  Fault startUnnoticedRollback(ExpectedSource source, Runnable restart) {
+    if (!canStartCopy(source)) {
+      return null;
+    }
+    PrimaryRegion primary = system.getPrimary();
+    SimulatedHost host = primary.getHost(source);
+    List<SimulatedProcess> agents = listAgentProcesses(source);
+    agents.forEach(SimulatedProcess::kill);
+    SimulatedDisk.Snapshot disk = host.getDisk().takeSnapshot();
+    long revealedCount = source.getLineage().writes.stream().filter(write -> write.revealed).count();
+    source.receivesEvidence = true;
+    return new Fault(
+        host.getName(),
+        () -> {
+          if (primary.equals(system.getPrimary())
+              && agents.equals(listAgentProcesses(source))
+              && canStartCopy(source)) {
+            source.recordUnnoticedRollback(revealedCount);
+            host.rollBackDisk(disk);
+          }
+          restart.run();
+        });
+  }
+
+  private List<SimulatedProcess> listAgentProcesses(ExpectedSource source) {
+    String agent = system.getPrimary().config.findAgentOf(source.name).orElseThrow().name();
+    return system.getPrimary().nodes.stream()
+        .filter(node -> node.name.startsWith(agent))
+        .map(SimulatedNode::getProcess)
+        .toList();
   }
 
   /** Returns whether a copy of a source still runs, because its writes are not yet flagged. */

@@ -46,6 +46,7 @@ final class ExpectedSource {
   private int breakCount;
   private boolean breakReportAllowed;
   private long lostJournalEpoch;
+  private long firstRolledBackIndex = Long.MAX_VALUE;
   private int acceptedBreakCount;
 
   private long newestGeneration = 1;
@@ -103,6 +104,12 @@ final class ExpectedSource {
     lineage.lastEpoch = Math.max(lastEpoch, lostJournalEpoch);
     breakCount++;
     acceptedBreakCount += acceptedGeneration >= newestGeneration ? 1 : 0;
+  }
+
+  /** Lets the next start of the service lack the writes after the first {@code keptCount}. */
+  void recordUnnoticedRollback(long keptCount) {
+    firstRolledBackIndex = keptCount;
+    allowBreakReport();
   }
 
   boolean hasOnlyAcceptedBreaks() {
@@ -221,10 +228,14 @@ final class ExpectedSource {
     }
     while (lineage.writes.size() > recoveredCount) {
       Write lost = lineage.writes.removeLast();
+      lost.isRolledBack = lost.logIndex >= firstRolledBackIndex;
       requireTrue(
-          !lost.revealed, "rule 3: %s was revealed, but the service did not recover it", lost);
+          !lost.revealed || lost.isRolledBack,
+          "rule 3: %s was revealed, but the service did not recover it",
+          lost);
       lost.logIndex = -1;
     }
+    firstRolledBackIndex = Long.MAX_VALUE;
   }
 
   /**

@@ -234,6 +234,8 @@ final class FaultInjector {
               diskLosses.tryRestoreSourceMemory(source)
                   ? createRestartFault(primary.getHost(source))
                   : null;
+          case SOURCE_UNNOTICED_ROLLBACK ->
+              diskLosses.startUnnoticedRollback(source, () -> restartHost(primary.getHost(source)));
           case SOURCE_IMAGE -> diskLosses.bootSourceImage(source);
           case SECOND_AGENT -> diskLosses.startSecondAgent(source);
           case AGENT_DIRECTORY_LOSS ->

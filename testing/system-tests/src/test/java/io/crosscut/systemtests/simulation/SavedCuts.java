@@ -162,6 +162,12 @@ final class SavedCuts {
       Lineage.Prefix prefix = content.get(source);
       if (source.isWrittenByClone(dependency)) {
         firstForkedEpochs.merge(source, epoch, Math::min);
+        if (dependency.replyProof != null
+            && dependency.replyProof.mac() != 0
+            && write.proofs.contains(dependency.replyProof)) {
+          checkFlagPrecedesCut(epoch, write, dependency);
+        }
+      } else if (dependency.isRolledBack) {
         checkFlagPrecedesCut(epoch, write, dependency);
       } else if (!prefix.contains(dependency)) {
         // Only a write on the other side of a break may be absent.
@@ -176,17 +182,10 @@ final class SavedCuts {
     }
   }
 
-  /** A base has neither dependencies nor fingerprints, so a cut with one is exempt. */
   private void checkFlagPrecedesCut(long epoch, Write write, Write lost) {
-    Topology topology = expected.getTopology();
     requireTrue(
-        lost.replyProof == null
-            || lost.replyProof.mac() == 0
-            || !write.proofs.contains(lost.replyProof)
-            || topology.listSourcesAt(epoch).stream()
-                .anyMatch(source -> !source.getGenerationAt(epoch).startsEmpty())
-            || topology.listBreaksBefore(epoch).stream()
-                .anyMatch(loss -> loss.source().equals(lost.source)),
+        expected.getTopology().listBreaksBefore(epoch).stream()
+            .anyMatch(loss -> loss.source().equals(lost.source)),
         "rule 20: cut %d is saved without a flag, although %s has the proof of %s",
         epoch,
         write,

@@ -219,7 +219,7 @@ final class TokenChecker {
   }
 
   /**
-   * Returns whether {@code proof} can name a commit in a compacted or seeded base, which has no
+   * Returns whether {@code proof} can name a commit in a compacted base, which has no
    * fingerprints. Standbys may have advanced beyond {@code history}.
    */
   private boolean mayBeInBase(int timeline, WriteProof proof, SavedHistory history) {
@@ -231,11 +231,11 @@ final class TokenChecker {
             .findSource(timeline, proof.source())
             .map(source -> source.generations().getLast().firstEpoch())
             .orElse(0L);
-    if (floorEpoch == 0 && generation <= 1) {
+    if (floorEpoch == 0
+        || (floorEpoch < generation && generation <= history.findNewestEpoch(timeline))) {
       return false;
     }
-    long baseEpoch =
-        history.watermark().savedEpochs().findFirstPresent(Math.max(floorEpoch, generation));
+    long baseEpoch = history.watermark().savedEpochs().findFirstPresent(floorEpoch);
     if (baseEpoch >= history.findNewestEpoch(timeline)) {
       return true;
     }

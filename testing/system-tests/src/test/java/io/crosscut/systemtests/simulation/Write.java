@@ -25,6 +25,9 @@ final class Write {
   long acknowledgedAtNanos = NEVER;
   boolean revealed;
 
+  /** A rollback that no backup node can notice has removed it from its lineage. */
+  boolean isRolledBack;
+
   /**
    * The input of {@link TokenChecker}. No expected result is derived from a timestamp or an epoch.
    */
