@@ -1,16 +1,16 @@
 package io.crosscut.systemtests.simulation;
 
-import java.util.List;
-import io.crosscut.simulation.SimulatedProcess;
 import io.crosscut.coordinator.Coordinator;
 import io.crosscut.platform.Disk;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
+import io.crosscut.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -185,8 +185,8 @@ final class DiskLossFaults {
 
   /**
    * Kills the agents of {@code source}. The end of the fault returns the host to its disk of this
-   * instant, unless another fault has started an agent or lost data there, and runs {@code restart}.
-   * Returns null if that does not apply.
+   * instant, unless another fault has started an agent or lost data there, and runs {@code
+   * restart}. Returns null if that does not apply.
    */
   Fault startUnnoticedRollback(ExpectedSource source, Runnable restart) {
     if (!canStartCopy(source)) {
@@ -197,7 +197,8 @@ final class DiskLossFaults {
     List<SimulatedProcess> agents = listAgentProcesses(source);
     agents.forEach(SimulatedProcess::kill);
     SimulatedDisk.Snapshot disk = host.getDisk().takeSnapshot();
-    long revealedCount = source.getLineage().writes.stream().filter(write -> write.revealed).count();
+    long revealedCount =
+        source.getLineage().writes.stream().filter(write -> write.revealed).count();
     source.receivesEvidence = true;
     return new Fault(
         host.getName(),

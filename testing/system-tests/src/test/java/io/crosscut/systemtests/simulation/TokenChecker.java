@@ -219,8 +219,8 @@ final class TokenChecker {
   }
 
   /**
-   * Returns whether {@code proof} can name a commit in a compacted base, which has no
-   * fingerprints. Standbys may have advanced beyond {@code history}.
+   * Returns whether {@code proof} can name a commit in a compacted base, which has no fingerprints.
+   * Standbys may have advanced beyond {@code history}.
    */
   private boolean mayBeInBase(int timeline, WriteProof proof, SavedHistory history) {
     long floorEpoch = checker.expected.getRetention().floorEpoch();
