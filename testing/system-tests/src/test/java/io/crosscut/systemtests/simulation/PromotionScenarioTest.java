@@ -92,6 +92,14 @@ final class PromotionScenarioTest extends Scenario {
         () -> system.checker.getImage("standby-1").getState().timeline() == 2,
         TIMEOUT);
     system.setDiskLimit("standby-1", Long.MAX_VALUE);
+    system.runUntil(
+        "the final cut is chosen",
+        () -> system.checker.getImage("standby-0").getState().watermark().timeline() == 2,
+        TIMEOUT);
+    // The peers' connections to standby-2 may have timed out, and the reader needs it as the second
+    // node with the new watermark.
+    network.healAll();
+    network.partition(readerHost, List.of("standby-1"));
     system.runUntil("the read has finished", reading::isDone, TIMEOUT);
 
     assertThat(droppedEpoch).isGreaterThan(finalEpoch + 1);
