@@ -19,6 +19,14 @@ groups:
           summary: "{{ $labels.source }} has lost acknowledged writes, so no cut is saved"
           runbook: docs/runbook.md#crosscutsourcediverged
 
+      - alert: CrosscutCutsFlagged
+        expr: max by (cluster_id) (crosscut_cuts_flagged) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "New cuts may not be causally closed, so they confirm no wait"
+          runbook: docs/runbook.md#crosscutcutsflagged
+
       - alert: CrosscutCutsLost
         expr: max by (cluster_id) (crosscut_lost_ranges) > 0
         for: 1m

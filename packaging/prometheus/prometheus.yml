@@ -6,6 +6,12 @@ global:
 rule_files:
   - alerts.yml
 
+# Without an Alertmanager, the alerts notify nobody. Replace this address with that of yours.
+alerting:
+  alertmanagers:
+    - static_configs:
+        - targets: ["localhost:9093"]
+
 scrape_configs:
   # The rules need this job name.
   - job_name: crosscut

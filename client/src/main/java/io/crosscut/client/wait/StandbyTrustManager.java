@@ -26,8 +26,8 @@ import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
 
 /**
- * Accepts only the unrevoked standbys of one cluster. Their certificates name a role and no host,
- * so this check replaces the check of the host name.
+ * Accepts only the unrevoked standbys of one cluster. Their certificates name a role, and need not
+ * name a host, so this check replaces the check of the host name.
  */
 final class StandbyTrustManager extends X509ExtendedTrustManager {
   private static final Pattern PEM_BLOCK =

@@ -41,7 +41,7 @@ public final class DamagedLogStart {
       long position = damage.getPosition();
       if (acceptedPosition == null || acceptedPosition != position) {
         throw new IOException(
-            ("%s, so '%s' has lost acknowledged writes. Restore the services from the backup, or"
+            ("%s, so '%s' has lost acknowledged writes. Fail over with 'crosscut promote', or"
                     + " copy its data_directory and start it with '%s %d' to discard every write"
                     + " from there on")
                 .formatted(damage.getMessage(), name, OPTION, position),

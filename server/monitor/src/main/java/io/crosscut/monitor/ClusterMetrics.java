@@ -70,10 +70,17 @@ final class ClusterMetrics {
         toSeconds(restorable.spanMs()));
     meters.addGauge(
         "crosscut_restorable_gaps", "Gaps in the restorable range", restorable.gaps().size());
-    meters.addGauge(
-        "crosscut_lost_ranges",
-        "Ranges of saved cuts of which no reachable standby has an intact copy",
-        restorable.lost().size());
+    // One node alone takes every cut that it lacks for lost.
+    if (!status.newerCutsMayExist()) {
+      meters.addGauge(
+          "crosscut_lost_ranges",
+          "Ranges of saved cuts of which no reachable standby has an intact copy",
+          restorable.lost().size());
+      meters.addFlag(
+          "crosscut_cuts_flagged",
+          "Whether new cuts are flagged, and so confirm no wait",
+          restorable.firstFlaggedEpoch() != null);
+    }
     meters.addGauge(
         "crosscut_held_cuts", "Cuts exempt from expiry", restorable.heldEpochs().size());
   }
@@ -88,7 +95,9 @@ final class ClusterMetrics {
           Integer.toString(group.group()));
     }
     for (NodeStatus node : status.nodes()) {
-      if (!node.state().equals(NodeStatus.FENCED)) {
+      // An isolated node sees itself working, which would hide the view of the other two.
+      if (!node.state().equals(NodeStatus.FENCED)
+          && !(status.newerCutsMayExist() && node.isWorking())) {
         meters.addFlag(
             "crosscut_member_working",
             "Whether the standbys see the node working",

@@ -3,7 +3,6 @@ package io.crosscut.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.ClusterStatus;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.codec.Json;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -20,8 +19,7 @@ import tools.jackson.databind.JsonNode;
 class IsolatedStandbyMetricsTest {
   /** A reading of one node lists the cuts that this node lacks as lost. */
   @Test
-  @KnownBug(ids = "KB152", failure = "metrics of an unconfirmed reading")
-  void unconfirmedReadingReportsNoLostCuts() throws IOException {
+  void unconfirmedReadingReportsNoLostCutAndNoWorkingMember() throws IOException {
     JsonNode restorable =
         SampleStatus.readDocument()
             .withObject("/status/restorable")
@@ -43,6 +41,7 @@ class IsolatedStandbyMetricsTest {
 
     assertThat(meters.formatText())
         .as("metrics of an unconfirmed reading")
-        .doesNotContainPattern("crosscut_lost_ranges\\{.*} [1-9]");
+        .doesNotContainPattern("crosscut_lost_ranges\\{.*} [1-9]")
+        .doesNotContainPattern("crosscut_member_working\\{.*} 1");
   }
 }

@@ -2,7 +2,6 @@ package io.crosscut.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.Test;
 class DocumentedProceduresTest {
   /** A standby cannot listen on the {@code wait_address} of the host that it replaces. */
   @Test
-  @KnownBug(ids = "KB84", failure = "keys that the replacement of a standby changes")
   void replacementOfAStandbyChangesItsWaitAddress() throws IOException {
     String section =
         Stream.of(Files.readString(Path.of("../../docs/topology.md")).split("\n## ", -1))
@@ -27,7 +25,6 @@ class DocumentedProceduresTest {
   }
 
   @Test
-  @KnownBug(ids = "KB84", failure = "receiver of the example's alerts")
   void prometheusExampleSendsItsAlerts() {
     assertThat(Path.of("../../packaging/prometheus/prometheus.yml"))
         .content()

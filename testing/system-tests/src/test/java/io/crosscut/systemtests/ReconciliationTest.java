@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.bench.local.LocalCluster;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Role;
 import io.crosscut.systemtests.CrosscutProcess.Result;
 import java.io.IOException;
@@ -71,7 +70,6 @@ class ReconciliationTest extends OperatorTestBase {
   }
 
   @Test
-  @KnownBug(ids = "KB85", failure = "summary on an empty ext4 file system")
   void outputMayBeTheRootOfAnEmptyFileSystem() throws IOException {
     createCluster(Map.of(), 100);
     Path mountPoint = Files.createDirectories(directory.resolve("mount/lost+found")).getParent();
@@ -81,6 +79,29 @@ class ReconciliationTest extends OperatorTestBase {
     assertThat(mountPoint.resolve("summary.json"))
         .as("summary on an empty ext4 file system; %s", result)
         .exists();
+  }
+
+  @Test
+  void outputThatIsADanglingLinkIsRefusedByName() throws IOException {
+    createCluster(Map.of(), 100);
+    Path link = Files.createSymbolicLink(directory.resolve("link"), directory.resolve("absent"));
+
+    Result result = runCommand("stranded", "--cut=1", "--output", link);
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errorOutput()).contains(link + " is a symbolic link to an absent target");
+  }
+
+  @Test
+  void outputAfterALinkIsPrintedAsTheDirectoryThatWasWritten() throws IOException {
+    createCluster(Map.of(), 100);
+    Path target = Files.createDirectories(directory.resolve("disk/target")).toRealPath();
+    Path link = Files.createSymbolicLink(directory.resolve("link"), target);
+
+    Result result = runCommand("stranded", "--cut=1", "--output", link.resolve("../beside"));
+
+    assertThat(target.resolveSibling("beside/summary.json")).exists();
+    assertThat(result.output()).contains("It is in " + target.resolveSibling("beside"));
   }
 
   private List<String> readKeys(String outputName) throws IOException {

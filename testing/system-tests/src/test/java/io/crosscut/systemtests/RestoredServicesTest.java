@@ -43,23 +43,25 @@ class RestoredServicesTest extends OperatorTestBase {
     assertThat(result.exitCode()).as("reseed of a promoted source; %s", result).isZero();
   }
 
-  /** This is the remedy of docs/damage.md for a damaged state store. */
+  /** The other services have later writes, so production would not be causally closed. */
   @Test
-  @KnownBug(ids = "KB161", failure = "start of the restored service in production.*cluster")
-  void oneRestoredServiceCanReplaceItsOriginal() throws Exception {
+  void productionRefusesOneRestoredServiceAndAFailoverRecoversIt() throws Exception {
     startCluster();
     writeAndSaveRow("payment");
     cluster.killNodes(listNodesNamed(SOURCE, AGENT));
     Path outputDirectory = directory.resolve("restored");
     runCommand("restore", "--cut=latest", "--output", outputDirectory).requireSuccess();
-
     editConfig(
         tree ->
             tree.withObject("/standin/0")
                 .put("data_directory", outputDirectory.resolve(SOURCE).toString()));
+    assertThat(catchThrowable(this::openDatabase)).hasMessageContaining("of cluster");
 
-    assertThatCode(this::openDatabase)
-        .as("start of the restored service in production")
-        .doesNotThrowAnyException();
+    failOver("promoted");
+
+    assertThatCode(this::openDatabase).doesNotThrowAnyException();
+    assertThat(Path.of("../../docs/damage.md"))
+        .content()
+        .contains("one service cannot be restored into production");
   }
 }

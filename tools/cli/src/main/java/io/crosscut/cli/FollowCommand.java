@@ -40,6 +40,7 @@ final class FollowCommand extends ClusterCommand implements Callable<Integer> {
 
   @Option(
       names = "--output",
+      converter = OutputPathConverter.class,
       required = true,
       paramLabel = "DIR",
       description = "An absent or empty directory, or that of an earlier 'follow'.")

@@ -29,6 +29,7 @@ final class PromoteCommand extends ClusterCommand implements Callable<Integer> {
 
   @Option(
       names = "--output",
+      converter = OutputPathConverter.class,
       required = true,
       paramLabel = "DIR",
       description =

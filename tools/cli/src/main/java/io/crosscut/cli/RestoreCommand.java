@@ -80,6 +80,7 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
 
   @Option(
       names = "--output",
+      converter = OutputPathConverter.class,
       required = true,
       paramLabel = "DIR",
       description = "An absent or empty directory, or that of an interrupted restore.")

@@ -27,6 +27,7 @@ final class StrandedCommand extends ClusterCommand implements Callable<Integer> 
 
   @Option(
       names = "--output",
+      converter = OutputPathConverter.class,
       required = true,
       paramLabel = "DIR",
       description = "An absent or empty directory for writes.jsonl and summary.json.")

@@ -1,5 +1,6 @@
 package io.crosscut.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.platform.codec.Json;
@@ -7,11 +8,14 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.standin.StandinConfig;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +46,24 @@ class CertificateCommandsTest {
   void initWritesNothingForInvalidOptions(String option, String expectedMessage) {
     assertThat(runCommand(2, "init", option)).contains(expectedMessage);
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"standby-0, s1", "standby-1, 192.0.2.7", "standby-2, fd00:0:0:0:0:0:0:6"})
+  void standbyCertificateNamesTheHostOfItsWaitAddress(String name, String expectedHost)
+      throws Exception {
+    runCommand(0, "init", "--standbys=s1,192.0.2.7,[fd00::6]");
+    String keyFile = Files.readString(directory.resolve("tls/nodes/" + name + ".pem"));
+    byte[] pemBlock = keyFile.substring(keyFile.indexOf("-----BEGIN CERTIFICATE")).getBytes(UTF_8);
+
+    X509Certificate certificate =
+        (X509Certificate)
+            CertificateFactory.getInstance("X.509")
+                .generateCertificate(new ByteArrayInputStream(pemBlock));
+
+    assertThat(certificate.getSubjectAlternativeNames())
+        .map(entry -> String.valueOf(entry.get(1)))
+        .contains(expectedHost);
   }
 
   @Test

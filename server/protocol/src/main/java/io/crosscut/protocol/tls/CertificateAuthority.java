@@ -227,12 +227,21 @@ public final class CertificateAuthority {
     }
   }
 
+  /** Only a standby's certificate names a host, so a check of the host also checks the role. */
+  private List<String> listWaitHosts(PeerIdentity identity) {
+    return config.standbys().stream()
+        .filter(node -> identity.role() == Role.STANDBY && node.name().equals(identity.name()))
+        .flatMap(node -> Stream.ofNullable(node.waitAddress()))
+        .map(address -> address.host().replaceAll("^\\[|]$", ""))
+        .toList();
+  }
+
   /** Records the certificates before it writes their keys, so that every key can be revoked. */
   private List<Path> writeNewKeys(Collection<PeerIdentity> identities, Duration validity)
       throws IOException, GeneralSecurityException {
     Map<Path, PemFile> keyFiles = new LinkedHashMap<>();
     for (PeerIdentity identity : identities) {
-      PemFile keyFile = issuers.getLast().issueKey(identity, validity);
+      PemFile keyFile = issuers.getLast().issueKey(identity, listWaitHosts(identity), validity);
       recordCertificate(keyFile.certificates().getFirst());
       keyFiles.put(directory.getKeyFile(identity), keyFile);
     }

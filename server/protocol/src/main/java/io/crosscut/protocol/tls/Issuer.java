@@ -27,17 +27,20 @@ import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.GeneralNamesBuilder;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CRLConverter;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
 
 /** One authority key, which signs X.509 certificates and its revocation list. */
 record Issuer(PrivateKey key, X509Certificate certificate, X509CRL revocationList) {
@@ -58,7 +61,11 @@ record Issuer(PrivateKey key, X509Certificate certificate, X509CRL revocationLis
         createBuilder(name, name, keyPair.getPublic(), Instant.now().plus(VALIDITY))
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(
-                Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
+                Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
+            .addExtension(
+                Extension.subjectKeyIdentifier,
+                false,
+                new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keyPair.getPublic()));
     PrivateKey key = keyPair.getPrivate();
     return new Issuer(
         key,
@@ -74,8 +81,12 @@ record Issuer(PrivateKey key, X509Certificate certificate, X509CRL revocationLis
     return issued.getIssuerX500Principal().equals(certificate.getSubjectX500Principal());
   }
 
-  /** Returns a new key and its certificate, which expires no later than this authority. */
-  PemFile issueKey(PeerIdentity identity, Duration validity)
+  /**
+   * Returns a new key and its certificate, which expires no later than this authority.
+   *
+   * @param hosts the names or IP addresses that a general HTTPS client compares with its URL
+   */
+  PemFile issueKey(PeerIdentity identity, List<String> hosts, Duration validity)
       throws GeneralSecurityException, IOException {
     KeyPair keyPair = generateKeyPair();
     X509v3CertificateBuilder builder =
@@ -100,13 +111,13 @@ record Issuer(PrivateKey key, X509Certificate certificate, X509CRL revocationLis
                     new KeyPurposeId[] {
                       KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth
                     }))
+            .addExtension(Extension.subjectAlternativeName, false, listNames(identity, hosts))
+            // Strict verifiers, such as that of Python 3.13, require both key identifiers.
             .addExtension(
-                Extension.subjectAlternativeName,
+                Extension.authorityKeyIdentifier,
                 false,
-                new GeneralNames(
-                    new GeneralName(
-                        GeneralName.uniformResourceIdentifier,
-                        IdentityUri.formatIdentity(identity))));
+                new JcaX509ExtensionUtils()
+                    .createAuthorityKeyIdentifier(certificate.getPublicKey()));
     return new PemFile(
         List.of(keyPair.getPrivate()), List.of(signCertificate(builder, key)), List.of());
   }
@@ -141,6 +152,21 @@ record Issuer(PrivateKey key, X509Certificate certificate, X509CRL revocationLis
           entry.getSerialNumber(), entry.getRevocationDate(), CRLReason.unspecified);
     }
     return new Issuer(key, certificate, signRevocationList(builder, key));
+  }
+
+  private static GeneralNames listNames(PeerIdentity identity, List<String> hosts) {
+    GeneralNamesBuilder names =
+        new GeneralNamesBuilder()
+            .addName(
+                new GeneralName(
+                    GeneralName.uniformResourceIdentifier, IdentityUri.formatIdentity(identity)));
+    for (String host : hosts) {
+      names.addName(
+          IPAddress.isValid(host)
+              ? new GeneralName(GeneralName.iPAddress, host)
+              : new GeneralName(GeneralName.dNSName, host));
+    }
+    return names.build();
   }
 
   private static KeyPair generateKeyPair() throws GeneralSecurityException {

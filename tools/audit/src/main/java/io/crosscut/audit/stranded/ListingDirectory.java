@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -32,11 +33,14 @@ import tools.jackson.databind.JsonNode;
 /** The output of {@code stranded}. It is finished once it has {@code summary.json}. */
 record ListingDirectory(Disk disk, Path path) implements WriteSource.ValueDestination {
   private static final String WRITES_FILE = "writes.jsonl";
+  private static final String LOST_AND_FOUND = "lost+found";
   private static final String SUMMARY_FILE = "summary.json";
 
   /** Creates the directory, or throws a {@link UsageException} if it is not empty. */
   static ListingDirectory create(Disk disk, Path path) throws IOException {
-    if (Files.exists(path) && (!Files.isDirectory(path) || !disk.listNames(path).isEmpty())) {
+    if (Files.exists(path)
+        && (!Files.isDirectory(path)
+            || !Set.of(LOST_AND_FOUND).containsAll(disk.listNames(path)))) {
       throw new UsageException("--output " + path + " is not an empty directory; choose a new one");
     }
     disk.createDirectories(path);
@@ -65,15 +69,24 @@ record ListingDirectory(Disk disk, Path path) implements WriteSource.ValueDestin
 
   /** Makes everything durable, because the operator may erase the old disks next. */
   void finishListing(StrandedReport report) throws IOException {
-    try (Stream<Path> paths = Files.walk(path)) {
+    for (String name : disk.listNames(path)) {
+      // Only root can read that directory.
+      if (!name.equals(LOST_AND_FOUND)) {
+        syncTree(path.resolve(name));
+      }
+    }
+    disk.rename(getUnfinishedFile(), path.resolve(WRITES_FILE));
+    AtomicFiles.replace(disk, path.resolve(SUMMARY_FILE), UTF_8.encode(Json.format(report) + "\n"));
+  }
+
+  private static void syncTree(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
       for (Iterator<Path> files = paths.iterator(); files.hasNext(); ) {
         try (FileChannel file = FileChannel.open(files.next())) {
           file.force(true);
         }
       }
     }
-    disk.rename(getUnfinishedFile(), path.resolve(WRITES_FILE));
-    AtomicFiles.replace(disk, path.resolve(SUMMARY_FILE), UTF_8.encode(Json.format(report) + "\n"));
   }
 
   StrandedReport readReport() throws IOException {
