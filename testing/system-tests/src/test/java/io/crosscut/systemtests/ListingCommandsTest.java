@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.systemtests.CrosscutProcess.Result;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -54,7 +55,6 @@ class ListingCommandsTest extends OperatorTestBase {
   }
 
   @Test
-  @KnownBug(ids = "KB83", failure = "JSON lines while no standby answers")
   void watchPrintsAJsonLineWhileNoStandbyAnswers() throws Exception {
     createCluster(Map.of(), 100);
 
@@ -71,6 +71,22 @@ class ListingCommandsTest extends OperatorTestBase {
                         .count()
                     >= 2);
 
-    assertThat(watch.readOutput()).as("JSON lines while no standby answers").startsWith("{");
+    assertThat(watch.readOutput())
+        .as("JSON lines while no standby answers")
+        .startsWith("{\"state\":\"unknown\"");
+  }
+
+  @Test
+  @KnownBug(ids = "KB83", failure = "state with a dead stand-in")
+  void statusIsNotHealthyWithADeadStandin() throws Exception {
+    startCluster();
+    cluster.killNodes(listNodesNamed(SOURCE));
+    Thread.sleep(Duration.ofSeconds(3));
+    Set<String> states = new HashSet<>();
+    for (int count = 0; count < 20 && !states.contains("healthy"); count++) {
+      states.add(runCommand("status").parseJson().required("state").asString());
+    }
+
+    assertThat(states).as("state with a dead stand-in").doesNotContain("healthy");
   }
 }

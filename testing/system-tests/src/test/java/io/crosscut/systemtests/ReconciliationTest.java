@@ -98,7 +98,15 @@ class ReconciliationTest extends OperatorTestBase {
     Path target = Files.createDirectories(directory.resolve("disk/target")).toRealPath();
     Path link = Files.createSymbolicLink(directory.resolve("link"), target);
 
-    Result result = runCommand("stranded", "--cut=1", "--output", link.resolve("../beside"));
+    Result result =
+        startProcess(
+                "stranded",
+                "--config",
+                cluster.getConfigFile(),
+                "--cut=1",
+                "--output",
+                link.resolve("../beside"))
+            .awaitResult();
 
     assertThat(target.resolveSibling("beside/summary.json")).exists();
     assertThat(result.output()).contains("It is in " + target.resolveSibling("beside"));

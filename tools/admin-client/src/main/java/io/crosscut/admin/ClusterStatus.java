@@ -155,7 +155,7 @@ public record ClusterStatus(
    *
    * @param sentBytesPerS the compressed payload of all agents over the last few seconds
    * @param capacityBytesPerS known only for an emulated link
-   * @param backlogMs the greatest backlog of a source; null if no agent reports
+   * @param backlogMs the greatest backlog of a source; null while that of any source is unknown
    */
   public record LinkUse(
       long sentBytesPerS, @Nullable Long capacityBytesPerS, @Nullable Long backlogMs) {}

@@ -16,7 +16,6 @@ import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -120,12 +119,7 @@ final class ClusterStatusReader {
                             .thenApply(NodeReport::ageHistory)
                             .exceptionally(_ -> AgeHistory.EMPTY))
                 .toList();
-    return histories.stream()
-        .map(CompletableFuture::join)
-        .max(
-            Comparator.comparingLong(AgeHistory::countFreshSeconds)
-                .thenComparingLong(AgeHistory::countKnownSeconds))
-        .orElseThrow();
+    return AgeHistory.combineHistories(histories.stream().map(CompletableFuture::join).toList());
   }
 
   /** Returns the time of the latest poll. */

@@ -232,10 +232,12 @@ final class StatusBuilder {
     return new LinkUse(
         sources.stream().mapToLong(SourceStatus::sentBytesPerS).sum(),
         link == null ? null : Math.round(link.mbitS() * 1e6 / Byte.SIZE),
-        sources.stream()
-            .flatMap(source -> Stream.ofNullable(source.backlogMs()))
-            .max(Long::compare)
-            .orElse(null));
+        sources.stream().anyMatch(source -> source.backlogMs() == null)
+            ? null
+            : sources.stream()
+                .flatMap(source -> Stream.ofNullable(source.backlogMs()))
+                .max(Long::compare)
+                .orElse(null));
   }
 
   private RestorableRange summarizeRestorableCuts() {

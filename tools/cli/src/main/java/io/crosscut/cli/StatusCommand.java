@@ -54,6 +54,9 @@ final class StatusCommand extends ClusterCommand implements Callable<Integer> {
       description = "Lists every source and node, not only those that lag most or do not work.")
   boolean listsAll;
 
+  /** The JSON line of {@code --watch} while no standby answers. */
+  private record FailedRead(String state, @Nullable Double ageMs, String error) {}
+
   private @Nullable ClusterStatus lastStatus;
   private long lastReadAtNanos;
 
@@ -143,6 +146,9 @@ final class StatusCommand extends ClusterCommand implements Callable<Integer> {
               cause, lastStatus, Duration.ofNanos(System.nanoTime() - lastReadAtNanos)));
     } else {
       reportOption.printWarning(cause);
+      if (reportOption.json) {
+        reportOption.printRepeatedReport(new FailedRead("unknown", null, cause), FailedRead::error);
+      }
     }
   }
 

@@ -53,7 +53,7 @@ class CertificateCommandsTest {
   void standbyCertificateNamesTheHostOfItsWaitAddress(String name, String expectedHost)
       throws Exception {
     runCommand(0, "init", "--standbys=s1,192.0.2.7,[fd00::6]");
-    String keyFile = Files.readString(directory.resolve("tls/nodes/" + name + ".pem"));
+    String keyFile = Files.readString(directory.resolve("tls/standby." + name + ".pem"));
     byte[] pemBlock = keyFile.substring(keyFile.indexOf("-----BEGIN CERTIFICATE")).getBytes(UTF_8);
 
     X509Certificate certificate =

@@ -93,10 +93,12 @@ function updateBanner() {
   const elapsedMs = computeElapsedMs(latest.requestedAt);
   const freshClass = FRESH_STATE_CLASSES[status.state];
   // Browsers throttle the timers of a hidden page, and show its last frame when it returns.
-  if (failure === null && elapsedMs < RESPONSE_LIFETIME_MS && !document.hidden) {
+  const isReadable = failure === null && !document.hidden;
+  if (isReadable && freshClass !== undefined && elapsedMs < RESPONSE_LIFETIME_MS) {
     const time = new Date(latest.requestedAt.wallMs).toISOString().slice(11, 19);
-    showBanner(freshClass ?? "critical", status.state, `${describeCut(status, 0)} at ${time} UTC`);
-  } else if (failure === null && freshClass === undefined && !document.hidden) {
+    const summary = `${describeCut(status, 0)} at ${time} UTC by this browser's clock`;
+    showBanner(freshClass, status.state, summary);
+  } else if (isReadable && freshClass === undefined) {
     // A response takes seconds when most standbys are unreachable, and must stay readable then.
     showBanner(
       "critical",

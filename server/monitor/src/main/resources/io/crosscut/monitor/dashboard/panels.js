@@ -82,7 +82,11 @@ export function renderRestorable({
       "span",
       {},
       `${label}: `,
-      createElement("b", { class: items.length > 0 ? className : "" }, formatList(items)),
+      createElement(
+        "b",
+        { class: items.length > 0 ? className : "", title: items.join(", ") },
+        formatList(items),
+      ),
       ". ",
     );
   return [
