@@ -93,7 +93,7 @@ class ReconciliationTest extends OperatorTestBase {
   }
 
   @Test
-  void outputAfterALinkIsPrintedAsTheDirectoryThatWasWritten() throws IOException {
+  void outputAfterALinkIsPrintedAsTheDirectoryThatWasWritten() throws Exception {
     createCluster(Map.of(), 100);
     Path target = Files.createDirectories(directory.resolve("disk/target")).toRealPath();
     Path link = Files.createSymbolicLink(directory.resolve("link"), target);

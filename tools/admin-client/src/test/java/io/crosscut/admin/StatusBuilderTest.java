@@ -144,6 +144,7 @@ class StatusBuilderTest {
     assertThat(status.sources())
         .extracting(SourceStatus::blocking, SourceStatus::lagMs, SourceStatus::backlogMs)
         .containsExactly(tuple(true, 2021L, null), tuple(false, 100L, 0L));
+    assertThat(status.link().backlogMs()).as("backlog beside an unknown one").isNull();
   }
 
   @Test
