@@ -9,6 +9,9 @@
 **Fix.** A server sends heartbeats while a read waits or a request is still arriving, so silence counts towards the timeout. Lookups, connects and handshakes get only what is
 left of it. A transfer whose prepare has timed out no longer waits as long again for its abort.
 
+The first version counted a pause of the client's own process as an outage: the paused consumers of KB139 got `UNAVAILABLE`. Such a pause is now discounted, and a
+connection that the peer closes starts a new timeout (`ResendTest.connectionThatThePeerClosesGetsAWholeOutageTimeout`).
+
 **Tests.** `OutageTimeoutTest`; `BlockedRequestsTest.writeToAServerWhoseDiskHangsFailsAfterTheOutageTimeout` and `longPollOutlastsTheOutageTimeout`.
 
 **Cost.** A commit that takes longer than the outage timeout now has an unknown outcome. A silent server gets at least 1 s, and the failure can be 0.5 s late. A server

@@ -131,7 +131,8 @@ final class ReadScheduler implements Closeable {
     }
   }
 
-  private void runReads() {
+  @SuppressWarnings("ThreadPriorityCheck") // Yielding unmounts a virtual thread.
+private void runReads() {
     try {
       for (RunnableRead read; (read = takeRead()) != null; ) {
         executor.executeRead(read.sequence(), read.read());
