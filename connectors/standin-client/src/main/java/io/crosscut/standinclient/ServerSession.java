@@ -444,16 +444,16 @@ final class ServerSession implements Closeable {
     boolean wasSilent = false;
     for (long tickCount = 1; ; tickCount++) {
       long previousBytes = channel.getReceivedBytes();
-long startNanos = System.nanoTime();
+      long startNanos = System.nanoTime();
       try {
         reception.get(TICK_MS, MILLISECONDS);
         return;
       } catch (ExecutionException | InterruptedException e) {
-// The server may have closed the connection because this process was paused.
-lastContactNanos = System.nanoTime();
-throw new IOException(e.getMessage(), e);
-} catch (TimeoutException e) {
-discountPause(System.nanoTime() - startNanos - MILLISECONDS.toNanos(TICK_MS));
+        // The server may have closed the connection because this process was paused.
+        lastContactNanos = System.nanoTime();
+        throw new IOException(e.getMessage(), e);
+      } catch (TimeoutException e) {
+        discountPause(System.nanoTime() - startNanos - MILLISECONDS.toNanos(TICK_MS));
         if (channel.hasPartialFrame() && channel.getReceivedBytes() > previousBytes) {
           recordHeartbeat();
         }
@@ -475,11 +475,11 @@ discountPause(System.nanoTime() - startNanos - MILLISECONDS.toNanos(TICK_MS));
   }
 
   /** The time for which this process did not run is no outage of the server. */
-private synchronized void discountPause(long pauseNanos) {
-lastContactNanos += Math.max(0, Math.min(pauseNanos, System.nanoTime() - lastContactNanos));
-}
+  private synchronized void discountPause(long pauseNanos) {
+    lastContactNanos += Math.max(0, Math.min(pauseNanos, System.nanoTime() - lastContactNanos));
+  }
 
-private synchronized void recordHeartbeat() {
+  private synchronized void recordHeartbeat() {
     replyCount++;
     lastContactNanos = System.nanoTime();
   }

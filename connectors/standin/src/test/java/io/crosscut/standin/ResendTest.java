@@ -1,10 +1,9 @@
 package io.crosscut.standin;
 
-import static java.util.stream.Collectors.toMap;
-import java.time.Duration;
 import static io.crosscut.standin.TestCluster.assertFailsWith;
 import static io.crosscut.standin.TestCluster.encodeText;
 import static io.crosscut.standin.TestCluster.waitUntil;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.platform.Address;
@@ -21,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -197,22 +197,29 @@ final class ResendTest {
   }
 
   @Test
-void connectionThatThePeerClosesGetsAWholeOutageTimeout() throws Exception {
-try (StandinClient writer = new StandinClient(new ServiceDirectory(cluster.config.clusterId(), 1, Stream.of("db/0", "db/1", "db/2", "db/3").collect(toMap(stream -> stream, _ -> proxy.getAddress()))), Duration.ofSeconds(10))) {
-writer.getDatabase().get(0, "key").join();
-proxy.dropReplies();
-CompletableFuture<WriteResult> write = writer.getDatabase().put(0, "key", new byte[1]);
-Thread.sleep(Duration.ofSeconds(6));
-proxy.redirectConnections(null);
-Thread.sleep(Duration.ofSeconds(6));
-proxy.redirectConnections(getAddress(cluster, SERVER));
+  void connectionThatThePeerClosesGetsAWholeOutageTimeout() throws Exception {
+    try (StandinClient writer =
+        new StandinClient(
+            new ServiceDirectory(
+                cluster.config.clusterId(),
+                1,
+                Stream.of("db/0", "db/1", "db/2", "db/3")
+                    .collect(toMap(stream -> stream, _ -> proxy.getAddress()))),
+            Duration.ofSeconds(10))) {
+      writer.getDatabase().get(0, "key").join();
+      proxy.dropReplies();
+      CompletableFuture<WriteResult> write = writer.getDatabase().put(0, "key", new byte[1]);
+      Thread.sleep(Duration.ofSeconds(6));
+      proxy.redirectConnections(null);
+      Thread.sleep(Duration.ofSeconds(6));
+      proxy.redirectConnections(getAddress(cluster, SERVER));
 
-assertThat(write.join().position()).isPositive();
-}
-}
+      assertThat(write.join().position()).isPositive();
+    }
+  }
 
-@Test
-void resentWriteKeepsADefiniteRefusalFromItsOwnServer() throws Exception {
+  @Test
+  void resentWriteKeepsADefiniteRefusalFromItsOwnServer() throws Exception {
     cluster.openSource(SERVER).setSealed(true);
     proxy.dropReplies();
     CompletableFuture<WriteResult> refused = putRow("refused");

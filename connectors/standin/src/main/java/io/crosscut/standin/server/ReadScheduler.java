@@ -132,7 +132,7 @@ final class ReadScheduler implements Closeable {
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Yielding unmounts a virtual thread.
-private void runReads() {
+  private void runReads() {
     try {
       for (RunnableRead read; (read = takeRead()) != null; ) {
         executor.executeRead(read.sequence(), read.read());

@@ -32,7 +32,7 @@ final class DirectAppender implements Closeable {
    * Continues after the last byte of {@code existing}, a readable channel of the file {@code path}.
    */
   @SuppressWarnings("MustBeClosedChecker") // close() closes arena.
-DirectAppender(Path path, FileChannel existing, int bufferBytes) throws IOException {
+  DirectAppender(Path path, FileChannel existing, int bufferBytes) throws IOException {
     blockBytes = DirectIo.getBlockBytes(path);
     channel =
         FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE, DirectIo.OPTION);
