@@ -8,9 +8,15 @@ import io.crosscut.admin.process.LocalNode;
 import io.crosscut.admin.process.Signal;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.restore.Restorer;
+import io.crosscut.restore.directory.ColdRestore;
+import io.crosscut.restore.directory.CutSelection;
+import io.crosscut.restore.directory.RecoveryListener;
+import io.crosscut.restore.directory.RestoreDirectory;
 import io.crosscut.standin.ServiceDirectories;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.systemtests.CrosscutProcess.Result;
+import java.io.Closeable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -125,6 +131,45 @@ class OperatorCommandsTest extends ClusterTestBase {
     CrosscutProcess.awaitSavedCut(catalog, lastFlaggedEpoch + 1);
     assertThat(planRestore(lastFlaggedEpoch).required("flagged").asBoolean()).isTrue();
     assertThat(planRestore(lastFlaggedEpoch + 1).required("breaks")).isEmpty();
+    requireRefusalWithoutStandbys(lastFlaggedEpoch);
+  }
+
+  /** Continues a restore that has written cut {@code epoch} before its flag was known. */
+  private void requireRefusalWithoutStandbys(long epoch) throws Exception {
+    Path outputDirectory = directory.resolve("refused");
+    try (RestoreDirectory output =
+        new RestoreDirectory(outputDirectory, cluster.getConfig().clusterId(), false)) {
+      new ColdRestore(
+              cluster.getConfig(),
+              catalog,
+              output,
+              new CutSelection(epoch, null),
+              new RecoveryListener() {
+                @Override
+                public void printProgress(String line) {}
+
+                @Override
+                public void printWarning(String message) {}
+
+                @Override
+                public Closeable showProgress(String title, Restorer restorer) {
+                  return () -> {};
+                }
+              })
+          .applyCut(epoch, "test", false);
+      output.recordBreaks(List.of());
+    }
+    Object[] arguments = {
+      "restore", "--cut", epoch, "--from=standby-0", "--output", outputDirectory
+    };
+    assertThat(runCommand(arguments).errorOutput()).contains("is flagged", "The data is written");
+
+    cluster.sendSignal(listNodesNamed("standby-0"), Signal.STOP);
+    Result repeated = runCommand(arguments);
+    cluster.sendSignal(listNodesNamed("standby-0"), Signal.CONT);
+
+    assertThat(repeated.exitCode()).as("repetition without a standby; %s", repeated).isOne();
+    assertThat(repeated.errorOutput()).contains("is flagged");
   }
 
   @Test

@@ -279,7 +279,11 @@ public final class CatalogClient implements Closeable {
   public CutCaveats readCaveats(long epoch, List<HistoryBreak> knownBreaks)
       throws InterruptedIOException {
     try {
-      return readRestorableCuts().getCaveats(epoch);
+      CutCaveats caveats = readRestorableCuts().getCaveats(epoch);
+      // The last standby may not have heard of a break.
+      return caveats.newerCutsMayExist() && caveats.breaks().isEmpty()
+          ? CutCaveats.create(knownBreaks, true)
+          : caveats;
     } catch (InterruptedIOException e) {
       throw e;
     } catch (IOException _) {

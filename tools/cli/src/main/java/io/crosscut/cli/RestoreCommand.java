@@ -132,15 +132,18 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
           return Main.EXIT_SUCCESS;
         }
         if (!isResumed) {
-          var _ = readAcceptedCaveats(catalog, epoch, List.of(), NOTHING_WRITTEN);
+          var _ = readAcceptedCaveats(catalog, epoch, List.of());
         }
         endedAt = findEndTime(catalog, epoch);
         applyCut(restore, epoch);
-        caveats =
-            readAcceptedCaveats(
+        caveats = catalog.readCaveats(epoch, directory.readAppliedCut().orElseThrow().breaks());
+        directory.recordBreaks(caveats.breaks());
+        flaggedCutOption
+            .getPolicy()
+            .requireAcceptedCut(
                 catalog,
                 epoch,
-                directory.readAppliedCut().orElseThrow().breaks(),
+                caveats.breaks(),
                 "The data is written, but no service can start from it yet");
       }
       var _ = directory.completeServices(config, UnaryOperator.identity());
@@ -157,10 +160,11 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
   }
 
   private CutCaveats readAcceptedCaveats(
-      CatalogClient catalog, long epoch, List<HistoryBreak> knownBreaks, String progress)
-      throws IOException {
+      CatalogClient catalog, long epoch, List<HistoryBreak> knownBreaks) throws IOException {
     CutCaveats caveats = catalog.readCaveats(epoch, knownBreaks);
-    flaggedCutOption.getPolicy().requireAcceptedCut(catalog, epoch, caveats.breaks(), progress);
+    flaggedCutOption
+        .getPolicy()
+        .requireAcceptedCut(catalog, epoch, caveats.breaks(), NOTHING_WRITTEN);
     return caveats;
   }
 
@@ -190,8 +194,7 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
   }
 
   private void printPlan(CatalogClient catalog, long epoch) throws IOException {
-    CutCaveats caveats =
-        readAcceptedCaveats(catalog, epoch, catalog.planRestore(epoch).breaks(), NOTHING_WRITTEN);
+    CutCaveats caveats = readAcceptedCaveats(catalog, epoch, catalog.planRestore(epoch).breaks());
     caveats.listWarnings(epoch).forEach(reportOption::printWarningOnce);
     reportOption.printReport(
         new Plan(epoch, catalog.readCut(epoch).endedAt(), caveats, true),

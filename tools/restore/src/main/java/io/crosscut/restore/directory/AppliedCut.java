@@ -27,4 +27,8 @@ public record AppliedCut(
     return new AppliedCut(
         plan.epoch(), sources, plan.breaks(), digest, byteCount, clusterId, timeline);
   }
+
+  AppliedCut withBreaks(List<HistoryBreak> newBreaks) {
+    return new AppliedCut(epoch, sources, newBreaks, digest, byteCount, clusterId, timeline);
+  }
 }

@@ -1,5 +1,7 @@
 package io.crosscut.restore.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.DeltaClient;
 import io.crosscut.connector.Connectors;
@@ -14,6 +16,7 @@ import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.restore.Restorer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -144,6 +147,15 @@ public final class RestoreDirectory implements Closeable {
   void writeAppliedCut(AppliedCut cut) throws IOException {
     new RestoreState(clusterId, readState().orElseThrow().request(), cut).writeTo(disk, directory);
     hasWrittenAppliedCut = true;
+  }
+
+  /** Replaces the breaks of the applied cut, for a later run that reaches no standby. */
+  public void recordBreaks(List<HistoryBreak> breaks) throws IOException {
+    RestoreState state = readState().orElseThrow();
+    AppliedCut cut = requireNonNull(state.finalCut());
+    if (!cut.breaks().equals(breaks)) {
+      new RestoreState(clusterId, state.request(), cut.withBreaks(breaks)).writeTo(disk, directory);
+    }
   }
 
   /**
