@@ -100,6 +100,6 @@ simulation. **Not repeated** means that it read the test, and that only the auth
 |---|---|
 | After a power loss, a flipped bit passed for a torn tail if its entry had a sector of zeros | Fixed; `LogDamageTest` failed before |
 | A stand-in's `history` outgrows the 4 KiB within which a byte is corrected | The stand-in now starts without it; `DamagedMetadataTest`, not repeated |
-| A returning source lets cuts be saved before its report of a clone's writes is committed | **Open.** A promotion in that interval takes an unflagged cut. Standbys could pause their confirmations, as they do for an old disk, but the clone must not be able to stop the backup |
+| A returning source lets cuts be saved before its report of a clone's writes is committed | Fixed later; see [unreported-breaks.md](unreported-breaks.md) |
 
 Two certificate tests depend on speed: they must connect within the 8 or 15 s for which their certificate is valid. Both passed on two cores at a load average near 100.

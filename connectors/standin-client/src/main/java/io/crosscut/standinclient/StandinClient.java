@@ -8,7 +8,8 @@ import java.time.Duration;
  * Thread-safe clients for the database, the queue and the object store, with one causal context.
  *
  * <p>Operations never block. They are retried across reconnects and server crashes, and a write is
- * applied once. Writes to one stream are applied in call order. An argument beyond {@link
+ * applied once. Writes to one stream are applied in call order, except uploads, which include a
+ * large {@code put}, and {@code insertAtomically}. An argument beyond {@link
  * io.crosscut.standinclient.wire.Limits} causes {@link IllegalArgumentException} at once; other
  * failures complete the future with {@link StandinException}. Futures complete on a thread that
  * connections share, so their callbacks must not block.

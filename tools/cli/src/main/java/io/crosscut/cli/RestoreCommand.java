@@ -90,7 +90,7 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
       names = "--from",
       split = ",",
       paramLabel = "NAME",
-      description = "Contacts only these standbys.")
+      description = "Reads only from these standbys. The lease is requested from all.")
   Set<String> standbyNames = new LinkedHashSet<>();
 
   @Option(names = "--dry-run", description = "Shows the chosen cut and writes nothing.")
