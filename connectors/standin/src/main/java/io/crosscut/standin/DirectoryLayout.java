@@ -15,17 +15,26 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a data directory. Records and stored keys name a stream by its index in {@code
  * streams}.
  *
  * @param isRestored whether the state store has data that the log does not
+ * @param restoreId the {@link StandinConfig#restoreId} that the restore has written; null if it was
+ *     of an earlier release
  */
-public record DirectoryLayout(String service, List<String> streams, boolean isRestored) {
+public record DirectoryLayout(
+    String service, List<String> streams, boolean isRestored, @Nullable UUID restoreId) {
   private static final FileFormat FORMAT = new FileFormat("XLAY", 2, 1);
   private static final String FILE_NAME = "layout";
+
+  DirectoryLayout(String service, List<String> streams, boolean isRestored) {
+    this(service, streams, isRestored, null);
+  }
 
   static Optional<DirectoryLayout> read(Disk disk, Path directory) throws IOException {
     return getFile(disk, directory).readValue();
@@ -64,18 +73,21 @@ public record DirectoryLayout(String service, List<String> streams, boolean isRe
     List<String> configuredStreams =
         StreamMapping.read(disk, directory).sortByDirectoryIndex(standin.streams());
     // A damaged file may have been a restored directory's.
-    DirectoryLayout replacement = new DirectoryLayout("", configuredStreams, true);
+    DirectoryLayout replacement =
+        new DirectoryLayout("", configuredStreams, true, standin.restoreId());
     DirectoryLayout stored =
         getFile(disk, directory)
             .readValueOrConfirmedReplacement(replacement)
             .orElse(new DirectoryLayout("", configuredStreams, false));
     if (stored.isRestored()) {
+      stored.checkRestoreId(standin);
       CommitLog.adoptRestoredDirectory(disk, directory, stored.streams().size());
     }
     int servedCount =
         CommitLog.readServedStreamCount(disk, directory).orElse(stored.streams().size());
     DirectoryLayout layout =
-        new DirectoryLayout(standin.service(), stored.streams(), stored.isRestored())
+        new DirectoryLayout(
+                standin.service(), stored.streams(), stored.isRestored(), stored.restoreId())
             .limitStreams(servedCount);
     layout.checkTable(standin, hasAgent);
     getFile(disk, directory).repairFiles(layout);
@@ -103,7 +115,8 @@ public record DirectoryLayout(String service, List<String> streams, boolean isRe
   }
 
   DirectoryLayout limitStreams(long maxCount) {
-    return new DirectoryLayout(service, streams.stream().limit(maxCount).toList(), isRestored);
+    return new DirectoryLayout(
+        service, streams.stream().limit(maxCount).toList(), isRestored, restoreId);
   }
 
   /** Returns this layout with those of {@code addedStreams} that it lacks at the end. */
@@ -111,7 +124,19 @@ public record DirectoryLayout(String service, List<String> streams, boolean isRe
     return new DirectoryLayout(
         service,
         Stream.concat(streams.stream(), addedStreams.stream()).distinct().toList(),
-        isRestored);
+        isRestored,
+        restoreId);
+  }
+
+  /** Two promotions, as of two backups, can give their outputs the same timeline number. */
+  private void checkRestoreId(StandinConfig standin) {
+    if (standin.restoreId() != null && !standin.restoreId().equals(restoreId)) {
+      throw new UsageException(
+          ("data_directory %s is not the output of the promotion or restore that wrote restore_id"
+               + " %s; give '%s' that output, or use the crosscut.toml that was written with this"
+               + " directory")
+              .formatted(standin.dataDirectory(), standin.restoreId(), standin.name()));
+    }
   }
 
   void write(Disk disk, Path directory) throws IOException {

@@ -12,6 +12,7 @@ import io.crosscut.protocol.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param streams names of the form {@code db/N}, {@code queue/TOPIC/N} or {@code objects/N}
  * @param retentionS how long a queue keeps a message; without limit if null
  * @param backlogLimitBytes the most log and deleted blobs to keep for the backup
+ * @param restoreId if set, a restored {@code dataDirectory} must have been written with this id
  */
 public record StandinConfig(
     String name,
@@ -30,8 +32,31 @@ public record StandinConfig(
     List<String> streams,
     @Nullable Double retentionS,
     @Nullable Long backlogLimitBytes,
-    @Nullable Address httpAddress)
+    @Nullable Address httpAddress,
+    @Nullable UUID restoreId)
     implements SourceConfig, NodeConfig {
+  /** Creates a table without {@code restore_id}. */
+  public StandinConfig(
+      String name,
+      String service,
+      Address address,
+      Path dataDirectory,
+      List<String> streams,
+      @Nullable Double retentionS,
+      @Nullable Long backlogLimitBytes,
+      @Nullable Address httpAddress) {
+    this(
+        name,
+        service,
+        address,
+        dataDirectory,
+        streams,
+        retentionS,
+        backlogLimitBytes,
+        httpAddress,
+        null);
+  }
+
   /** Creates a table with the default {@code backlog_limit_bytes} and {@code http_address}. */
   public StandinConfig(
       String name,

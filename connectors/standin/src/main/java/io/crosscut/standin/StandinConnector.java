@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -103,7 +104,8 @@ public final class StandinConnector
         source.streams(),
         original.map(StandinConfig::retentionS).orElse(null),
         original.map(StandinConfig::backlogLimitBytes).orElse(null),
-        null);
+        null,
+        UUID.randomUUID());
   }
 
   /** A service listens before it has opened its store, but answers a handshake only afterwards. */

@@ -115,6 +115,8 @@ public final class StandinRestoreTarget implements RestoreTarget {
     }
     for (StandinConfig standin : config.listSources(StandinConfig.class)) {
       openSource(standin.toSourceTopology()).markComplete();
+      new DirectoryLayout(standin.service(), standin.streams(), true, standin.restoreId())
+          .write(disk, resolveSource(standin.name()));
       RoutingGuard.updateRouting(
           disk,
           resolveSource(standin.name()),

@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.UsageException;
+import io.crosscut.platform.storage.DataDirectory;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.standin.StandinConfig;
 import io.crosscut.systemtests.CrosscutProcess.Result;
 import java.nio.file.Path;
 import java.util.Map;
@@ -26,6 +30,30 @@ class RestoredServicesTest extends OperatorTestBase {
         .as("refusal of a third hashed shard")
         .isInstanceOf(UsageException.class)
         .hasMessageContaining("hashed over 2 streams");
+  }
+
+  /** A second backup of the same timeline would also promote to timeline 2. */
+  @Test
+  void outputOfAnotherPromotionToTheSameTimelineIsRefused() throws Exception {
+    startCluster();
+    writeAndSaveRow("payment");
+    Path otherOutput = directory.resolve("other");
+    runCommand("restore", "--cut=latest", "--output", otherOutput).requireSuccess();
+    failOver("promoted");
+    ClusterConfig config = cluster.getConfig();
+    DataDirectory.writeIdentity(
+        new SystemDisk(),
+        otherOutput.resolve(SOURCE),
+        config.getSource(SOURCE, StandinConfig.class).getIdentity(config));
+    openDatabase();
+    editConfig(
+        tree ->
+            tree.withObject("/standin/0")
+                .put("data_directory", otherOutput.resolve(SOURCE).toString()));
+
+    assertThat(catchThrowable(this::openDatabase))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining("is not the output of the promotion");
   }
 
   /** The stream names take 1.1 MB on each timeline, and the limit of a topology is 2 MiB. */

@@ -158,7 +158,8 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
             Stream.concat(standin.streams().stream(), Stream.of(stream)).toList(),
             standin.retentionS(),
             standin.backlogLimitBytes(),
-            standin.httpAddress()));
+            standin.httpAddress(),
+            standin.restoreId()));
     replaceConfig(deriveConfig(getConfig().standbys(), standins, getConfig().agents()));
   }
 
