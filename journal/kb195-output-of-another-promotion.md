@@ -11,7 +11,10 @@ refused afterwards; the agent then placed markers without the service, and the n
 
 **Test.** `PromotedDirectoryTimelineTest.directoryWithoutMarkersInTheOutputOfAnotherTimelineIsRefused` fails without the fix. The case passes on real processes.
 
-**Open.** Such a directory is still accepted after a move, and so is the output of another backup's promotion to the same timeline number, because no directory names its promotion.
+**Second fix.** `promote` and `restore` write a random `restore_id` into each `[[standin]]` table and its directory's `layout`. A stand-in refuses a restored directory with another
+id or none. `RestoredServicesTest.outputOfAnotherPromotionToTheSameTimelineIsRefused` shows it.
+
+**Open.** If an earlier build made the promotion whose file is in use, neither the file nor a directory names a promotion, so a moved one is accepted.
 The expected failure is `movedOutputOfAnotherPromotionIsRefused`.
 
-**Cost.** A promoted directory of an earlier build that was moved beside an outdated `crosscut.toml`, and never backed up, starts only once that file is removed.
+**Cost.** A promoted directory of an earlier build that was moved beside an outdated `crosscut.toml`, and never backed up, starts only once that file is removed. An earlier build cannot read a file with `restore_id`.
