@@ -9,3 +9,5 @@
 **Test.** `PromotionFaultScenarioTest.promotionCanBeRepeatedAfterTwoCatalogDisksAreLostInTurn`. The seeds now lose a second catalog disk after a fence (part of KB71).
 
 **Cost.** A stored field that earlier releases drop. Older promotions are not recovered; no command can repeat them.
+
+**Rerun.** The case passes in a copy that adds `--accept-timeline-loss` to `--from-timeline`, which [KB111](kb111-timeline-backed-up-elsewhere.md) requires for a timeline without a cut.

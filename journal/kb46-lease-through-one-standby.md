@@ -9,3 +9,5 @@
 **Test.** `UnreachableLeaderTest.oneReachableStandbyGrantsALeaseWhileTheCatalogWorks`.
 
 **Cost.** A standby's certificate can place and release leases. A delayed duplicate can recreate a released lease, which lapses after 60 s. The leader must have protocol 4.
+
+**Rerun.** A copy of the case cuts the restoring host off from two standbys, after its row is saved. It passes through standby-0 and through standby-1.
