@@ -166,7 +166,10 @@ final class DurableImage implements LogImage.Listener {
     switch (entry) {
       case StateEntry(NodeState stored) -> state = stored;
       case TopologyEntry(Topology topology) -> {
-        topologyVersion = topology.getVersion();
+        // A damaged log can end with an older topology than its checkpoint has.
+        if (topology.getVersion().isNewerThan(topologyVersion)) {
+          topologyVersion = topology.getVersion();
+        }
         expected.acceptTopology(topology);
       }
       case DecisionsEntry(Retention retention) -> expected.acceptRetention(retention);
