@@ -50,6 +50,7 @@ public final class Agent {
   private final ClusterProgress progress = new ClusterProgress();
   private @Nullable Ownership ownership;
   private @Nullable ActiveAgent active;
+  private volatile boolean mayHoldLock;
 
   private Agent(
       Platform platform, ClusterConfig config, AgentConfig self, String hostName, Source source) {
@@ -87,6 +88,11 @@ public final class Agent {
   /** Returns whether this process has the data directory, as opposed to being a spare. */
   public boolean isActive() {
     return ownership != null;
+  }
+
+  /** Returns whether this process is active, or is opening the data directory. */
+  boolean mayHoldLock() {
+    return mayHoldLock;
   }
 
   /**
@@ -146,9 +152,11 @@ public final class Agent {
 
   /** Runs on the source thread. */
   private Optional<Ownership> tryTakeOwnership() throws IOException {
+    mayHoldLock = true;
     Optional<Closeable> lock =
         DataDirectory.tryClaim(platform.disk(), self.dataDirectory(), config.getIdentity(self));
     if (lock.isEmpty()) {
+      mayHoldLock = false;
       return Optional.empty();
     }
     if (!DataDirectory.hasTimeline(platform.disk(), self.dataDirectory())) {

@@ -8,6 +8,7 @@ import io.crosscut.platform.Disk;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.PrivateFiles;
 import io.crosscut.platform.storage.AtomicFiles;
+import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.protocol.config.ClusterConfig;
 import java.io.IOException;
@@ -28,8 +29,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets a spare end an active agent process that hangs, so that its lock is released. The active
  * process counts heartbeats in a file of the control directory, and names itself and that file in
- * its data directory, which outlasts the deletion of the other. Killing is the only safe fence: a
- * paused process could otherwise resume in the middle of appending to the marker journal.
+ * its data directory, which outlasts the deletion of the other. It can stop before that, so the
+ * spare first asks for the {@link LockHolder}. Killing is the only safe fence: a paused process
+ * could otherwise resume in the middle of appending to the marker journal.
  */
 public final class AgentWatchdog {
   private static final Logger LOGGER = LoggerFactory.getLogger(AgentWatchdog.class);
@@ -71,6 +73,8 @@ public final class AgentWatchdog {
   private long lastHeartbeat;
   private int missedHeartbeatCount;
   private int blockedCount;
+  private long blockedPid;
+  private boolean isRegistered;
 
   public AgentWatchdog(Platform platform, ClusterConfig config, String agentName) {
     this.platform = platform;
@@ -80,14 +84,18 @@ public final class AgentWatchdog {
     watchedHeartbeatFile = ownHeartbeatFile;
   }
 
-  /** Sends heartbeats while {@code agent} is active, and watches them until then. */
+  /** Sends heartbeats once {@code agent} takes the lock, and watches them until then. */
   public void start(Agent agent) {
     platform
         .loop()
         .scheduleRepeatedly(
             INTERVAL_NANOS,
             () -> {
-              if (agent.isActive()) {
+              if (agent.isActive() && !isRegistered) {
+                isRegistered = true;
+                platform.loop().createWorker("watchdog").submit(this::writeActiveProcess, _ -> {});
+              }
+              if (agent.mayHoldLock()) {
                 sendHeartbeat();
               } else {
                 watchHeartbeat();
@@ -120,8 +128,8 @@ public final class AgentWatchdog {
       Optional<ActiveProcess> active =
           readActiveProcess(platform.disk(), platform.clock(), dataDirectory);
       active.ifPresent(process -> watchedHeartbeatFile = Path.of(process.heartbeatFile));
-      active
-          .flatMap(ActiveProcess::findProcess)
+      LockHolder.findProcess(DataDirectory.getLockFile(dataDirectory))
+          .or(() -> active.flatMap(ActiveProcess::findProcess))
           .ifPresentOrElse(this::killIfHung, () -> missedHeartbeatCount = 0);
     } else {
       blockedCount = 0;
@@ -142,6 +150,10 @@ public final class AgentWatchdog {
   }
 
   private void killIfHung(ProcessHandle process) {
+    if (process.pid() != blockedPid) {
+      blockedPid = process.pid();
+      blockedCount = 0;
+    }
     blockedCount += hasRunnableThread(process.pid()) ? 0 : 1;
     if (blockedCount >= MIN_BLOCKED_COUNT
         || missedHeartbeatCount >= MAX_MISSED_HEARTBEATS_WHILE_RUNNABLE) {
@@ -153,9 +165,7 @@ public final class AgentWatchdog {
 
   /** Opens the file by name each time, so that it returns after a deletion. */
   private void sendHeartbeat() {
-    if (sentHeartbeatCount++ == 0) {
-      platform.loop().createWorker("watchdog").submit(this::writeActiveProcess, _ -> {});
-    }
+    sentHeartbeatCount++;
     try {
       if (!Files.exists(ownHeartbeatFile)) {
         PrivateFiles.createDirectories(requireNonNull(ownHeartbeatFile.getParent()));

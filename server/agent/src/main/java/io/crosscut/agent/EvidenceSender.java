@@ -104,14 +104,8 @@ final class EvidenceSender {
    * The clone of an idle source has the marker's position too, but not its journal entry.
    */
   private boolean hasPlacedMarker(MarkerEntry entry) throws IOException {
-    try {
-      context.createGuard().verifyMarker(entry.marker().epoch(), entry.computeHash());
-    } catch (SourceTrimmedException journalLost) {
-      // The service's own directory records the placement.
-    } catch (SourceDivergedException different) {
-      return false;
-    }
-    return SourceInspection.containsMarker(context.source(), entry.marker());
+    return context.createGuard().hasPlacedMarker(entry.marker().epoch(), entry.computeHash())
+        && SourceInspection.containsMarker(context.source(), entry.marker());
   }
 
   private static Proof createProof(Marker marker, long epoch, long closedEpoch) {

@@ -43,6 +43,20 @@ final class HistoryGuard {
     }
   }
 
+  /**
+   * Returns whether this host has placed that marker, also if it has since lost only its journal.
+   */
+  boolean hasPlacedMarker(long epoch, long markerHash) throws IOException {
+    try {
+      verifyMarker(epoch, markerHash);
+      return true;
+    } catch (SourceTrimmedException journalLost) {
+      return true;
+    } catch (SourceDivergedException different) {
+      return false;
+    }
+  }
+
   /** Verifies that the source has lost nothing that {@code markers} or the journal refer to. */
   void verifyNoBreak(List<NewestMarker> markers) throws IOException {
     for (NewestMarker marker : markers) {

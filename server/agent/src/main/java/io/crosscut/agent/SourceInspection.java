@@ -5,9 +5,11 @@ import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
+import io.crosscut.protocol.message.WriterProtocol.JournalEnd;
 import io.crosscut.protocol.message.WriterProtocol.LastWriter;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.topology.SourceHistory;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tail null if the source cannot be read
  * @param trimmedEpoch see {@link Candidate#trimmedEpoch}
+ * @param journalEnd see {@link Candidate#journalEnd}
+ * @param isJournalBehind an earlier writer of this generation has placed markers that this host
+ *     never had
  * @param isEmptyDisk the source has neither existing data nor a trace of any marker
  * @param isMarkerMissing the journal lacks a marker that a standby has
  * @param lostPredecessors the earlier writers of this generation whose tails the log lacks
@@ -30,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 record SourceInspection(
     @Nullable Marker tail,
     long trimmedEpoch,
+    @Nullable JournalEnd journalEnd,
+    boolean isJournalBehind,
     boolean isEmptyDisk,
     boolean isMarkerMissing,
     List<LastWriter> lostPredecessors,
@@ -57,11 +64,17 @@ record SourceInspection(
     for (NewestMarker marker : markers) {
       isMarkerMissing |= !hasMarker(context, history, marker);
     }
+    boolean isJournalBehind = false;
     List<LastWriter> lostPredecessors = new ArrayList<>();
     List<ComparedClaim> competitors = new ArrayList<>();
     for (WriterVote vote : votes) {
 
       LastWriter predecessor = vote.predecessor();
+      if (predecessor != null
+          && isOfCurrentGeneration(predecessor.sequence(), history)
+          && predecessor.journalEnd() instanceof JournalEnd(long epoch, long hash)) {
+        isJournalBehind |= !context.createGuard().hasPlacedMarker(epoch, hash);
+      }
       if (predecessor != null
           && isOfCurrentGeneration(predecessor.sequence(), history)
           && !containsMarker(source, predecessor.tail())) {
@@ -91,11 +104,18 @@ record SourceInspection(
       }
     }
     long trimmedEpoch = context.journal().getFirstEpoch() - 1;
+    MarkerEntry lastEntry = context.journal().getLastEntry();
+    JournalEnd journalEnd =
+        lastEntry == null
+            ? null
+            : new JournalEnd(lastEntry.marker().epoch(), lastEntry.computeHash());
     try {
       return new SourceInspection(
           source.readTail(),
           trimmedEpoch,
-          context.journal().getLastEntry() == null
+          journalEnd,
+          isJournalBehind,
+          lastEntry == null
               && source.readMarkerProgress().placedEpoch() == 0
               && !source.needsSnapshot(),
           isMarkerMissing,
@@ -105,7 +125,15 @@ record SourceInspection(
     } catch (SourceDivergedException | SourceTrimmedException unreadable) {
       // The source has lost records, so its comparison with the competitors' tails is void.
       return new SourceInspection(
-          null, trimmedEpoch, false, isMarkerMissing, lostPredecessors, List.of(), List.of());
+          null,
+          trimmedEpoch,
+          journalEnd,
+          false,
+          false,
+          isMarkerMissing,
+          lostPredecessors,
+          List.of(),
+          List.of());
     }
   }
 

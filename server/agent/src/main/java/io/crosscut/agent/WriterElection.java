@@ -71,6 +71,11 @@ final class WriterElection {
   private long savedEpoch;
   private boolean ranConcurrentlyWithWriter;
 
+  /**
+   * Any one standby may have markers of an earlier writer for epochs that this process would end.
+   */
+  private boolean needsAllStandbys;
+
   /** The end of the log when it was found to lack a writer's tail. */
   private @Nullable Marker forkTail;
 
@@ -153,6 +158,13 @@ final class WriterElection {
     }
     if (takeover.isPending()) {
       return takeover.findRemedy();
+    }
+    if (needsAllStandbys && !isContested() && !witnesses.hasAllStandbyVotes()) {
+      return Optional.of(
+          ("the agent on %s has an older disk than the source's last writer, and waits for all"
+                  + " three standbys of its group; start the absent one, if necessary with an empty"
+                  + " directory")
+              .formatted(process.location));
     }
     return process.elected || priority == Priority.CURRENT || !isContested()
         ? Optional.empty()
@@ -377,7 +389,12 @@ final class WriterElection {
         !result.lostPredecessors().isEmpty() || context.access().getDivergence().isPresent();
     // A spare takes the lock beside the writer if their directory is emptied.
     ranConcurrentlyWithWriter &= lacksRecords || !result.isMarkerMissing() || isRelocated();
-    updatePriority(result.isMarkerMissing() || lacksRecords, detectsRollback);
+    boolean isOutdated = result.isMarkerMissing() || lacksRecords;
+    // An outdated process continues no generation.
+    needsAllStandbys =
+        !isOutdated && !process.elected && (needsAllStandbys || result.isJournalBehind());
+    updatePriority(
+        isOutdated, detectsRollback && (!needsAllStandbys || witnesses.hasAllStandbyVotes()));
     if (priority == Priority.WRITER) {
       createCandidate()
           .filter(self -> self.tail() != null)
@@ -442,7 +459,10 @@ final class WriterElection {
     } else if (outdated) {
       priority = Priority.OUTDATED;
     } else {
-      priority = ranConcurrentlyWithWriter || isRelocated() ? Priority.RELOCATED : Priority.CURRENT;
+      priority =
+          ranConcurrentlyWithWriter || isRelocated() || needsAllStandbys
+              ? Priority.RELOCATED
+              : Priority.CURRENT;
     }
     witnesses
         .listRunningCompetitors()
@@ -463,6 +483,7 @@ final class WriterElection {
     if (process.elected && !outdated) {
       priority = Priority.WRITER;
       hasBeenWriter = true;
+      needsAllStandbys = false;
       ranConcurrentlyWithWriter = false;
     }
   }
@@ -532,6 +553,7 @@ final class WriterElection {
                 inspection.trimmedEpoch(),
                 inspection.isPast(context.source(), forkTail),
                 ranConcurrentlyWithWriter,
-                unreportedBreak));
+                unreportedBreak,
+                inspection.journalEnd()));
   }
 }

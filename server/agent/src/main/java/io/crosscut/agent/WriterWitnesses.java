@@ -74,6 +74,12 @@ final class WriterWitnesses {
         >= QUORUM;
   }
 
+  /** Returns whether every standby of the current group grants its vote. */
+  boolean hasAllStandbyVotes() {
+    return groups.getCurrentGroup().getLinks().stream()
+        .allMatch(link -> link.getBallot().isGranted());
+  }
+
   Stream<WriterVote> streamVotes() {
     return listBallots().stream().flatMap(ballot -> ballot.getVote().stream());
   }

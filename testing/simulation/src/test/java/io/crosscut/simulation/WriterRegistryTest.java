@@ -76,6 +76,7 @@ class WriterRegistryTest {
             0,
             false,
             false,
+            null,
             null);
     WriterClaim claim = new WriterClaim(candidate, 0, false, List.of(), List.of(), 0);
     simulation

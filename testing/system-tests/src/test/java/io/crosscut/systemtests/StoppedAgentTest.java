@@ -3,7 +3,6 @@ package io.crosscut.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.process.Signal;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,7 +24,6 @@ class StoppedAgentTest extends ClusterTestBase {
   }
 
   @Test
-  @KnownBug(ids = "KB143", failure = "the spare has taken over from the stopped agent")
   void spareReplacesAnAgentThatStopsBetweenItsLockAndItsFirstHeartbeat() throws Exception {
     AgentConfig agent = cluster.getConfig().agents().getFirst();
     Path activeProcessFile = agent.dataDirectory().resolve("active-process");

@@ -45,20 +45,6 @@ final class PlacedEpochFile {
     }
   }
 
-  /**
-   * Acts like {@link #raiseProgress} for a call that places no marker. Only the first {@code
-   * journaledEpoch} is synced: losing a later one can cause a false break, but conceals none.
-   */
-  void raiseJournaledEpoch(MarkerProgress progress) throws IOException {
-    if (readProgress().journaledEpoch() == 0) {
-      raiseProgress(progress);
-      return;
-    }
-    try (DiskFile file = disk.openForWriting(path)) {
-      writeMaximum(file, progress);
-    }
-  }
-
   private static void writeMaximum(DiskFile file, MarkerProgress progress) throws IOException {
     ByteBuffer copy = encodeCopy(progress.getMaximum(readProgress(file)));
     file.write(ByteBuffer.allocate(FILE_BYTES).put(copy.duplicate()).put(copy).flip(), 0);

@@ -83,13 +83,8 @@ public final class PublishedLog implements Closeable {
     }
     // A file in a wiped directory would prevent the service from claiming that directory.
     checkCurrent();
-    MarkerProgress progress =
-        new MarkerProgress(previous == null ? 0 : previous.epoch(), lastEpoch);
-    if (markers.isEmpty()) {
-      placedEpoch.raiseJournaledEpoch(progress);
-    } else {
-      placedEpoch.raiseProgress(progress);
-    }
+    placedEpoch.raiseProgress(
+        new MarkerProgress(previous == null ? 0 : previous.epoch(), lastEpoch));
     // A service that starts with another block after this check reads the epoch above.
     checkCurrent();
     return markers;

@@ -28,8 +28,8 @@ public sealed interface WriterProtocol extends ProtocolMessage {
     /** It lacks a marker or a record that a witness has seen. */
     OUTDATED,
     /**
-     * It lacks nothing, but is not at the last writer's location, or has run concurrently with a
-     * writer.
+     * It lacks nothing that it has been compared with, but is not at the last writer's location,
+     * has run concurrently with a writer, or has an older journal than the last writer's.
      */
     RELOCATED,
     CURRENT,
@@ -53,6 +53,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param hasOwnWrites its log has grown since it was found to lack a writer's tail
    * @param ranConcurrentlyWithWriter a writer has seen this process running
    * @param unreportedBreak null unless the process has evidence of a break that its topology lacks
+   * @param journalEnd null for an empty journal, and from an earlier release
    */
   record Candidate(
       long processId,
@@ -66,7 +67,8 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       long trimmedEpoch,
       boolean hasOwnWrites,
       boolean ranConcurrentlyWithWriter,
-      @Nullable UnreportedBreak unreportedBreak) {
+      @Nullable UnreportedBreak unreportedBreak,
+      @Nullable JournalEnd journalEnd) {
     /** The greatest candidate gets a free vote. */
     public static final Comparator<Candidate> ORDER =
         Comparator.comparing(Candidate::priority)
@@ -77,6 +79,9 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       return tail == null ? List.of() : tail.positions();
     }
   }
+
+  /** The last marker in a process's journal, which it may have shipped to any one standby. */
+  record JournalEnd(long epoch, long hash) {}
 
   /**
    * From a writer, a report that the coordinators have not committed. From any other process, the
@@ -102,7 +107,8 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       SequenceId sequence,
       Marker tail,
       long savedEpoch,
-      @Nullable LastWriter formerWriter) {
+      @Nullable LastWriter formerWriter,
+      @Nullable JournalEnd journalEnd) {
     /**
      * Returns the writer that follows {@code previous}, with the non-null {@code tail} of {@code
      * candidate}.
@@ -114,14 +120,20 @@ public sealed interface WriterProtocol extends ProtocolMessage {
             previous.location.equals(candidate.location())
                 ? previous.formerWriter
                 : new LastWriter(
-                    previous.location, previous.sequence, previous.tail, previous.savedEpoch, null);
+                    previous.location,
+                    previous.sequence,
+                    previous.tail,
+                    previous.savedEpoch,
+                    null,
+                    null);
       }
       return new LastWriter(
           candidate.location(),
           candidate.sequence(),
           requireNonNull(candidate.tail()),
           candidate.savedEpoch(),
-          former);
+          former,
+          candidate.journalEnd());
     }
 
     public boolean hasSameLog(LastWriter other) {

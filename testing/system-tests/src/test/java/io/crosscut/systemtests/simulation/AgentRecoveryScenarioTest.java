@@ -55,12 +55,17 @@ final class AgentRecoveryScenarioTest extends PaymentScenario {
 
   @Test
   void journalThatIsThreeMarkersOldIsNoBreak() throws IOException {
-    assertOldJournalIsNoBreak(3);
+    assertOldJournalIsNoBreak(3, /* losesPower= */ false);
   }
 
   @Test
   void journalThatIsOneMarkerOldIsNoBreak() throws IOException {
-    assertOldJournalIsNoBreak(1);
+    assertOldJournalIsNoBreak(1, /* losesPower= */ false);
+  }
+
+  @Test
+  void journalThatIsOneMarkerOldAfterAPowerLossIsNoBreak() throws IOException {
+    assertOldJournalIsNoBreak(1, /* losesPower= */ true);
   }
 
   @Test
@@ -127,26 +132,31 @@ final class AgentRecoveryScenarioTest extends PaymentScenario {
     assertThat(tryAwaitNewCut()).as(RESUMES).isTrue();
   }
 
-  private void assertOldJournalIsNoBreak(int missingMarkerCount) throws IOException {
+  private void assertOldJournalIsNoBreak(int missingMarkerCount, boolean losesPower)
+      throws IOException {
     // An epoch that is longer than the saving of a cut makes missingMarkerCount exact.
     startWithoutClients(SystemParameters.createBuilder().withEpochIntervalMs(1000));
     long copiedEpoch = region.findOpenEpoch();
     system.runUntilReplicated(copiedEpoch, TIMEOUT);
     Path journal = getAgentDirectory().resolve("markers");
-    Path copy = Path.of("/journal-copy");
+    Disk backupDisk = simulation.getHost("application").getDisk().openDirectly();
     Disk disk = databaseHost.getDisk().openDirectly();
-    copyFiles(disk, journal, copy);
+    copyFiles(disk, backupDisk, journal);
     long lastEpoch = copiedEpoch + missingMarkerCount;
     system.runUntilReplicated(lastEpoch, TIMEOUT);
     databaseAgent.getProcess().kill();
+    if (losesPower) {
+      // The snapshot has only the synced writes.
+      databaseHost.rollBackDisk(copyDisk(database));
+    }
     assertThat(region.readLastMarkerEpoch(database)).as("last marker").isEqualTo(lastEpoch);
 
     disk.deleteRecursively(journal);
-    copyFiles(disk, copy, journal);
+    copyFiles(backupDisk, disk, journal);
     assertThat(region.readLastMarkerEpoch(database)).as("copied marker").isEqualTo(copiedEpoch);
     database.recordJournalLoss(lastEpoch);
     database.allowBreakReport();
-    databaseAgent.startIfStopped();
+    region.nodes.forEach(SimulatedNode::startIfStopped);
     simulation.runFor(TIMEOUT);
 
     assertThat(getHistory(database).breaks())
@@ -155,12 +165,12 @@ final class AgentRecoveryScenarioTest extends PaymentScenario {
     assertThat(tryAwaitNewCut()).as(RESUMES).isTrue();
   }
 
-  private static void copyFiles(Disk disk, Path sourceDirectory, Path targetDirectory)
+  private static void copyFiles(Disk sourceDisk, Disk targetDisk, Path directory)
       throws IOException {
-    disk.createDirectories(targetDirectory);
-    for (String name : disk.listNames(sourceDirectory)) {
-      try (DiskFile input = disk.openForReading(sourceDirectory.resolve(name));
-          DiskFile output = disk.openForWriting(targetDirectory.resolve(name))) {
+    targetDisk.createDirectories(directory);
+    for (String name : sourceDisk.listNames(directory)) {
+      try (DiskFile input = sourceDisk.openForReading(directory.resolve(name));
+          DiskFile output = targetDisk.openForWriting(directory.resolve(name))) {
         ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(input.getSize()));
         input.read(content, 0);
         output.write(content.rewind(), 0);

@@ -8,13 +8,19 @@ import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
+import io.crosscut.simulation.SimulatedHost;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A copy of the database host runs while it or the original reaches only some backup nodes. */
 final class CloneIsolationScenarioTest extends PaymentScenario {
+  private static final List<String> ISOLATED_STANDBY = SimulatedClusters.STANDBYS.subList(0, 1);
+  private static final List<String> PEERS = SimulatedClusters.STANDBYS.subList(1, 3);
+
   @BeforeEach
   void startSystem() {
     startWithoutClients();
@@ -105,23 +111,62 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
 
   /** {@link GenerationVerifier} compares all copies of a delta. */
   @Test
-  @KnownBug(ids = "KB18", failure = "P3: delta \\d+ of .* changed from")
   void twoCopiesDoNotShipDifferentDeltasForOneEpoch() {
-    List<String> isolatedStandby = SimulatedClusters.STANDBYS.subList(0, 1);
-    List<String> peers = SimulatedClusters.STANDBYS.subList(1, 3);
+    SourceCopy clone = replaceWriterOfAnIsolatedStandby(List.of());
+    assertThatNoException().isThrownBy(() -> simulation.runFor(TIMEOUT));
+    assertThat(clone.getState()).isEqualTo(AgentState.OUTVOTED);
+
+    simulation.getNetwork().healAll();
+    system.runUntil(
+        "the clone has found the original's markers",
+        () -> getHistory(database).isCurrentGenerationBroken(),
+        TIMEOUT);
+  }
+
+  @Test
+  @KnownBug(ids = "KB18", failure = "P3: delta \\d+ of .* changed from")
+  void twoCopiesDoNotShipDifferentDeltasAlthoughNoCoordinatorHearsTheFirst() {
+    replaceWriterOfAnIsolatedStandby(region.coordinatorHosts);
+
+    assertThatNoException().isThrownBy(() -> simulation.runFor(TIMEOUT));
+  }
+
+  @Test
+  @KnownBug(
+      ids = "KB19",
+      failure = "rule 1: epoch \\d+ has the records|P3: delta \\d+ of .* changed from")
+  void rollbackOfTheWholeRegionReopensNoEpochOfAnIsolatedStandby() {
+    disconnectHosts(PEERS, ISOLATED_STANDBY);
+    simulation.getNetwork().partitionOneWay(region.hosts, PEERS);
+    Map<SimulatedHost, SimulatedDisk.Snapshot> disks = new LinkedHashMap<>();
+    region.hosts.stream()
+        .map(simulation::getHost)
+        .forEach(host -> disks.put(host, host.getDisk().takeSnapshot()));
+    simulation.runFor(SECOND);
+    disks.forEach(SimulatedHost::rollBackDisk);
+    disconnectHosts(region.hosts, PEERS);
+    simulation.getNetwork().healAll();
+    disconnectHosts(ISOLATED_STANDBY, system.listHosts());
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+
+    assertThatNoException().isThrownBy(() -> simulation.runFor(TIMEOUT));
+  }
+
+  /** The original's last messages reach neither the peers nor {@code unreachableHosts}. */
+  private SourceCopy replaceWriterOfAnIsolatedStandby(List<String> unreachableHosts) {
     List<String> original = List.of(databaseHost.getName());
     SimulatedDisk.Snapshot disk = copyDisk(database);
-    disconnectHosts(peers, isolatedStandby);
+    disconnectHosts(PEERS, ISOLATED_STANDBY);
     // The original keeps the peers' votes, because it still receives their messages.
-    simulation.getNetwork().partitionOneWay(original, peers);
+    simulation.getNetwork().partitionOneWay(original, PEERS);
+    simulation.getNetwork().partitionOneWay(original, unreachableHosts);
     simulation.runFor(SECOND);
     databaseHost.losePower();
     disconnectHosts(original, system.listHosts());
-    disconnectHosts(List.of(CLONE), isolatedStandby);
-
-    bootClone(disk).startAgent(databaseHost.getName());
-
-    assertThatNoException().isThrownBy(() -> simulation.runFor(TIMEOUT));
+    disconnectHosts(List.of(CLONE), ISOLATED_STANDBY);
+    SourceCopy clone = bootClone(disk);
+    clone.startAgent(databaseHost.getName());
+    return clone;
   }
 
   @Test
