@@ -1,5 +1,7 @@
 package io.crosscut.standin;
 
+import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.Marker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.client.CausalContext;
@@ -58,22 +60,40 @@ final class DamagedFingerprintTest {
     writeRow(64 << 10);
     assertThat(presentToken(token)).as("losses before the damage").isEmpty();
 
-    Path logDirectory = CommitLog.getLogDirectory(dataDirectory);
-    Path segment = logDirectory.resolve(cluster.disk.listNames(logDirectory).getFirst());
-    byte[] checksum =
-        ByteBuffer.allocate(Integer.BYTES).putInt((int) getProof(token).fingerprint()).array();
-    int offset =
-        Files.readString(segment, StandardCharsets.ISO_8859_1)
-            .indexOf(new String(checksum, StandardCharsets.ISO_8859_1));
-    assertThat(offset).as("offset of the fingerprint").isPositive();
-    try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-      channel.write(ByteBuffer.wrap(new byte[] {(byte) (checksum[0] ^ 1)}), offset);
-    }
+    damageFingerprint(token);
 
     assertThat(presentToken(token))
         .as("losses of a service that has every row")
         .singleElement()
         .matches(LostWrites::isUnconfirmed);
+  }
+
+  @Test
+  void damagedFingerprintAtTheEndOfTheLogChangesNoMarker() throws Exception {
+    String token = writeRow(1);
+    Marker marker = cluster.openSource(NAME).placeMarker(60, null);
+    damageFingerprint(token);
+
+    StandinSource source = cluster.openSource(NAME);
+    assertThat(source.placeMarker(61, marker).positions()).isEqualTo(marker.positions());
+    assertThat(source.readTail().positions()).containsExactly(marker.positions().getFirst());
+  }
+
+  @Test
+  void restartedServiceProvesNoDamagedFingerprint() throws Exception {
+    String token = writeRow(1);
+    Marker marker = cluster.openSource(NAME).placeMarker(60, null);
+    cluster.stopServer(NAME);
+    damageFingerprint(token);
+    cluster.startServers(NAME);
+
+    LogPosition position = LogPosition.fromMarker(cluster.openSource(NAME).placeMarker(61, marker));
+    assertThat(position.offset()).isGreaterThan(getProof(token).position());
+    try (StandinClient client = cluster.createClient()) {
+      client.getDatabase().get(0, "row").join();
+      WriteProof proof = getProof(client.getCausalContext().exportToken());
+      assertThat(new LogPosition(proof.position(), proof.fingerprint())).isEqualTo(position);
+    }
   }
 
   @Test
@@ -100,6 +120,20 @@ final class DamagedFingerprintTest {
         .filteredOn(loss -> loss.position() == getProof(token).position())
         .singleElement()
         .matches(LostWrites::isUnconfirmed);
+  }
+
+  private void damageFingerprint(String token) throws IOException {
+    Path logDirectory = CommitLog.getLogDirectory(dataDirectory);
+    Path segment = logDirectory.resolve(cluster.disk.listNames(logDirectory).getFirst());
+    byte[] checksum =
+        ByteBuffer.allocate(Integer.BYTES).putInt((int) getProof(token).fingerprint()).array();
+    int offset =
+        Files.readString(segment, StandardCharsets.ISO_8859_1)
+            .indexOf(new String(checksum, StandardCharsets.ISO_8859_1));
+    assertThat(offset).as("offset of the fingerprint").isPositive();
+    try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(new byte[] {(byte) (checksum[0] ^ 1)}), offset);
+    }
   }
 
   /** Returns the token of a row that a rollback lost without a change of the run id. */

@@ -192,6 +192,10 @@ final class SourceCopy {
     return agent == null ? null : agent.createReport().state();
   }
 
+  void stopAgent() {
+    agentProcess.kill();
+  }
+
   void stop() {
     setReceivesRequests(false);
     if (agentProcess != null) {

@@ -1,0 +1,116 @@
+package io.crosscut.systemtests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One host has writes that the backup lacks in two incidents, with an acknowledgement between. */
+final class RepeatedLossScenarioTest extends PaymentScenario {
+  private SourceCopy clone;
+
+  @BeforeEach
+  void startSystem() {
+    startWithoutClients();
+    database.receivesEvidence = false;
+    database.allowBreakReport();
+  }
+
+  @Test
+  void secondIncidentDuringALinkOutageIsFlagged() {
+    runFirstIncident();
+    disconnectHosts(region.hosts, SimulatedClusters.STANDBYS);
+    disconnectHosts(List.of(CLONE), SimulatedClusters.STANDBYS);
+    runCloneWithPayment();
+    simulation.getNetwork().healAll();
+
+    assertCutsAreClosedOrFlagged();
+  }
+
+  @Test
+  void secondIncidentAfterAPromotionIsFlagged() {
+    runFirstIncident();
+    writePayment(clone.getService());
+    simulation.runFor(SECOND);
+    operator.promoteTimeline();
+    awaitPromotion();
+    clone.startAgent(CLONE);
+
+    assertCutsAreClosedOrFlagged();
+  }
+
+  @Test
+  void secondRollbackDuringALinkOutageIsFlagged() {
+    loseRowDuringLinkOutage();
+    acknowledgeBreaks();
+    loseRowDuringLinkOutage();
+
+    assertCutsAreClosedOrFlagged();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void secondIncidentFlagsOnlyItsOwnCuts(boolean isAgentDown, boolean hasProofs) {
+    runFirstIncident();
+    long unflaggedEpoch = system.checker.getAnnouncedEpoch();
+    sendsDependencies = hasProofs;
+    database.receivesEvidence = hasProofs;
+    if (isAgentDown) {
+      databaseAgent.getProcess().kill();
+    }
+    runCloneWithPayment();
+    databaseAgent.startIfStopped();
+
+    assertCutsAreClosedOrFlagged();
+    assertThat(getFlags().listBreaks(unflaggedEpoch)).isEmpty();
+    assertThat(system.checker.expected.getRetention().heldEpochs())
+        .anyMatch(epoch -> epoch >= unflaggedEpoch && getFlags().listBreaks(epoch).isEmpty());
+  }
+
+  @Test
+  void cloneWithOnlyReportedWritesFlagsNothing() {
+    runFirstIncident();
+    restartInTurn(List.of(databaseAgent.name));
+    clone.startAgent(CLONE);
+    simulation.runFor(TIMEOUT);
+    assertThat(getFlags().listUnacknowledged()).isEmpty();
+
+    operator.promoteTimeline();
+    awaitPromotion();
+    simulation.runFor(TIMEOUT);
+    assertThat(getFlags().listUnacknowledged()).isEmpty();
+  }
+
+  private void runFirstIncident() {
+    clone = bootClone(copyDisk(database));
+    runCloneWithPayment();
+    acknowledgeBreaks();
+  }
+
+  /** Only the clone's agent stops, so that its service keeps the model's history. */
+  private void runCloneWithPayment() {
+    clone.startAgent(CLONE);
+    simulation.runFor(FAULT_DURATION);
+    writePayment(clone.getService());
+    simulation.runFor(FAULT_DURATION);
+    clone.stopAgent();
+  }
+
+  private void loseRowDuringLinkOutage() {
+    disconnectHosts(region.hosts, SimulatedClusters.STANDBYS);
+    restartInTurn(List.of(databaseAgent.name));
+    writePaymentAndLoseRow();
+    simulation.getNetwork().healAll();
+  }
+
+  private void acknowledgeBreaks() {
+    simulation.runFor(TIMEOUT);
+    assertThat(getFlags().listUnacknowledged()).isNotEmpty();
+    operator.acknowledgeBreaks();
+    simulation.runFor(FAULT_DURATION);
+    assertThat(getFlags().listUnacknowledged()).isEmpty();
+  }
+}
