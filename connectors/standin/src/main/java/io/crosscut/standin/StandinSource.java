@@ -296,6 +296,11 @@ public final class StandinSource
   }
 
   @Override
+  public void raiseClosedEpoch(long epoch) {
+    getLog().raiseSavedEpoch(epoch);
+  }
+
+  @Override
   public void forwardProofs(List<Proof> proofs) throws IOException {
     getLog().forwardProofs(config.get().clusterId(), config.get().getTimeline(), proofs);
   }

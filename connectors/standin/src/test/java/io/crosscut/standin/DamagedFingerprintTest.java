@@ -1,14 +1,14 @@
 package io.crosscut.standin;
 
-import io.crosscut.connector.source.LogPosition;
-import io.crosscut.connector.source.Marker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.client.CausalContext;
 import io.crosscut.client.CausalToken;
 import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.EpochKey;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.LostWrites;
+import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.storage.LogReader;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standinclient.StandinClient;

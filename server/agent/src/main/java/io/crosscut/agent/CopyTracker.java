@@ -1,5 +1,6 @@
 package io.crosscut.agent;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.agent.SourceInspection.ComparedClaim;
@@ -9,6 +10,8 @@ import io.crosscut.platform.Clock;
 import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.Priority;
+import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
+import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
@@ -39,6 +42,7 @@ final class CopyTracker {
   }
 
   private static final class Copy {
+    /** No cut up to this one depends on a write that is still to be reported. */
     long lastClosedEpoch;
 
     /** It has lacked part of the backup's history. */
@@ -51,7 +55,7 @@ final class CopyTracker {
 
     boolean needsReport;
 
-    /** The {@link HistoryBreak#getReportEpoch} that the needed report replaces, or 0. */
+    /** The {@link HistoryBreak#getReportEpoch} of its location's newest break, or 0. */
     long replacedEpoch;
   }
 
@@ -84,15 +88,39 @@ final class CopyTracker {
     if (copy.foreignPosition == null) {
       copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, unwrittenEpoch);
     }
+    UnreportedBreak claimed = candidate.unreportedBreak();
+    if (claimed != null && candidate.priority().compareTo(Priority.OUTDATED) <= 0) {
+      // Its ForkDetector has seen the log at times when this process may not have.
+      copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, claimed.lastClosedEpoch());
+    }
+    int order =
+        copy.foreignPosition == null ? 1 : positionOrder.compare(position, copy.foreignPosition);
+    Optional<HistoryBreak> reported = history.findNewestCopyBreak(candidate.location());
     // A source may be unable to tell a trimmed position from that of a clone of its memory.
     if (compared.containsTail() && !candidate.hasOwnWrites()) {
       copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, candidate.savedEpoch());
-    } else if (copy.foreignPosition == null
-        || positionOrder.compare(position, copy.foreignPosition) > 0) {
+    } else if (order >= 0 && reported.filter(known -> known.coversTail(position)).isPresent()) {
       copy.foreignPosition = position;
-      copy.replacedEpoch = findReportEpoch(history, candidate.location());
-      copy.needsReport |= copy.replacedEpoch == 0 || compared.competitor().running();
+      copy.needsReport = false;
+      copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, candidate.savedEpoch());
+    } else if (order > 0) {
+      observeCommit(copy, reported);
+      copy.foreignPosition = position;
+      copy.needsReport |= reported.isEmpty() || !compared.competitor().isCompared();
     }
+  }
+
+  /** A commit ends the need for a report, unless it has recorded another tail. */
+  private void observeCommit(Copy copy, Optional<HistoryBreak> reported) {
+    long reportEpoch = reported.map(HistoryBreak::getReportEpoch).orElse(0L);
+    if (copy.needsReport && reportEpoch != copy.replacedEpoch) {
+      Position tail = requireNonNull(copy.foreignPosition);
+      // Coordinators of an earlier release record none.
+      copy.needsReport =
+          reported.filter(known -> known.copyTailHash() == 0 || known.coversTail(tail)).isEmpty();
+      nextRepetitionAtNanos = clock.getMonotonicNanos() + MIN_REPORT_INTERVAL_NANOS;
+    }
+    copy.replacedEpoch = reportEpoch;
   }
 
   /** Removes the copies that no witness lists any more, unless a report is outstanding. */
@@ -107,30 +135,49 @@ final class CopyTracker {
    * Returns the changes that {@code history} does not show yet.
    *
    * @param includesDeferred whether to include the renewals that are not yet due
+   * @param acknowledgedEpoch see {@link WriterVote#acknowledgedEpoch}
    */
-  List<ReportCopy> listReports(SourceHistory history, boolean includesDeferred) {
-    long nowNanos = clock.getMonotonicNanos();
+  List<ReportCopy> listReports(
+      SourceHistory history, boolean includesDeferred, long acknowledgedEpoch) {
     List<ReportCopy> reports = new ArrayList<>();
     copies.forEach(
         (id, copy) -> {
-          if (copy.needsReport && findReportEpoch(history, id.location()) != copy.replacedEpoch) {
-            copy.needsReport = false;
-            nextRepetitionAtNanos = nowNanos + MIN_REPORT_INTERVAL_NANOS;
-          }
-          if (copy.needsReport
-              && (includesDeferred
-                  || copy.replacedEpoch == 0
-                  || nowNanos - nextRepetitionAtNanos >= 0)) {
-            reports.add(
-                new ReportCopy(
-                    history.getName(),
-                    history.getCurrentSequence().generation(),
-                    Math.max(copy.lastClosedEpoch, history.getFirstEpoch() - 1),
-                    HistoryBreak.describeCopyWrites(id.location()),
-                    copy.replacedEpoch));
+          observeCommit(copy, history.findNewestCopyBreak(id.location()));
+          if (copy.needsReport) {
+            reports.add(createReport(id, copy, history, acknowledgedEpoch));
           }
         });
+    boolean defersRenewals =
+        !includesDeferred && clock.getMonotonicNanos() - nextRepetitionAtNanos < 0;
+    reports.removeIf(report -> defersRenewals && report.replacedEpoch() != 0);
     return reports;
+  }
+
+  /**
+   * Writes that certainly follow an acknowledged break get one of their own, so that the cuts in
+   * between stay unflagged. Any others renew it, because each break holds a cut.
+   */
+  private static ReportCopy createReport(
+      CopyId id, Copy copy, SourceHistory history, long acknowledgedEpoch) {
+    long lastClosedEpoch = Math.max(copy.lastClosedEpoch, history.getFirstEpoch() - 1);
+    String detail = HistoryBreak.describeCopyWrites(id.location());
+    long replacedEpoch = 0;
+    HistoryBreak reported = history.findNewestCopyBreak(id.location()).orElse(null);
+    if (reported != null
+        && reported.getReportEpoch() < Math.min(acknowledgedEpoch, lastClosedEpoch)) {
+      detail += ", again after epoch " + reported.getReportEpoch();
+    } else if (reported != null) {
+      lastClosedEpoch = reported.lastClosedEpoch();
+      detail = reported.detail();
+      replacedEpoch = reported.getReportEpoch();
+    }
+    return new ReportCopy(
+        history.getName(),
+        history.getCurrentSequence().generation(),
+        lastClosedEpoch,
+        detail,
+        replacedEpoch,
+        HistoryBreak.hashTail(requireNonNull(copy.foreignPosition)));
   }
 
   /**
@@ -175,12 +222,5 @@ final class CopyTracker {
               return new RefusedCopy(id.location(), copy != null && copy.foreignPosition != null);
             })
         .toList();
-  }
-
-  private static long findReportEpoch(SourceHistory history, String location) {
-    return history
-        .findCopyBreak(HistoryBreak.describeCopyWrites(location))
-        .map(HistoryBreak::getReportEpoch)
-        .orElse(0L);
   }
 }

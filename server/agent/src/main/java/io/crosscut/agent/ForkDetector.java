@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the last cut that cannot depend on a write of this copy of the source. It applies the rule
- * of {@link CopyTracker} when the writer is gone, with the saved history in place of that one's
- * log.
+ * of {@link CopyTracker} without the writer, with the saved history in place of that one's log.
+ * Writes that a committed break has reported do not count.
  */
 final class ForkDetector {
   private static final long QUERY_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -28,6 +28,9 @@ final class ForkDetector {
 
   /** For each proof of {@link #query}, the cut that is closed if the backup has that position. */
   private final List<Long> closedEpochs = new ArrayList<>();
+
+  /** The last position that a cut has had. After a compaction, the standbys cannot tell. */
+  private @Nullable Proof savedTail;
 
   private long lastClosedEpoch;
   private long nextQueryAtNanos;
@@ -58,7 +61,11 @@ final class ForkDetector {
     for (int index = 0; index < verdicts.size(); index++) {
       if (verdicts.get(index) == Verdict.MATCHES) {
         lastClosedEpoch = Math.max(lastClosedEpoch, closedEpochs.get(index));
+        savedTail = query.proofs().get(index);
       }
+    }
+    if (inspection.tail() != null && isSavedOrReported(inspection.tail(), history)) {
+      lastClosedEpoch = Math.max(lastClosedEpoch, savedEpoch);
     }
     if (savedEpoch < history.getFirstEpoch() || clock.getMonotonicNanos() - nextQueryAtNanos < 0) {
       return;
@@ -75,6 +82,13 @@ final class ForkDetector {
     }
     query = new ProofQuery(query.requestId() - 1, savedEpoch, proofs);
     query.sendRequest(groups, history);
+  }
+
+  private boolean isSavedOrReported(Marker tail, SourceHistory history) {
+    LogPosition position = LogPosition.fromMarker(tail);
+    return new Proof(position.offset(), position.fingerprint()).equals(savedTail)
+        || history.breaks().stream()
+            .anyMatch(known -> known.coversTail(tail.positions().getFirst()));
   }
 
   /** Omits {@code marker} unless it has the encoding of which standbys keep fingerprints. */

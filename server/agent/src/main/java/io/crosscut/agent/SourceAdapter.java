@@ -274,6 +274,12 @@ final class SourceAdapter {
     }
   }
 
+  void raiseClosedEpoch(long epoch) throws IOException {
+    if (epoch > 0 && source instanceof LossEvidence capability) {
+      runAction("record the closed cut", () -> capability.raiseClosedEpoch(epoch));
+    }
+  }
+
   List<LostWrites> listLostWrites() throws IOException {
     return source instanceof LossEvidence capability
         ? callSource("list lost writes", capability::listLostWrites)

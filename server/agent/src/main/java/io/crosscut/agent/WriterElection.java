@@ -237,7 +237,10 @@ final class WriterElection {
   }
 
   private List<ReportCopy> listReports(SourceHistory source, boolean includesDeferred) {
-    List<ReportCopy> reports = new ArrayList<>(copies.listReports(source, includesDeferred));
+    long acknowledgedEpoch =
+        witnesses.streamVotes().mapToLong(WriterVote::acknowledgedEpoch).reduce(0, Math::max);
+    List<ReportCopy> reports =
+        new ArrayList<>(copies.listReports(source, includesDeferred, acknowledgedEpoch));
     // The clients of the writer also present their proofs to an old image, which lacks them.
     if (inspection != null && (priority == Priority.WRITER || source.isCurrentGenerationBroken())) {
       List<LostWrites> losses = inspection.lostWrites();
@@ -357,12 +360,14 @@ final class WriterElection {
             .flatMap(ballot -> ballot.listAbsentProofs().stream())
             .distinct()
             .toList();
+    long closedEpoch = priority == Priority.WRITER ? 0 : fork.getLastClosedEpoch();
     inspecting = true;
     context
         .access()
         .submitDespiteDivergence(
             () -> {
               context.source().forwardProofs(absentProofs);
+              context.source().raiseClosedEpoch(closedEpoch);
               return SourceInspection.inspectSource(context, source, markers, votes.values());
             },
             result -> {
@@ -400,7 +405,7 @@ final class WriterElection {
           .filter(self -> self.tail() != null)
           .ifPresent(self -> takeover.consumeConfirmation(LastWriter.fromCandidate(self, null)));
       result.competitors().forEach(competitor -> copies.recordCompetitor(competitor, source));
-    } else if (isRelocated() && !isRefused() && !source.isCurrentGenerationBroken()) {
+    } else if (isRelocated() && !source.isCurrentGenerationBroken()) {
       fork.compareLog(result, startMarker, savedEpoch, source);
     }
     copies.retainCopies(

@@ -221,7 +221,8 @@ final class FakeCluster {
               List.of(),
               seenByWriter,
               List.of(),
-              null));
+              null,
+              0));
     }
     if (message instanceof WriterClaim || message instanceof AgentReport) {
       connection.send(

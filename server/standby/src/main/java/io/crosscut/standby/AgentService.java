@@ -192,6 +192,11 @@ final class AgentService {
     }
 
     @Override
+    public long getAcknowledgedEpoch() {
+      return getUnreportedBreaks().findAcknowledgedEpoch();
+    }
+
+    @Override
     public boolean hasTopology(TopologyVersion version) {
       return !version.isNewerThan(writer.getDurableState().getTopology().getVersion());
     }

@@ -1,6 +1,7 @@
 package io.crosscut.standby;
 
 import io.crosscut.connector.source.EpochKey;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.ProofAuthenticator;
 import io.crosscut.platform.Connection;
@@ -134,20 +135,30 @@ final class EvidenceService {
 
   /**
    * A log without the final marker has writes of its own if the cut lacks its tail. If the writer
-   * has reported the copy on {@code location}, that break already precedes its first write.
+   * has reported the copy on {@code location}, that break precedes its first write, but covers only
+   * the reported tail.
    */
   private void recordFork(
       CheckProofs query, Verdicts answer, SourceHistory source, String location) {
-    if (answer.verdicts().getLast() == Verdict.ABSENT) {
-      Proof proof = query.proofs().get(answer.verdicts().lastIndexOf(Verdict.MATCHES) + 1);
-      long closedEpoch =
-          source
-              .findCopyBreak(HistoryBreak.describeCopyWrites(location))
-              .map(reported -> Math.max(reported.lastClosedEpoch(), proof.savedEpoch()))
-              .orElse(proof.savedEpoch());
-      losses.recordProof(
-          query, new Proof(proof.position(), proof.fingerprint(), proof.epoch(), closedEpoch, 0));
+    Proof tail = query.proofs().getLast();
+    HistoryBreak reported = source.findNewestCopyBreak(location).orElse(null);
+    if (answer.verdicts().getLast() != Verdict.ABSENT
+        || (reported != null
+            && reported.coversTail(
+                new LogPosition(tail.position(), tail.fingerprint()).encode()))) {
+      return;
     }
+    Proof proof = query.proofs().get(answer.verdicts().lastIndexOf(Verdict.MATCHES) + 1);
+    losses.recordProof(
+        query,
+        reported == null
+            ? proof
+            : new Proof(
+                proof.position(),
+                proof.fingerprint(),
+                query.epoch(),
+                Math.max(reported.lastClosedEpoch(), proof.savedEpoch()),
+                0));
   }
 
   /** Delays {@code reply} until the evidence is durable, because the caller may then exit. */

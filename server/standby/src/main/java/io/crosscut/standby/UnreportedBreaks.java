@@ -74,6 +74,11 @@ final class UnreportedBreaks {
     return new ClaimedBreaks(overdue, pending);
   }
 
+  /** Returns the newest cut that an operator has acknowledged, or 0. */
+  long findAcknowledgedEpoch() {
+    return writer.getRetention().getPolicy().acknowledgedEpochs().stream().reduce(0L, Math::max);
+  }
+
   /** Ignores the claims of other processes, because a copy must not stop the backup (rule 18). */
   boolean isWriterReportPending() {
     return !listBreaks(
@@ -101,7 +106,7 @@ final class UnreportedBreaks {
    * The claim of a copy that keeps accepting writes stays open, because its tail is always ahead of
    * the writer's comparison. Its committed break already precedes its first write.
    */
-  private static long computeLastClosedEpoch(Candidate reporter, SourceHistory source) {
+  private long computeLastClosedEpoch(Candidate reporter, SourceHistory source) {
     long claimedEpoch = getBreak(reporter).lastClosedEpoch();
     if (getBreak(reporter).isRenewal()) {
       // The commit keeps the lastClosedEpoch of the renewed break.
@@ -114,9 +119,13 @@ final class UnreportedBreaks {
               .orElse(0));
     }
     return source
-        .findCopyBreak(HistoryBreak.describeCopyWrites(reporter.location()))
+        .findNewestCopyBreak(reporter.location())
         .filter(_ -> reporter.priority() != Priority.WRITER)
-        .map(committed -> Math.max(committed.lastClosedEpoch(), claimedEpoch))
+        .map(
+            committed ->
+                committed.getReportEpoch() < findAcknowledgedEpoch()
+                    ? Math.max(committed.lastClosedEpoch(), claimedEpoch)
+                    : committed.lastClosedEpoch())
         .orElse(claimedEpoch);
   }
 

@@ -16,6 +16,13 @@ public interface LossEvidence {
   void retainUnsavedFrom(@Nullable Marker savedMarker) throws IOException;
 
   /**
+   * Tells a copy of the source that no cut up to {@code epoch} depends on an unreported write of
+   * it. Its later proofs may name that cut as their {@link Proof#savedEpoch}, and so flag fewer
+   * cuts.
+   */
+  default void raiseClosedEpoch(long epoch) throws IOException {}
+
+  /**
    * Passes {@code proofs} to the service, as a client presents its own. Waits have refused them,
    * and anybody can have invented them. The agent repeats the call ten times a second.
    */

@@ -127,6 +127,7 @@ public final class CommitLog implements Closeable {
       epochKeys = new EpochKeyStore(disk, dataDirectory, control);
       authenticator = new EpochAuthenticator(config.clusterId(), config.getTimeline(), epochKeys);
       authenticator.copyMac(requireNonNull(firstOfLastEpoch.get()));
+      skipDamagedFingerprint(checkpoint, reader);
       published = startRun(config);
       publishedProof = createProof();
       reader.scanEntries(checkpoint.position(), entry -> visitBlock(entry, replayVisitor));
@@ -570,6 +571,24 @@ public final class CommitLog implements Closeable {
   }
 
   /** Publishes the recovered log under a new run id. */
+  /**
+   * Appends an empty block if the last one is damaged, which no replay has verified. The backup
+   * would take a proof with its wrong fingerprint for that of a lost write.
+   */
+  private void skipDamagedFingerprint(Checkpoint checkpoint, LogReader reader) throws IOException {
+    long position = log.getEndPosition();
+    if (position == checkpoint.position()
+        && position > history.trimPosition()
+        && reader.isFingerprintDamaged(position)) {
+      LOGGER.warn(
+          "the log of {} is damaged before position {}, which its state has; check the disk",
+          name,
+          position);
+      var _ = log.append(LogBlock.createEmptyBlock(lastTimestamp.epoch()));
+      log.sync();
+    }
+  }
+
   private Checkpoint startRun(ClusterConfig config) throws IOException {
     long runId = createRunId(history.getLastRunId(), control.load(Field.RUN_ID));
     boolean continuesBlock =

@@ -62,7 +62,7 @@ record ControlBlockRecovery(
       if (isMatch) {
         block.store(Field.FINGERPRINT, fingerprint);
       }
-      return isMatch;
+      return isMatch || reader.isFingerprintDamaged(position);
     } catch (CorruptDataException absent) {
       return false;
     }

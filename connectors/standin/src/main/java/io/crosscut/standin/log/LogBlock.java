@@ -65,6 +65,10 @@ public final class LogBlock {
     }
   }
 
+  static byte[] createEmptyBlock(long epoch) {
+    return ByteBuffer.allocate(EPOCH_BYTES).putLong(epoch).array();
+  }
+
   /** Adds a record to {@code block}, which is empty or has the epoch of {@code timestamp}. */
   static void writeRecord(
       ByteWriter block,

@@ -40,6 +40,10 @@ public final class PublishedLog implements Closeable {
   private ForwardedProofsFile forwardedProofs = ForwardedProofsFile.EMPTY;
   private long observedLostWritesHash;
   private long observedRunId;
+
+  /** A marker's position, whose block is damaged. Later markers at it keep this fingerprint. */
+  private @Nullable LogPosition damagedPosition;
+
   private long observedTrimPosition;
 
   /** Reads the log of {@code standin}, whose service has set {@code READY} in {@code control}. */
@@ -161,6 +165,10 @@ public final class PublishedLog implements Closeable {
 
   public void setSavedEpoch(long epoch) {
     control.store(Field.SAVED_EPOCH, epoch);
+  }
+
+  public void raiseSavedEpoch(long epoch) {
+    control.raise(Field.SAVED_EPOCH, epoch);
   }
 
   /** Stores those of {@code proofs} that are authentic, so that an invented one costs no fsync. */
@@ -344,7 +352,7 @@ public final class PublishedLog implements Closeable {
     return position;
   }
 
-  /** Verifies a trimmed position by its run alone. */
+  /** Verifies a trimmed or damaged position by its run alone. */
   private void verifyPosition(Marker marker, long committedPosition) throws IOException {
     refreshView();
     long position = getPosition(marker);
@@ -352,7 +360,7 @@ public final class PublishedLog implements Closeable {
     try {
       if (position > committedPosition
           || !history.matchesRun(position, fingerprint)
-          || (!isTrimmed(position) && readMarkerFingerprint(position) != fingerprint)) {
+          || (!isTrimmed(position) && !matchesFingerprint(position, fingerprint))) {
         throw createMismatchError(
             "its log differs at marker " + marker.epoch() + ", position " + position);
       }
@@ -363,7 +371,23 @@ public final class PublishedLog implements Closeable {
     }
   }
 
+  private boolean matchesFingerprint(long position, long fingerprint) throws IOException {
+    if (readMarkerFingerprint(position) == fingerprint) {
+      return true;
+    }
+    // A rewrite of the block may have ended an earlier damage.
+    damagedPosition =
+        damagedPosition != null && damagedPosition.offset() == position ? null : damagedPosition;
+    if (reader.isFingerprintDamaged(position)) {
+      damagedPosition = new LogPosition(position, fingerprint);
+    }
+    return readMarkerFingerprint(position) == fingerprint;
+  }
+
   private long readMarkerFingerprint(long position) throws IOException {
+    if (damagedPosition != null && damagedPosition.offset() == position) {
+      return damagedPosition.fingerprint();
+    }
     return history.computeMarkerFingerprint(position, reader.readFingerprint(position));
   }
 
@@ -377,6 +401,7 @@ public final class PublishedLog implements Closeable {
     if (runId != observedRunId || trimPosition != observedTrimPosition) {
       reader.close();
       history = LogHistory.read(disk, dataDirectory).orElse(LogHistory.EMPTY);
+      damagedPosition = runId == observedRunId ? damagedPosition : null;
       observedRunId = runId;
       observedTrimPosition = trimPosition;
     }

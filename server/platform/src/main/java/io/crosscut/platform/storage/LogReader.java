@@ -170,6 +170,19 @@ public final class LogReader implements Closeable {
   }
 
   /**
+   * Returns whether {@link #readVerifiedFingerprint} fails, so that a mismatch of {@link
+   * #readFingerprint} proves no other history.
+   */
+  public boolean isFingerprintDamaged(long endPosition) throws IOException {
+    try {
+      var _ = readVerifiedFingerprint(endPosition);
+      return false;
+    } catch (CorruptDataException _) {
+      return true;
+    }
+  }
+
+  /**
    * Passes each entry from {@code position} to {@code visitor}, up to the first that is absent or
    * invalid, and returns that entry's position.
    */

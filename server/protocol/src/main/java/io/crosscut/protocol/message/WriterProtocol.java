@@ -162,8 +162,12 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       long topologyEpoch)
       implements WriterProtocol {}
 
-  /** The last claim on another connection of the same agent. */
-  record CompetingClaim(long id, Candidate candidate, boolean running) {}
+  /**
+   * The last claim on another connection of the same agent.
+   *
+   * @param isCompared a {@link ComparedTail} has shown that its tail needs no further report
+   */
+  record CompetingClaim(long id, Candidate candidate, boolean running, boolean isCompared) {}
 
   /**
    * From a witness, whenever its answer to a claim changes.
@@ -175,6 +179,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param absentProofs from a standby, the proofs of this source that waits have refused, unless
    *     an earlier vote on this connection had them
    * @param missingDependency from a standby, a loss that blocks a cut until the writer reports it
+   * @param acknowledgedEpoch from a standby, the newest cut that an operator has acknowledged, or 0
    */
   record WriterVote(
       long round,
@@ -184,7 +189,8 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       List<CompetingClaim> competitors,
       boolean seenByWriter,
       List<Proof> absentProofs,
-      @Nullable MissingDependency missingDependency)
+      @Nullable MissingDependency missingDependency,
+      long acknowledgedEpoch)
       implements WriterProtocol {
     /** How many of the newest proofs of a source a standby and its agent keep. */
     public static final int MAX_ABSENT_PROOFS = 16;
@@ -198,7 +204,8 @@ public sealed interface WriterProtocol extends ProtocolMessage {
           competitors,
           seenByWriter,
           proofs,
-          missingDependency);
+          missingDependency,
+          acknowledgedEpoch);
     }
   }
 }

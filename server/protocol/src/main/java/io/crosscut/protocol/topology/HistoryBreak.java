@@ -2,6 +2,9 @@ package io.crosscut.protocol.topology;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.crosscut.connector.source.Position;
+import io.crosscut.platform.codec.Hashes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,24 +14,40 @@ import org.jspecify.annotations.Nullable;
  * @param lastClosedEpoch the newest cut whose markers were all certainly placed before the loss
  * @param copyReportEpoch the epoch in which a copy's writes were last reported; null for any other
  *     loss
+ * @param copyTailHash the {@link #hashTail} of the copy's log at that report; 0 if it is unknown
  */
 public record HistoryBreak(
     String source,
     long generation,
     long lastClosedEpoch,
     String detail,
-    @Nullable Long copyReportEpoch) {
+    @Nullable Long copyReportEpoch,
+    @JsonIgnore long copyTailHash) {
   /** Creates the break that ends {@code generation}. */
   public HistoryBreak(String source, long generation, long lastClosedEpoch, String detail) {
-    this(source, generation, lastClosedEpoch, detail, null);
+    this(source, generation, lastClosedEpoch, detail, null, 0);
   }
 
   public static HistoryBreak createFromCopy(
       String source, long reportEpoch, long lastClosedEpoch, String detail) {
-    return new HistoryBreak(source, 0, lastClosedEpoch, detail, reportEpoch);
+    return new HistoryBreak(source, 0, lastClosedEpoch, detail, reportEpoch, 0);
   }
 
-  /** Returns the {@code detail} that identifies the break of the copy on {@code location}. */
+  public static long hashTail(Position tail) {
+    return Hashes.computeHash(tail.bytes(), 0, tail.bytes().length) | 1;
+  }
+
+  /**
+   * Returns whether this break has reported every write of a copy whose log ends at {@code tail}.
+   */
+  public boolean coversTail(Position tail) {
+    return copyTailHash == hashTail(tail);
+  }
+
+  /**
+   * Returns the {@code detail} that identifies the first break of the copy on {@code location}, and
+   * starts those of later ones.
+   */
   public static String describeCopyWrites(String location) {
     return "a copy of it on " + location + " has accepted writes that the backup lacks";
   }

@@ -13,6 +13,7 @@ import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
 import io.crosscut.protocol.topology.TopologyChange.WithdrawBreak;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -122,6 +123,14 @@ public record SourceHistory(
         .findFirst();
   }
 
+  /** Returns the break of the latest incident in which the copy on {@code location} took writes. */
+  public Optional<HistoryBreak> findNewestCopyBreak(String location) {
+    String detail = HistoryBreak.describeCopyWrites(location);
+    return breaks.stream()
+        .filter(loss -> loss.isFromCopy() && loss.detail().startsWith(detail))
+        .max(Comparator.comparingLong(HistoryBreak::lastClosedEpoch));
+  }
+
   public boolean hasIdentity(int sourceTimeline, String name) {
     return timeline == sourceTimeline && getName().equals(name);
   }
@@ -210,11 +219,15 @@ public record SourceHistory(
     return replaceBreak(
         earlier.orElse(null),
         List.of(
-            HistoryBreak.createFromCopy(
+            new HistoryBreak(
                 getName(),
-                epoch,
+                0,
                 earlier.map(HistoryBreak::lastClosedEpoch).orElse(report.lastClosedEpoch()),
-                report.detail())),
+                report.detail(),
+                epoch,
+                report.tailHash() != 0
+                    ? report.tailHash()
+                    : earlier.map(HistoryBreak::copyTailHash).orElse(0L))),
         state);
   }
 

@@ -84,10 +84,22 @@ public sealed interface TopologyChange {
    * {@code detail}, or renews it.
    *
    * @param replacedEpoch the {@link HistoryBreak#getReportEpoch} of the break to renew, or 0
+   * @param tailHash see {@link HistoryBreak#copyTailHash}; 0 keeps that of the renewed break
    */
   record ReportCopy(
-      String source, long generation, long lastClosedEpoch, String detail, long replacedEpoch)
-      implements SourceChange {}
+      String source,
+      long generation,
+      long lastClosedEpoch,
+      String detail,
+      long replacedEpoch,
+      long tailHash)
+      implements SourceChange {
+    /** Creates the report of writes whose log is unknown. */
+    public ReportCopy(
+        String source, long generation, long lastClosedEpoch, String detail, long replacedEpoch) {
+      this(source, generation, lastClosedEpoch, detail, replacedEpoch, 0);
+    }
+  }
 
   /**
    * From an operator only: makes the agent start a generation.

@@ -59,6 +59,11 @@ public final class WriterRegistry {
       return null;
     }
 
+    /** See {@link WriterVote#acknowledgedEpoch}. */
+    default long getAcknowledgedEpoch() {
+      return 0;
+    }
+
     default boolean hasTopology(TopologyVersion version) {
       return true;
     }
@@ -227,7 +232,7 @@ public final class WriterRegistry {
       if (isPredecessor) {
         file.removeUncomparedClaims(election.agent, stored -> stored.id() == id);
       } else if (candidate.tail() != null) {
-        file.putUncomparedClaim(election.agent, new CompetingClaim(id, candidate, false));
+        file.putUncomparedClaim(election.agent, new CompetingClaim(id, candidate, false, false));
       }
       updateReporters(received);
       election.grantFreeVote();
@@ -238,9 +243,8 @@ public final class WriterRegistry {
       Candidate candidate = received.candidate();
       Hello agent = election.agent;
       if (candidate.unreportedBreak() != null) {
-        if (candidate.priority() == Priority.WRITER
-            || !new ComparedTail(id, candidate.listTailPositions()).equals(comparedTail)) {
-          file.putReporter(agent, new CompetingClaim(id, candidate, false));
+        if (candidate.priority() == Priority.WRITER || !isCompared()) {
+          file.putReporter(agent, new CompetingClaim(id, candidate, false, false));
           witness.onUnreportedBreak();
         }
       } else if (witness.hasTopology(
@@ -270,7 +274,8 @@ public final class WriterRegistry {
               other ->
                   claimsById.put(
                       other.id,
-                      new CompetingClaim(other.id, other.getCandidate(), other.isRunning())));
+                      new CompetingClaim(
+                          other.id, other.getCandidate(), other.isRunning(), other.isCompared())));
       for (CompetingClaim reporter :
           file.listReporters(election.agent.timeline(), election.agent.name())) {
         claimsById.merge(reporter.id(), reporter, (last, stored) -> last.running() ? last : stored);
@@ -305,7 +310,8 @@ public final class WriterRegistry {
               listCompetitors(),
               grantee != null && grantee.getClaim().seenCompetitorIds().contains(id),
               List.of(),
-              witness.findMissingDependency(election.agent));
+              witness.findMissingDependency(election.agent),
+              witness.getAcknowledgedEpoch());
       List<Proof> proofs = witness.listAbsentProofs(election.agent);
       if ((!vote.equals(sentVote) || !proofs.equals(sentProofs))
           && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
@@ -315,6 +321,10 @@ public final class WriterRegistry {
         sentVote = vote;
         sentProofs = proofs;
       }
+    }
+
+    private boolean isCompared() {
+      return new ComparedTail(id, getCandidate().listTailPositions()).equals(comparedTail);
     }
 
     private boolean isRunning() {

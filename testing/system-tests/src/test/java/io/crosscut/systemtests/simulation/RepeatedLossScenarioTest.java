@@ -2,6 +2,7 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.simulation.SimulatedClusters;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
