@@ -226,6 +226,11 @@ final class DiskLossFaults {
     return !copies.isIdle();
   }
 
+  /** See {@link SourceCopyFaults#startUnreportedAgents}. */
+  void startUnreportedAgents() {
+    copies.startUnreportedAgents();
+  }
+
   private boolean canStartCopy(ExpectedSource source) {
     return isLossDetectable(source) && !mayHaveLostEvidence(source);
   }

@@ -95,6 +95,11 @@ final class ExpectedSource {
     return clones.stream().anyMatch(clone -> clone.lineage.equals(write.lineage));
   }
 
+  boolean hasWritingClone() {
+    return clones.stream()
+        .anyMatch(clone -> clone.lineage.breakCount > 0 && clone.lineage.hasOwnWrites());
+  }
+
   boolean isBroken() {
     return breakCount > 0;
   }
@@ -156,9 +161,7 @@ final class ExpectedSource {
 
   /** Checks that no break or generation hides a failure of the backup itself. */
   void checkHistory(SourceHistory history) {
-    boolean hasWritingClone =
-        clones.stream()
-            .anyMatch(clone -> clone.lineage.breakCount > 0 && clone.lineage.hasOwnWrites());
+    boolean hasWritingClone = hasWritingClone();
     requireTrue(
         mayHaveBreak()
             || history.breaks().stream().allMatch(loss -> loss.isFromCopy() && hasWritingClone),

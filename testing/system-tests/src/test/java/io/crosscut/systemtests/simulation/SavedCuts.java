@@ -2,6 +2,7 @@ package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The content of every saved cut, checked for closure and containment when it is added. */
 final class SavedCuts {
@@ -107,12 +109,26 @@ final class SavedCuts {
   }
 
   /**
-   * Checks that a source's own break flags every cut that it has left unclosed. A fence can precede
-   * the report of a break, which is then lost.
+   * Checks that a source's own break flags every cut that it has left unclosed. If a fence precedes
+   * the report of a break, {@link #areUnclosedCutsFlagged} applies instead.
    */
   void checkBreaksAreFlagged() {
     firstUnclosedEpochs.forEach((source, epoch) -> checkCutIsFlagged(source, epoch, false));
     firstForkedEpochs.forEach((source, epoch) -> checkCutIsFlagged(source, epoch, true));
+  }
+
+  /** Returns whether a reader's {@code flags} cover each source's first unclosed cut. */
+  boolean areUnclosedCutsFlagged(CutFlags flags) {
+    return Stream.concat(
+            firstUnclosedEpochs.entrySet().stream(), firstForkedEpochs.entrySet().stream())
+        .allMatch(
+            first ->
+                flags.flags().stream()
+                    .map(CutFlags.Flag::historyBreak)
+                    .anyMatch(
+                        loss ->
+                            loss.source().equals(first.getKey().name)
+                                && loss.lastClosedEpoch() < first.getValue()));
   }
 
   private void checkCutIsFlagged(ExpectedSource source, long epoch, boolean byCopy) {

@@ -126,6 +126,7 @@ final class SeededRun {
         system.runUntilFreed(lastEpoch, TIMEOUT);
       }
       system.checker.savedCuts.checkBreaksAreFlagged();
+      operator.findPromotion().ifPresent(this::awaitLateEvidence);
       checkBreakDecisions();
       operator
           .findPromotion()
@@ -253,6 +254,18 @@ final class SeededRun {
         && !system.getPrimary().hasSealedService()
         && hasThreeWorkingCoordinators()
         && isLatestReadingFresh();
+  }
+
+  /** Evidence that the fence has preceded flags the cuts, unless the final one has expired. */
+  private void awaitLateEvidence(Promotion promotion) {
+    diskLosses.startUnreportedAgents();
+    system.runUntil(
+        "readers flag the unclosed cuts of the ended timeline",
+        () ->
+            !system.checker.getRestorableCuts().contains(promotion.finalWatermark().epoch())
+                || system.checker.savedCuts.areUnclosedCutsFlagged(
+                    system.getLatestReading().createFlags(system.checker.expected.getTopology())),
+        TIMEOUT);
   }
 
   /** The operator acknowledges the breaks at last. */

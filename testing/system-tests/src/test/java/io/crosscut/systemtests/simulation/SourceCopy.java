@@ -150,10 +150,6 @@ final class SourceCopy {
     return service;
   }
 
-  boolean hasAgent() {
-    return agentProcess != null;
-  }
-
   boolean hasOwnWrites() {
     return service != null
         && history.getLineage().breakCount > 0

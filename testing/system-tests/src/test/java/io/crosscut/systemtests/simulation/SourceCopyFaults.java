@@ -3,16 +3,20 @@ package io.crosscut.systemtests.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.simulation.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Runs one {@link SourceCopy} at a time. The checker makes no allowance for it, so a copy is
- * stopped before it may rightly replace a source that has reached no witness for the grace period.
+ * Runs one {@link SourceCopy} at a time. The checker makes no allowance for it, so a copy with the
+ * source's host name is stopped before it may rightly replace a source that has reached no witness
+ * for the grace period. An image with another host name runs without that limit.
  */
 final class SourceCopyFaults {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final long MAX_UNREACHABLE_NANOS = MILLISECONDS.toNanos(1900);
 
   private final SimulatedSystem system;
+  private final List<SourceCopy> unreportedCopies = new ArrayList<>();
   private int copyCount;
   private RunningCopy running;
 
@@ -28,7 +32,15 @@ final class SourceCopyFaults {
     return running != null && running.source.equals(source);
   }
 
-  /** Half of the images take requests once they are refused. Returns null if a copy is running. */
+  /** Starts the agents of the copies that a promotion has stopped before their report. */
+  void startUnreportedAgents() {
+    unreportedCopies.forEach(copy -> copy.startAgent(copy.host.getName()));
+  }
+
+  /**
+   * Half of the images take requests; with the source's host name, only once they are refused.
+   * Returns null if a copy is running.
+   */
   Fault bootImage(ExpectedSource source, SimulatedDisk.Snapshot disk) {
     if (running != null) {
       return null;
@@ -38,14 +50,14 @@ final class SourceCopyFaults {
     if (copyCount == 1 && system.simulation.getRandom().nextInt(3) == 0) {
       // Without an agent, only the clients know of the image's writes.
       source.receivesEvidence = true;
-      return superviseCopy(source, copy, true);
+      return superviseCopy(source, copy, true, /* mayReplaceSource= */ false);
     }
     boolean keepsHostName = system.simulation.getRandom().nextBoolean();
     copy.startAgent(keepsHostName ? system.getPrimary().getHost(source).getName() : name);
     // Two copies at one location share a break, so only the first is certain to be reported.
     boolean takesRequests =
         (!keepsHostName || copyCount == 1) && system.simulation.getRandom().nextBoolean();
-    return superviseCopy(source, copy, takesRequests);
+    return superviseCopy(source, copy, takesRequests, keepsHostName);
   }
 
   /** Returns null if a copy is running. */
@@ -56,7 +68,8 @@ final class SourceCopyFaults {
     return superviseCopy(
         source,
         SourceCopy.startSecondAgent(system.getPrimary(), source, "/data/second-" + ++copyCount),
-        false);
+        false,
+        /* mayReplaceSource= */ true);
   }
 
   /** Returns an epoch that has not ended yet. Coordinators that have just restarted show none. */
@@ -65,8 +78,9 @@ final class SourceCopyFaults {
     return openEpoch > system.checker.getSavedEpoch() ? openEpoch : Long.MAX_VALUE;
   }
 
-  private Fault superviseCopy(ExpectedSource source, SourceCopy copy, boolean takesRequests) {
-    RunningCopy started = new RunningCopy(source, copy, takesRequests);
+  private Fault superviseCopy(
+      ExpectedSource source, SourceCopy copy, boolean takesRequests, boolean mayReplaceSource) {
+    RunningCopy started = new RunningCopy(source, copy, takesRequests, mayReplaceSource);
     running = started;
     started.pollCopy();
     return new Fault(copy.host.getName(), () -> started.ended = true);
@@ -76,6 +90,7 @@ final class SourceCopyFaults {
     final ExpectedSource source;
     final SourceCopy copy;
     final boolean takesRequests;
+    final boolean mayReplaceSource;
     final long earlierReportCount;
     boolean ended;
 
@@ -85,7 +100,9 @@ final class SourceCopyFaults {
     long probeStartNanos = reachableSinceNanos;
     long probeEpoch = findProbeEpoch();
 
-    RunningCopy(ExpectedSource source, SourceCopy copy, boolean takesRequests) {
+    RunningCopy(
+        ExpectedSource source, SourceCopy copy, boolean takesRequests, boolean mayReplaceSource) {
+      this.mayReplaceSource = mayReplaceSource;
       this.source = source;
       this.copy = copy;
       this.takesRequests = takesRequests;
@@ -99,7 +116,7 @@ final class SourceCopyFaults {
         probeStartNanos = nowNanos;
         probeEpoch = findProbeEpoch();
       }
-      boolean isIneligible = copy.isRefused() || !copy.hasAgent();
+      boolean isIneligible = !mayReplaceSource || copy.isRefused();
       boolean isPromoted = !system.getPrimary().sources.contains(source);
       boolean awaitsReport = copy.hasOwnWrites() && countReports() == earlierReportCount;
       if (isPromoted
@@ -108,6 +125,9 @@ final class SourceCopyFaults {
               : ended || nowNanos - reachableSinceNanos > MAX_UNREACHABLE_NANOS)) {
         copy.stop();
         running = null;
+        if (isPromoted && awaitsReport) {
+          unreportedCopies.add(copy);
+        }
       } else {
         copy.updateConfig();
         copy.setReceivesRequests(takesRequests && !ended && isIneligible);

@@ -14,6 +14,7 @@ import io.crosscut.client.wait.WaitResult;
 import io.crosscut.client.wait.WaitResult.State;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.topology.Topology;
 import java.util.ArrayList;
@@ -65,6 +66,7 @@ final class TokenChecker {
                         checker.expected.getTopology(
                             report.storage().topologyTimeline(), report.storage().topologyEpoch()))
                 .reduce(Topology.NONE, Topology::getNewest));
+    checkProvenLosses(reading);
     List<Sample> samples = listMissingSamples(history);
     if (platform.clock().getMonotonicNanos() - nextCheckNanos >= 0) {
       nextCheckNanos = platform.clock().getMonotonicNanos() + INTERVAL_NANOS;
@@ -88,6 +90,21 @@ final class TokenChecker {
                     platform.loop().execute(() -> checkResult(sample, history, result.join())));
       }
     }
+  }
+
+  /** These waits present the proofs of saved and of stranded writes too. */
+  private void checkProvenLosses(WatermarkReader.Reading reading) {
+    reading.reports().stream()
+        .flatMap(report -> report.storage().overdueBreaks().stream())
+        .filter(loss -> loss.getReportEpoch() > CutFlags.CLAIM_REPORT_EPOCH)
+        .forEach(
+            loss ->
+                requireTrue(
+                    checker.expected.getSources().stream()
+                        .filter(source -> source.name.equals(loss.source()))
+                        .anyMatch(source -> source.mayHaveBreak() || source.hasWritingClone()),
+                    "rule 12: nothing is lost, but the standbys have proven %s",
+                    loss));
   }
 
   /** Removes the MACs that no client presents either; see {@link ExpectedSource#receivesMacs}. */
