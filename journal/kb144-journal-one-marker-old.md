@@ -8,7 +8,8 @@
 
 **Fix.** The agent records each one directly after the append. A first version failed seeds 112 and 177, in which a repeated task had no new marker.
 
-**Test.** `AgentRecoveryScenarioTest.journalThatIsOneMarkerOldIsNoBreak`.
+That write was not synced at first, so a power loss could still cause the false break. It now is.
 
-**Cost and limits.** One more call of `placeMarkers` in each epoch. The stand-in does not sync that write, so the false break remains possible
-together with a power loss.
+**Test.** `journalThatIsOneMarkerOldIsNoBreak` and `journalThatIsOneMarkerOldAfterAPowerLossIsNoBreak` in `AgentRecoveryScenarioTest`.
+
+**Cost.** One more fsync on the source's disk in each epoch, before the marker is shipped.

@@ -15,4 +15,5 @@ now requires the third standby.
 
 **Cost and limits.** No epoch opens meanwhile. `EpochRecordChecker` still allows a new record once every disk has lost the first, which no protocol
 can detect. Undetectable rollbacks of the coordinators and of the only accepting agent could still reopen an epoch; the earliest record then dates the
-cut. That was reasoned, not tested.
+cut. `CloneIsolationScenarioTest.rollbackOfTheWholeRegionReopensNoEpochOfAnIsolatedStandby` shows that, and is an expected failure. The reachable nodes see a
+power loss of the region, so only waiting for all standbys after each of those would prevent it.

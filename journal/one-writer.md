@@ -103,8 +103,8 @@ reports a break, as it does during a reboot, and the source withdraws that break
 ## What remains
 
 - Two copies that both have every marker can each ship one, if the first reaches a single standby and then goes silent while that standby is cut off from its peers. The writer
-  reports a break when it hears that standby. Reasoned, not tested.
+  reports a break when it hears that standby. [KB18](kb18-two-copies-one-epoch.md) narrows this.
 - A client that reconnects holds a proof beyond the end of a rolled-back log, even if the agent was down. [client-evidence.md](client-evidence.md) uses that.
 
 - The simulator cannot copy a running process. Its memory snapshots restart the processes in the same boot, and one scenario gives two agents the same random numbers.
-- Seeded runs stop a copy before it could rightly win, so that the checker needs no excuse. Only fixed schedules cover a clone that starts with every marker.
+- Seeded runs stop a copy with the source's host name before it could rightly win, so that the checker needs no excuse. Only fixed schedules cover a clone that starts with every marker.

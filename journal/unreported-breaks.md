@@ -42,4 +42,4 @@ Restarting the 3 s timer at each comparison was not built, because it leaves the
 
 - A copy that no standby has heard before the fence flags the final cut [when its agent arrives](kb13-evidence-after-promotion.md).
 - Readers [wait for a recent claim](kb16-recent-claim-passes.md) to be resolved.
-- The seeded runs do not know what a standby has heard, so their checker still excuses a break that a fence precedes.
+- The seeded runs start such an agent at their end, and require the flag unless the final cut has expired.
