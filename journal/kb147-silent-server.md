@@ -9,7 +9,7 @@
 **Fix.** A server sends heartbeats while a read waits or a request is still arriving, so silence counts towards the timeout. Lookups, connects and handshakes get only what is
 left of it. A transfer whose prepare has timed out no longer waits as long again for its abort.
 
-The first version counted a pause of the client's own process as an outage: the paused consumers of KB139 got `UNAVAILABLE`. Such a pause is now discounted, and a
+The first version counted a pause of the client's own process as an outage: the paused consumers of KB139 got `UNAVAILABLE`. The timeout now uses a clock without such pauses (`RunningClockTest`), and a
 connection that the peer closes starts a new timeout (`ResendTest.connectionThatThePeerClosesGetsAWholeOutageTimeout`).
 
 **Tests.** `OutageTimeoutTest`; `BlockedRequestsTest.writeToAServerWhoseDiskHangsFailsAfterTheOutageTimeout` and `longPollOutlastsTheOutageTimeout`.

@@ -53,6 +53,7 @@ final class ProofRefresher implements Closeable {
   }
 
   private void runTick() {
+    RunningClock.PROCESS.recordTick();
     boolean isDue = ++tickCount % TICKS_PER_REFRESH == 0;
     if (!isDue && !context.needsFewerProofs()) {
       return;

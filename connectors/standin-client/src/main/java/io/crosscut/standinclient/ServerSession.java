@@ -217,7 +217,7 @@ final class ServerSession implements Closeable {
     deferredCount++;
     deferredBytes += request.frame().limit();
     if (deferred.size() == 1) {
-      openStream(stream, System.nanoTime());
+      openStream(stream, RunningClock.PROCESS.readNanos());
     }
   }
 
@@ -260,7 +260,9 @@ final class ServerSession implements Closeable {
   }
 
   private boolean hasTimedOut(long startedAtNanos) {
-    return Duration.ofNanos(System.nanoTime() - startedAtNanos).compareTo(outageTimeout) > 0;
+    return Duration.ofNanos(RunningClock.PROCESS.readNanos() - startedAtNanos)
+            .compareTo(outageTimeout)
+        > 0;
   }
 
   private synchronized void enqueueRequest(PendingRequest<?> request) {
@@ -269,7 +271,7 @@ final class ServerSession implements Closeable {
       return;
     }
     if (sentRequests.countRequests() == 0) {
-      lastContactNanos = System.nanoTime();
+      lastContactNanos = RunningClock.PROCESS.readNanos();
     }
     sentRequests.add(request);
     if (connection != null) {
@@ -444,16 +446,16 @@ final class ServerSession implements Closeable {
     boolean wasSilent = false;
     for (long tickCount = 1; ; tickCount++) {
       long previousBytes = channel.getReceivedBytes();
-      long startNanos = System.nanoTime();
+
       try {
         reception.get(TICK_MS, MILLISECONDS);
         return;
       } catch (ExecutionException | InterruptedException e) {
         // The server may have closed the connection because this process was paused.
-        lastContactNanos = System.nanoTime();
+        lastContactNanos = RunningClock.PROCESS.readNanos();
         throw new IOException(e.getMessage(), e);
       } catch (TimeoutException e) {
-        discountPause(System.nanoTime() - startNanos - MILLISECONDS.toNanos(TICK_MS));
+
         if (channel.hasPartialFrame() && channel.getReceivedBytes() > previousBytes) {
           recordHeartbeat();
         }
@@ -474,14 +476,9 @@ final class ServerSession implements Closeable {
     }
   }
 
-  /** The time for which this process did not run is no outage of the server. */
-  private synchronized void discountPause(long pauseNanos) {
-    lastContactNanos += Math.max(0, Math.min(pauseNanos, System.nanoTime() - lastContactNanos));
-  }
-
   private synchronized void recordHeartbeat() {
     replyCount++;
-    lastContactNanos = System.nanoTime();
+    lastContactNanos = RunningClock.PROCESS.readNanos();
   }
 
   private synchronized boolean isServerSilent() {
@@ -490,7 +487,7 @@ final class ServerSession implements Closeable {
   }
 
   private long getSilenceMs() {
-    return NANOSECONDS.toMillis(System.nanoTime() - lastContactNanos);
+    return NANOSECONDS.toMillis(RunningClock.PROCESS.readNanos() - lastContactNanos);
   }
 
   /** Shortens {@code timeoutMs} to the rest of the outage timeout. */
@@ -551,7 +548,7 @@ final class ServerSession implements Closeable {
                   + " ms ("
                   + failure
                   + "); check that it is running"));
-      lastContactNanos = System.nanoTime();
+      lastContactNanos = RunningClock.PROCESS.readNanos();
     }
     cancelCheck();
     LockSupport.parkNanos(MILLISECONDS.toNanos(RECONNECT_DELAY_MS));
@@ -582,7 +579,7 @@ final class ServerSession implements Closeable {
     SentRequest sent = sentRequests.remove(sequence);
     // A server whose disk hangs still checks proofs.
     if (sent != null && !sent.request().stream().equals(ProofFrame.CHECK_STREAM)) {
-      lastContactNanos = System.nanoTime();
+      lastContactNanos = RunningClock.PROCESS.readNanos();
     }
     return sent;
   }
