@@ -25,6 +25,9 @@ final class Ballot implements Dialer.Listener {
   private @Nullable WriterVote vote;
   private @Nullable WriterVote checkedVote;
 
+  /** The {@link CopyTracker} has taken the competitors of {@link #checkedVote}. */
+  private boolean areCompetitorsTracked;
+
   /** Calls {@code listener} for each new vote and each change of the connection. */
   void setListener(Runnable listener) {
     this.listener = listener;
@@ -55,6 +58,17 @@ final class Ballot implements Dialer.Listener {
   /** Records that the source has been compared with {@code compared}. */
   void recordCheck(WriterVote compared) {
     checkedVote = compared;
+    areCompetitorsTracked = false;
+  }
+
+  /** Records that this process has compared the last checked vote's competitors as the writer. */
+  void recordTracking() {
+    areCompetitorsTracked = true;
+  }
+
+  /** Returns the competitors that no writer has compared, also if the witness has since failed. */
+  List<CompetingClaim> listUntrackedCompetitors() {
+    return checkedVote == null || areCompetitorsTracked ? List.of() : checkedVote.competitors();
   }
 
   /** Returns whether this process has the vote, and has been compared with what precedes it. */
@@ -113,7 +127,7 @@ final class Ballot implements Dialer.Listener {
    * stored claim and evict another.
    */
   private boolean supersedesClaim(Candidate candidate, CompetingClaim competitor) {
-    boolean isWriter = candidate.priority() == Priority.WRITER;
+    boolean isWriter = candidate.priority() == Priority.WRITER && areCompetitorsTracked;
     if (competitor.candidate().unreportedBreak() != null) {
       return isWriter;
     }

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *     never had
  * @param isEmptyDisk the source has neither existing data nor a trace of any marker
  * @param isMarkerMissing the journal lacks a marker that a standby has
- * @param lostPredecessors the earlier writers of this generation whose tails the log lacks
+ * @param lostPredecessors the earlier writers whose tails the log lacks, unless a reseed has
+ *     accepted that
  * @param lostWrites see {@link io.crosscut.connector.source.LossEvidence#listLostWrites}
  */
 record SourceInspection(
@@ -52,7 +53,8 @@ record SourceInspection(
       SourceContext context,
       SourceHistory history,
       List<NewestMarker> markers,
-      Collection<WriterVote> votes)
+      Collection<WriterVote> votes,
+      List<CompetingClaim> claims)
       throws IOException {
     SourceAdapter source = context.source();
     try {
@@ -76,7 +78,7 @@ record SourceInspection(
         isJournalBehind |= !context.createGuard().hasPlacedMarker(epoch, hash);
       }
       if (predecessor != null
-          && isOfCurrentGeneration(predecessor.sequence(), history)
+          && !isLossAccepted(predecessor.sequence(), history)
           && !containsMarker(source, predecessor.tail())) {
         lostPredecessors.add(predecessor);
         // Once the break is recorded, a reseed may already have accepted the present history.
@@ -87,20 +89,20 @@ record SourceInspection(
                   "its log lacks acknowledged records; the host had an old or empty disk");
         }
       }
-      for (CompetingClaim competitor : vote.competitors()) {
-        Candidate candidate = competitor.candidate();
-        Marker tail = candidate.tail();
-        // A running copy may be cut off from the coordinators, and know only an older generation.
-        if (tail != null
-            && (isOfCurrentGeneration(candidate.sequence(), history)
-                || (competitor.running() && candidate.ranConcurrentlyWithWriter()))) {
-          competitors.add(
-              new ComparedClaim(
-                  competitor,
-                  tail,
-                  containsMarker(source, tail),
-                  containsMarker(source, candidate.startMarker())));
-        }
+    }
+    for (CompetingClaim competitor : claims) {
+      Candidate candidate = competitor.candidate();
+      Marker tail = candidate.tail();
+      // A running copy may be cut off from the coordinators, and know only an older generation.
+      if (tail != null
+          && (!isLossAccepted(candidate.sequence(), history)
+              || (competitor.running() && candidate.ranConcurrentlyWithWriter()))) {
+        competitors.add(
+            new ComparedClaim(
+                competitor,
+                tail,
+                containsMarker(source, tail),
+                containsMarker(source, candidate.startMarker())));
       }
     }
     long trimmedEpoch = context.journal().getFirstEpoch() - 1;
@@ -147,7 +149,17 @@ record SourceInspection(
             > 0;
   }
 
-  /** A reseed accepts the loss of what the processes of earlier generations had. */
+  /** Only the reseed after a break accepts the loss of what a process of {@code sequence} had. */
+  private static boolean isLossAccepted(SequenceId sequence, SourceHistory history) {
+    return !history.hasIdentity(sequence.timeline(), sequence.source())
+        || history.breaks().stream()
+            .filter(loss -> !loss.isFromCopy())
+            .anyMatch(
+                loss ->
+                    loss.generation() >= sequence.generation()
+                        && loss.generation() < history.getCurrentSequence().generation());
+  }
+
   private static boolean isOfCurrentGeneration(SequenceId sequence, SourceHistory history) {
     return history.hasIdentity(sequence.timeline(), sequence.source())
         && sequence.generation() >= history.getCurrentSequence().generation();

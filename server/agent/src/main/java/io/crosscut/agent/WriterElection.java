@@ -341,6 +341,16 @@ final class WriterElection {
         ballot.getVote().ifPresent(vote -> votes.put(ballot, vote));
       }
     }
+    List<Ballot> ballots = List.copyOf(witnesses.listBallots());
+    List<CompetingClaim> competitors =
+        ballots.stream()
+            .flatMap(
+                ballot ->
+                    (votes.containsKey(ballot)
+                            ? votes.get(ballot).competitors()
+                            : ballot.listUntrackedCompetitors())
+                        .stream())
+            .toList();
     // A node that was recovering at its grant has newer markers by now.
     List<NewestMarker> markers =
         Stream.concat(
@@ -368,7 +378,8 @@ final class WriterElection {
             () -> {
               context.source().forwardProofs(absentProofs);
               context.source().raiseClosedEpoch(closedEpoch);
-              return SourceInspection.inspectSource(context, source, markers, votes.values());
+              return SourceInspection.inspectSource(
+                  context, source, markers, votes.values(), competitors);
             },
             result -> {
               inspecting = false;
@@ -378,6 +389,9 @@ final class WriterElection {
               votes.keySet().forEach(ballot -> ballot.recordComparisons(result.competitors()));
               if (history != null) {
                 applyInspection(result, history, detectsRollback);
+                if (priority == Priority.WRITER && result.tail() != null) {
+                  ballots.forEach(Ballot::recordTracking);
+                }
               }
             },
             () -> inspecting = false);

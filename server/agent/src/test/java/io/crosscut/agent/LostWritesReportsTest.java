@@ -78,6 +78,16 @@ final class LostWritesReportsTest {
   }
 
   @Test
+  void unconfirmedLossIsReportedOnlyOnceTheStandbysHaveFoundIt() {
+    LostWrites loss = new LostWrites(20, 60, 90, 1, 1, /* isUnconfirmed= */ true);
+    assertThat(findReport(loss)).isEmpty();
+
+    earlierLosses = Set.of(loss);
+    reportLosses(100, loss);
+    assertThat(listClosedEpochs()).containsExactly(20L);
+  }
+
+  @Test
   void automaticReseedAcceptsNoLoss() {
     startGeneration(Generation.Cause.BACKLOG_DROPPED, 120);
 

@@ -1,6 +1,9 @@
 package io.crosscut.systemtests.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crosscut.simulation.SimulatedClusters;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -12,6 +15,7 @@ final class LinkOutageEvidenceScenarioTest extends PaymentScenario {
   @BeforeEach
   void disconnectRegions() {
     startWithoutClients();
+    database.receivesEvidence = false;
     disconnectHosts(region.hosts, SimulatedClusters.STANDBYS);
     disconnectHosts(List.of(CLONE), SimulatedClusters.STANDBYS);
     simulation.runFor(SECOND);
@@ -70,6 +74,34 @@ final class LinkOutageEvidenceScenarioTest extends PaymentScenario {
     simulation.getNetwork().healAll();
 
     assertCutsAreClosedOrFlagged();
+  }
+
+  @Test
+  void writesOfACloneAreFlaggedAlthoughTheCoordinatorsAreDownWhenTheLinkReturns() {
+    writePaymentToStoppedClone();
+    region.coordinatorHosts.forEach(name -> system.getNode(name).getProcess().kill());
+    simulation.getNetwork().healAll();
+    assertCutsAreClosedOrFlagged();
+
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+    assertCutsAreClosedOrFlagged();
+    assertThat(getHistory(database).breaks()).hasSize(1);
+  }
+
+  @Test
+  void writesOfACloneAreFlaggedAfterAnAutomaticReseed() throws IOException {
+    writePaymentToStoppedClone();
+    databaseAgent.getProcess().kill();
+    database.recordJournalLoss(region.readLastMarkerEpoch(database));
+    databaseHost
+        .getDisk()
+        .openDirectly()
+        .deleteRecursively(region.config.getAgent(databaseAgent.name).dataDirectory());
+    databaseAgent.startIfStopped();
+    simulation.getNetwork().healAll();
+
+    assertCutsAreClosedOrFlagged();
+    assertThat(getHistory(database).generations()).hasSize(2);
   }
 
   /** Makes more connections, each with another tail, than a witness keeps claims. */
