@@ -92,7 +92,8 @@ final class ModelService {
                           flushed,
                           () -> visibleState,
                           hasAgent,
-                          history)
+                          history,
+                          checkThread)
                       .runRepeatedly();
                 }));
   }

@@ -30,6 +30,7 @@ final class ServiceMaintenance implements TrimmableState {
   private final ExpectedSource source;
   private final Trimmer trimmer;
   private final Worker thread;
+  private final Worker checkThread;
   private FlushedState flushedState;
 
   ServiceMaintenance(
@@ -40,8 +41,10 @@ final class ServiceMaintenance implements TrimmableState {
       FlushedState flushedState,
       Supplier<FlushedState> visibleState,
       BooleanSupplier hasAgent,
-      ExpectedSource source) {
+      ExpectedSource source,
+      Worker checkThread) {
     this.source = source;
+    this.checkThread = checkThread;
     this.platform = platform;
     this.standin = standin;
     this.log = log;
@@ -61,13 +64,28 @@ final class ServiceMaintenance implements TrimmableState {
               backedUp ? standin.streams().size() : ClusterLayout.ONE_GROUP.streamsPerSource(),
               backedUp);
           trimmer.trimBacklog(backedUp, standin.getBacklogLimitBytes());
-          if (source.receivesEvidence) {
-            evidence.checkForwardedProofs();
-          }
           evidence.storeSavedEpoch();
           return true;
         },
-        _ -> platform.loop().schedule(INTERVAL_NANOS, this::runRepeatedly));
+        _ -> checkForwardedProofs());
+  }
+
+  /**
+   * Uses the thread of the clients' checks. Simulated threads share one of the JVM, so the monitor
+   * of {@link ClientEvidence} would not exclude them.
+   */
+  private void checkForwardedProofs() {
+    Runnable scheduleNextRun = () -> platform.loop().schedule(INTERVAL_NANOS, this::runRepeatedly);
+    if (!source.receivesEvidence) {
+      scheduleNextRun.run();
+      return;
+    }
+    checkThread.submit(
+        () -> {
+          evidence.checkForwardedProofs();
+          return true;
+        },
+        _ -> scheduleNextRun.run());
   }
 
   @Override
