@@ -1,5 +1,6 @@
 package io.crosscut.systemtests.simulation;
 
+import io.crosscut.protocol.frame.CommitIndex;
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
 import io.crosscut.protocol.message.CutFlags;
@@ -198,9 +199,11 @@ final class SavedCuts {
     }
   }
 
+  /** With a very short retention, no stored delta may have the runs of the compacted base. */
   private void checkFlagPrecedesCut(long epoch, Write write, Write lost) {
+    long floorEpoch = expected.getRetention().floorEpoch();
     requireTrue(
-        expected.getTopology().listBreaksBefore(epoch).stream()
+        (floorEpoch > 0 && floorEpoch >= epoch - epoch % CommitIndex.RUN_LIST_INTERVAL) || expected.getTopology().listBreaksBefore(epoch).stream()
             .anyMatch(loss -> loss.source().equals(lost.source)),
         "rule 20: cut %d is saved without a flag, although %s has the proof of %s",
         epoch,
