@@ -38,7 +38,10 @@ public final class CausalContext {
   private final ProofSet replyProofs = new ProofSet();
 
   /** The proofs of every {@link #importOrdering} of the process, which no token names. */
-  private final OrderingProofs orderingProofs;
+  private final RecentProofs orderingProofs;
+
+  /** The imports for which the {@link #proofs} of the process had no room. */
+  private final RecentProofs overflowProofs;
 
   /** Guarded by {@link #proofs}. */
   private boolean hasExportedToken;
@@ -52,7 +55,8 @@ public final class CausalContext {
     this.timeline = timeline;
     greatest = new GreatestTimestamp(null);
     scopeImports = new ScopeImports(greatest);
-    orderingProofs = new OrderingProofs();
+    orderingProofs = new RecentProofs();
+    overflowProofs = new RecentProofs();
     parent = null;
   }
 
@@ -62,6 +66,7 @@ public final class CausalContext {
     greatest = new GreatestTimestamp(parent.greatest);
     scopeImports = parent.scopeImports;
     orderingProofs = parent.orderingProofs;
+    overflowProofs = parent.overflowProofs;
     this.parent = parent;
   }
 
@@ -93,7 +98,7 @@ public final class CausalContext {
   public void observeReply(HybridTimestamp timestamp, WriteProof proof) {
     greatest.addReply(timestamp);
     if (!proof.equals(lastProof)) {
-      addProofs(List.of(proof), /* isComplete= */ true);
+      addProofs(List.of(proof), /* isComplete= */ true, /* isImport= */ false);
       addReplyProof(proof);
       lastProof = proof;
     }
@@ -102,7 +107,7 @@ public final class CausalContext {
   /** Merges a reply that has no proof. No wait confirms a later token of this context. */
   public void observeTimestamp(HybridTimestamp timestamp) {
     greatest.addUnverifiedReply(timestamp);
-    addProofs(List.of(), /* isComplete= */ false);
+    addProofs(List.of(), /* isComplete= */ false, /* isImport= */ false);
   }
 
   /** Returns the proofs of this context, for a service client to present to their sources. */
@@ -110,6 +115,9 @@ public final class CausalContext {
     synchronized (proofs) {
       Set<WriteProof> listed = new LinkedHashSet<>(proofs.listProofs());
       listed.addAll(replyProofs.listProofs());
+      if (parent == null) {
+        listed.addAll(overflowProofs.listProofs());
+      }
       return List.copyOf(listed);
     }
   }
@@ -123,7 +131,10 @@ public final class CausalContext {
 
   /** Returns a count that grows whenever {@link #listDependencies} gains one. Takes no lock. */
   public long getProofVersion() {
-    return proofs.getVersion() + replyProofs.getVersion() + orderingProofs.getVersion();
+    return proofs.getVersion()
+        + replyProofs.getVersion()
+        + orderingProofs.getVersion()
+        + overflowProofs.getVersion();
   }
 
   /**
@@ -144,6 +155,7 @@ public final class CausalContext {
         proofs.addProof(successor);
         replyProofs.removeProofs(successor.source(), contained::contains);
         replyProofs.addProof(successor);
+        overflowProofs.removeProofs(contained);
       }
     }
   }
@@ -189,7 +201,7 @@ public final class CausalContext {
       throw new EndedTimelineException(token.timeline(), timeline);
     }
     addImport(token);
-    addProofs(token.proofs(), token.isComplete());
+    addProofs(token.proofs(), token.isComplete(), /* isImport= */ true);
   }
 
   /**
@@ -275,15 +287,19 @@ public final class CausalContext {
     }
   }
 
-  private void addProofs(List<WriteProof> added, boolean isComplete) {
+  private void addProofs(List<WriteProof> added, boolean isComplete, boolean isImport) {
     synchronized (proofs) {
       if (!isComplete) {
         proofs.markIncomplete();
       }
-      added.forEach(proofs::addProof);
+      for (WriteProof proof : added) {
+        if (!proofs.addProof(proof) && isImport && parent == null) {
+          overflowProofs.addProof(proof);
+        }
+      }
     }
     if (parent != null) {
-      parent.addProofs(added, isComplete);
+      parent.addProofs(added, isComplete, isImport);
     }
   }
 }

@@ -51,11 +51,12 @@ final class ProofSet {
     isComplete = false;
   }
 
-  void addProof(WriteProof added) {
+  /** Returns false if the set is full, and so does not imply {@code added}. */
+  boolean addProof(WriteProof added) {
     List<WriteProof> proofs = proofsBySource.getOrDefault(added.source(), List.of());
     for (WriteProof proof : proofs) {
       if (proof.implies(added)) {
-        return;
+        return true;
       }
     }
     removeProofs(added.source(), added::implies);
@@ -64,11 +65,12 @@ final class ProofSet {
             ? MAX_COUNT_WITH_RESERVES
             : MAX_PROOF_COUNT)) {
       markIncomplete();
-    } else {
-      proofsBySource.computeIfAbsent(added.source(), source -> new ArrayList<>()).add(added);
-      proofCount++;
-      version.incrementAndGet();
+      return false;
     }
+    proofsBySource.computeIfAbsent(added.source(), source -> new ArrayList<>()).add(added);
+    proofCount++;
+    version.incrementAndGet();
+    return true;
   }
 
   void removeProofs(String source, Predicate<WriteProof> condition) {

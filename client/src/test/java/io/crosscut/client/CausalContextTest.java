@@ -138,7 +138,7 @@ final class CausalContextTest {
 
   @Test
   void orderingImportIsADependencyThatNoTokenNames() {
-    CausalContext exporter = new CausalContext(CLUSTER_ID, exportToken(context).timeline());
+    CausalContext exporter = new CausalContext(CLUSTER_ID, 2);
     exporter.observeReply(TIMESTAMP, createProof(1, 100, 1));
     String earlierToken = exporter.exportToken();
     exporter.observeReply(TIMESTAMP, createProof(1, 150, 1));
@@ -154,18 +154,26 @@ final class CausalContextTest {
 
   @Test
   void replyIsADependencyAlthoughImportsHaveFilledTheContext() {
-    CausalContext exporter = new CausalContext(CLUSTER_ID, exportToken(context).timeline());
-    for (int index = 1; index <= ProofSet.MAX_PROOF_COUNT; index++) {
-      CausalContext scope = exporter.createScope();
-      scope.observeReply(TIMESTAMP, createProof(1, index, index));
-      context.importToken(scope.exportToken());
-    }
+    importConnections(ProofSet.MAX_PROOF_COUNT);
     long version = context.getProofVersion();
 
     context.observeReply(TIMESTAMP, createProof(1, 5_000, -1));
 
     assertThat(context.listDependencies()).contains(createProof(1, 5_000, -1));
     assertThat(context.getProofVersion()).isGreaterThan(version);
+  }
+
+  @Test
+  void importIntoAFullContextIsPresentedUntilItsServiceHasIt() {
+    int count = 3 * ProofSet.MAX_PROOF_COUNT;
+    WriteProof last = createProof(1, count, count);
+
+    importConnections(count);
+
+    assertThat(context.listProofs()).hasSize(2 * ProofSet.MAX_PROOF_COUNT).contains(last);
+    assertThat(context.listDependencies()).contains(last);
+    context.replaceProofs(Set.of(last), TIMESTAMP, createProof(1, count + 1, -1));
+    assertThat(context.listProofs()).doesNotContain(last);
   }
 
   @Test
@@ -259,5 +267,14 @@ final class CausalContextTest {
 
   private static List<WriteProof> listProofs(CausalContext exporter) {
     return exportToken(exporter).proofs();
+  }
+
+  /** Imports one proof of each of {@code count} connections, each into a new scope. */
+  private void importConnections(int count) {
+    for (int index = 1; index <= count; index++) {
+      CausalContext exporter = new CausalContext(CLUSTER_ID, 2);
+      exporter.observeReply(TIMESTAMP, createProof(1, index, index));
+      context.createScope().importToken(exporter.exportToken());
+    }
   }
 }

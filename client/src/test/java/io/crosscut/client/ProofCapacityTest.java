@@ -55,7 +55,7 @@ final class ProofCapacityTest {
 
     assertThat(process.listProofs())
         .contains(createProof("database", 1))
-        .hasSize(ProofSet.MAX_PROOF_COUNT + 1);
+        .hasSize(2 * ProofSet.MAX_PROOF_COUNT + 1);
   }
 
   private void importProof(WriteProof proof) {

@@ -9,8 +9,9 @@ public final class NotSavedException extends Exception {
     /** A promotion ended the token's timeline before the token's epoch. This is final. */
     LOST,
     /**
-     * The token does not name all its writes, or the standbys no longer have their fingerprints.
-     * They may be saved: read them in a new scope, and wait for its token.
+     * The token does not name all its writes, or the standbys no longer have their fingerprints, or
+     * they may depend on lost writes. They may be saved: read them in a new scope, and wait for its
+     * token.
      */
     UNPROVEN,
     /** A service lost acknowledged writes, possibly some that the token covers. This is final. */

@@ -570,7 +570,6 @@ public final class CommitLog implements Closeable {
         .reduce(blockRunId, Hashes::extendChain);
   }
 
-  /** Publishes the recovered log under a new run id. */
   /**
    * Appends an empty block if the last one is damaged, which no replay has verified. The backup
    * would take a proof with its wrong fingerprint for that of a lost write.
@@ -589,6 +588,7 @@ public final class CommitLog implements Closeable {
     }
   }
 
+  /** Publishes the recovered log under a new run id. */
   private Checkpoint startRun(ClusterConfig config) throws IOException {
     long runId = createRunId(history.getLastRunId(), control.load(Field.RUN_ID));
     boolean continuesBlock =

@@ -1,8 +1,8 @@
 package io.crosscut.systemtests.simulation;
 
-import io.crosscut.protocol.frame.CommitIndex;
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
+import io.crosscut.protocol.frame.CommitIndex;
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
@@ -203,8 +203,9 @@ final class SavedCuts {
   private void checkFlagPrecedesCut(long epoch, Write write, Write lost) {
     long floorEpoch = expected.getRetention().floorEpoch();
     requireTrue(
-        (floorEpoch > 0 && floorEpoch >= epoch - epoch % CommitIndex.RUN_LIST_INTERVAL) || expected.getTopology().listBreaksBefore(epoch).stream()
-            .anyMatch(loss -> loss.source().equals(lost.source)),
+        (floorEpoch > 0 && floorEpoch >= epoch - epoch % CommitIndex.RUN_LIST_INTERVAL)
+            || expected.getTopology().listBreaksBefore(epoch).stream()
+                .anyMatch(loss -> loss.source().equals(lost.source)),
         "rule 20: cut %d is saved without a flag, although %s has the proof of %s",
         epoch,
         write,

@@ -205,6 +205,7 @@ final class TokenChecker {
   private void checkResult(Sample sample, SavedHistory history, WaitResult result) {
     int timeline = sample.token().timeline();
     if (result.state() == State.SAVED) {
+      requireTrue(!result.flagged(), "wait: flagged cut %d confirms a token", result.epoch());
       requireTrue(
           !sample.isDuplicate(), "wait: cut %d confirms another fingerprint", result.epoch());
       for (Write write : sample.writes()) {
@@ -226,13 +227,26 @@ final class TokenChecker {
       requireTrue(
           result.state() != State.HISTORY_BREAK
               && (result.state() != State.UNPROVEN
-                  || (result.flagged() && history.hasEnded(timeline))
+                  || mayLackDependencies(sample.token(), history, result)
                   || sample.token().proofs().stream()
                       .anyMatch(proof -> mayBeInBase(timeline, proof, history))),
           "wait: no write is lost, but the token of %s is refused: %s",
           sample.writes().getFirst(),
           result.detail());
     }
+  }
+
+  /** Returns whether a flagged final cut, or a flag of the token's own cut, is the only cause. */
+  private static boolean mayLackDependencies(
+      CausalToken token, SavedHistory history, WaitResult result) {
+    long epoch =
+        token.proofs().stream()
+            .mapToLong(WriteProof::epoch)
+            .reduce(token.timestamp().epoch(), Math::max);
+    return result.detail().contains("may lack their dependencies")
+        && (result.flagged()
+            ? history.hasEnded(token.timeline())
+            : !history.flags().listBreaks(epoch).isEmpty());
   }
 
   /**

@@ -37,11 +37,7 @@ final class TokenRules {
   /** Returns empty if the result depends on whether the newest cut has the token's proofs. */
   Optional<WaitResult> findResultWithoutProofs() {
     int timeline = token.timeline();
-    // A process's token names the imports of its scopes, but has only their verified timestamps.
-    long epoch =
-        token.proofs().stream()
-            .mapToLong(WriteProof::epoch)
-            .reduce(token.timestamp().epoch(), Math::max);
+    long epoch = findTokenEpoch();
     if (history.startsAfter(timeline)) {
       return Optional.of(
           new WaitResult(
@@ -144,7 +140,41 @@ final class TokenRules {
                     + REMEDY);
       }
     }
-    return result.state() == State.SAVED && result.flagged() ? createFlaggedResult() : result;
+    if (result.state() != State.SAVED) {
+      return result;
+    }
+    return result.flagged() ? createFlaggedResult() : findAcknowledgedLossResult().orElse(result);
+  }
+
+  /** A process's token names the imports of its scopes, but has only their verified timestamps. */
+  private long findTokenEpoch() {
+    return token.proofs().stream()
+        .mapToLong(WriteProof::epoch)
+        .reduce(token.timestamp().epoch(), Math::max);
+  }
+
+  /**
+   * An acknowledgement restores no write. So a token from the time of a copy's break is refused, as
+   * one from before a reseeding is.
+   */
+  private Optional<WaitResult> findAcknowledgedLossResult() {
+    long epoch = findTokenEpoch();
+    return history.flags().flags().stream()
+        .filter(flag -> flag.historyBreak().isFromCopy())
+        .filter(flag -> flag.historyBreak().lastClosedEpoch() < epoch)
+        .filter(flag -> epoch <= flag.lastBrokenEpoch())
+        .findFirst()
+        .map(
+            flag ->
+                createResult(
+                    State.UNPROVEN,
+                    "cut "
+                        + savedEpoch
+                        + " has the token's writes, but may lack their dependencies, because source"
+                        + " '"
+                        + flag.historyBreak().source()
+                        + "' has lost writes of that time; "
+                        + REMEDY));
   }
 
   /** The token's writes can depend on a lost write that the token does not name. */

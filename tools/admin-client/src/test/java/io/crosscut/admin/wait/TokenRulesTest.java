@@ -95,13 +95,14 @@ class TokenRulesTest {
   }
 
   @Test
-  void refusedCopyAffectsNoWriteThatTheCutHas() {
+  void acknowledgementConfirmsNoTokenFromTheTimeOfACopy() {
     addTimeline(1, List.of(1L), List.of(HistoryBreak.createFromCopy("db", 30, 20, "clone")));
     saveCuts(1, 1, 60);
     assertThat(listStates(1, 19, 25, 31)).containsOnly(State.PENDING);
 
     acknowledgeCut(59);
-    assertThat(listStates(1, 19, 25, 31)).containsOnly(State.SAVED);
+    assertThat(listStates(1, 19, 20, 31)).containsOnly(State.SAVED);
+    assertThat(listStates(1, 21, 25, 30)).containsOnly(State.UNPROVEN);
   }
 
   @Test
@@ -242,12 +243,23 @@ class TokenRulesTest {
 
     pendingBreaks = List.of(HistoryBreak.createFromCopy("db", 1, 4, "claim"));
     assertThat(listStates(1, 5)).containsOnly(State.PENDING);
+    assertThat(evaluateToken(1, 5).detail()).contains("an unresolved claim");
 
     overdueBreaks = pendingBreaks;
     assertThat(evaluateToken(1, 5))
         .returns(State.PENDING, WaitResult::state)
         .returns(true, WaitResult::flagged);
     assertThat(evaluateToken(1, 5).detail()).contains("crosscut acknowledge");
+  }
+
+  @Test
+  void uncommittedBreakDelaysTheVerdictOfAFinalCut() {
+    addTimeline(1, List.of(1L), List.of());
+    saveCuts(2, 1, 10);
+    pendingBreaks = List.of(HistoryBreak.createFromCopy("db", 1, 4, "claim"));
+    assertThat(listStates(1, 5)).containsOnly(State.PENDING);
+    overdueBreaks = pendingBreaks;
+    assertThat(listStates(1, 5)).containsOnly(State.UNPROVEN);
   }
 
   @Test

@@ -3,13 +3,14 @@ package io.crosscut.client;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The greatest proof of each connection in the tokens that a process has imported only for their
- * order. Beyond the limit it drops the least recently imported connection. Thread-safe.
+ * The greatest imported proof of each connection, for those that no token of a process names.
+ * Beyond the limit it drops the least recently imported connection. Thread-safe.
  */
-final class OrderingProofs {
+final class RecentProofs {
   private record ConnectionKey(String source, long connectionId) {}
 
   /** Guarded by this. */
@@ -34,6 +35,10 @@ final class OrderingProofs {
       proofs.remove(proofs.keySet().iterator().next());
     }
     version.incrementAndGet();
+  }
+
+  synchronized void removeProofs(Set<WriteProof> removed) {
+    proofs.values().removeIf(removed::contains);
   }
 
   synchronized List<WriteProof> listProofs() {
