@@ -24,8 +24,8 @@ An agent of protocol 3 would misread such a block, so a service writes one only 
 
 **Test.** `DependencyScenarioTest`, with one and two groups, and `cutsThatDependOnACloneWithoutAnAgentAreFlagged`, which was an expected failure. The seeds
 require that the flag precedes the cut. The three cases of KB11 and KB12 pass. Simulated clients send dependencies under the same condition as other
-proofs. With them always on, 18 scenario cases of the agents' own detection failed; those that were read had an additional, earlier break. The seeds still
-restrict copies (KB70).
+proofs. With them always on, 18 scenario cases of the agents' own detection failed; those that were read had an additional, earlier break. The seeds now inject rollbacks that no
+backup node notices (KB68), and catch the mutant `rule-20-claim-without-dependencies`. They still restrict copies (KB70).
 
 **A review of the first version** found these faults, which are fixed.
 
@@ -44,5 +44,8 @@ The lists of runs first had tags below 1000. An upgrade of real processes from d
 groups that it depends on. So with several groups, a partition between any two stops cuts. After a loss, no cut is saved until the source's agent reaches the coordinators, and that agent and
 one standby of its group are upgraded. A clone's break can start up to 5 s earlier than its agent would report. Traffic grows with the number of sources that each client uses
 ([KB211](kb211-dependency-traffic.md)).
+
+At half of the peak, three alternating runs before and after all the fixes of that day, these included, had a p99 loss window of 156.0, 154.9 and 156.2 ms against 160.5, 160.1 and 160.2.
+The writes' p50 was 6.4, 6.1 and 6.4 ms against 6.4, 6.5 and 6.5. The full peak was not run with the final code.
 
 **What remains** is listed in the [guarantees](../docs/guarantees.md#dependencies-of-a-write). A write without a proof cannot be told from an independent one.
