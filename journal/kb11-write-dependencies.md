@@ -38,6 +38,7 @@ backup node notices (KB68), and catch the mutant `rule-20-claim-without-dependen
 | `importOrdering` dropped its proofs, and a full context sent no new reply's | Both are sent | `WriteDependenciesTest`, `CausalContextTest` |
 | A damaged earlier delta failed each check, while the scrubber read the cut's own. Two nodes with different chains were never asked again | The scrubber gets the failed delta, and the query is repeated | None of their own |
 
+`WaitTest` had used `importOrdering` to get a dependent write without a proof, and required an unflagged cut. It now imports only the token's timestamp.
 The lists of runs first had tags below 1000. An upgrade of real processes from dffd5f36 showed that its standbys then drop the manifest, which stopped all cuts.
 
 **Cost.** One MAC for each changed proof, about 50 bytes of log for each new one in a block, and one more small file for each trim. For each cut a standby reads its manifests, and asks the other

@@ -29,7 +29,8 @@ or read the tests that they changed.
 | None | `GroupImage.isFullAfterExpiry` accepts a reseed from 5/8 of a disk instead of 3/4. One [tight-disk test](tight-disk-loss-window.md) judges 95% of its samples, and a change of the system that passed the old test is still to be tried on real disks |
 | KB66, KB67 | Their right behaviour is an expected failure. `SlowStandbyScenarioTest` still allows 1,500 ms |
 | KB71, KB73 | Partly lifted: a second catalog disk is lost after a fence, and a hole is excused only in a segment that was damaged or torn. No loss follows file damage, and no promotion the loss of every copy |
-| KB68 for sources, KB70 for copies with the source's host name and for several at once, KB74 to KB81 | Open: the simulator and `bench` still avoid or excuse these faults ([test-changes.md](test-changes.md)) |
+| KB68 for sources, part of KB75 | Lifted: the seeds inject one unnoticed disk rollback of a source without an earlier loss, and excuse no `UNPROVEN` after a seeding. An unnoticed snapshot with memory is not injected |
+| KB70 for copies with the source's host name and for several at once, KB74 to KB81 | Open: the simulator and `bench` still avoid or excuse these faults ([test-changes.md](test-changes.md)) |
 
 ## Leads
 

@@ -104,7 +104,7 @@ class WaitTest {
       cluster.startNodes(service);
       String lostToken = writeRow(writer, "lost", 1);
       assertThat(reader.getDatabase().get("lost").join()).isPresent();
-      // Nothing presents the proofs of a closed client, or of one that imports only an ordering.
+      // Nothing presents the proofs of a closed client, and the importer receives only a timestamp.
       writer.close();
       reader.close();
       cluster.killNodes(service);
@@ -112,7 +112,7 @@ class WaitTest {
       Files.move(oldDisk, database.dataDirectory());
       deleteControlBlock();
       cluster.startNodes(service);
-      importer.getCausalContext().importOrdering(lostToken);
+      importer.getCausalContext().importOrdering(new CausalToken(config.clusterId(), 1, CausalToken.parse(lostToken).timestamp()).encode());
       CausalContext relay = new CausalContext(config.clusterId(), 1);
       relay.importToken(lostToken);
       relay.importToken(writeRow(importer, "after-the-import", 10_000));
