@@ -112,7 +112,11 @@ class WaitTest {
       Files.move(oldDisk, database.dataDirectory());
       deleteControlBlock();
       cluster.startNodes(service);
-      importer.getCausalContext().importOrdering(new CausalToken(config.clusterId(), 1, CausalToken.parse(lostToken).timestamp()).encode());
+      importer
+          .getCausalContext()
+          .importOrdering(
+              new CausalToken(config.clusterId(), 1, CausalToken.parse(lostToken).timestamp())
+                  .encode());
       CausalContext relay = new CausalContext(config.clusterId(), 1);
       relay.importToken(lostToken);
       relay.importToken(writeRow(importer, "after-the-import", 10_000));
