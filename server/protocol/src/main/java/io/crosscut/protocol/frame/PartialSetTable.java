@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The partial sets that a standby has reported on one connection. Both ends keep a copy, so that an
@@ -13,6 +15,7 @@ import java.util.Map;
  */
 public final class PartialSetTable {
   private final Map<FrameSetId, IntervalSet> indexesBySet = new LinkedHashMap<>();
+  private List<PartialSet> extractedSets = List.of();
 
   public IntervalSet getIndexes(FrameSetId set) {
     return indexesBySet.getOrDefault(set, IntervalSet.EMPTY);
@@ -23,16 +26,20 @@ public final class PartialSetTable {
    * is gone has no indexes.
    */
   public Inventory extractChanges(Inventory inventory) {
-    Map<FrameSetId, IntervalSet> present = inventory.indexPartialSets();
+    List<PartialSet> candidates =
+        PartialSetList.listUnsharedSets(inventory.partialSets(), extractedSets);
+    Set<FrameSetId> present = candidates.stream().map(PartialSet::set).collect(Collectors.toSet());
     List<PartialSet> changes = new ArrayList<>();
-    inventory.partialSets().stream()
+    candidates.stream()
         .filter(partial -> !partial.indexes().equals(getIndexes(partial.set())))
         .forEach(changes::add);
-    indexesBySet.keySet().stream()
-        .filter(set -> !present.containsKey(set))
+    PartialSetList.listUnsharedSets(extractedSets, inventory.partialSets()).stream()
+        .map(PartialSet::set)
+        .filter(set -> !present.contains(set))
         .forEach(set -> changes.add(new PartialSet(set, IntervalSet.EMPTY)));
     Inventory changed = new Inventory(inventory.completeEpochs(), changes);
     applyChanges(changed);
+    extractedSets = inventory.partialSets();
     return changed;
   }
 

@@ -6,13 +6,13 @@ import static java.util.Objects.requireNonNullElse;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.PartialSetList;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.message.ShippingProtocol.Inventory;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
-import io.crosscut.protocol.message.ShippingProtocol.PartialSet;
 import io.crosscut.standby.store.StoreEntry.DeltaEntry;
 import io.crosscut.standby.store.StoreEntry.SetPositions;
 import java.io.IOException;
@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,10 @@ final class DeltaAssembler {
 
   private final SequenceId sequence;
   private final Map<FrameSetId, OpenSet> openSets = new LinkedHashMap<>();
+
+  /** Has the indexes of each of {@link #openSets}. */
+  private final PartialSetList.Builder partialSets = new PartialSetList.Builder();
+
   private final Map<FrameSetId, DeltaManifest> manifests = new LinkedHashMap<>();
   private final ChainLinks links;
   private IntervalSet completeEpochs;
@@ -117,12 +122,8 @@ final class DeltaAssembler {
   }
 
   SequenceSnapshot createSnapshot() {
-    List<PartialSet> sets =
-        openSets.entrySet().stream()
-            .map(set -> new PartialSet(set.getKey(), set.getValue().indexes))
-            .toList();
     return new SequenceSnapshot(
-        new Inventory(completeEpochs, sets),
+        new Inventory(completeEpochs, partialSets.createSnapshot()),
         newestMarker,
         requireNonNullElse(foldedMarker, NewestMarker.NONE),
         expiredThrough,
@@ -157,18 +158,24 @@ final class DeltaAssembler {
         foldedMarker = describeMarker(manifest.baseEnd().delta().manifest());
       }
     }
-    getOrCreateSet(frame.set())
-        .addFrame(
-            new FrameLocation(frame.index(), position, frame.payload().length),
-            newestMarker.epoch());
+    addLocation(
+        frame.set(),
+        new FrameLocation(frame.index(), position, frame.payload().length),
+        newestMarker.epoch());
   }
 
   /** Returns an entry for each epoch whose frames are now all present. */
   Collection<DeltaEntry> findCompleteDeltas() {
     Map<Long, DeltaEntry> entries = new TreeMap<>();
     for (DeltaManifest manifest : manifests.values()) {
-      if (manifest.listFrameCounts().entrySet().stream()
-          .allMatch(set -> hasFrames(set.getKey(), set.getValue()))) {
+      // The blobs are sent in order, so the last ones end most checks at once.
+      if (manifest.blobs().reversed().stream()
+              .allMatch(
+                  blob ->
+                      blob.getChunkCount() == 0
+                          || hasFrames(blob.getFrameSet(), blob.getChunkCount()))
+          && manifest.listFrameCounts().entrySet().stream()
+              .allMatch(set -> hasFrames(set.getKey(), set.getValue()))) {
         entries.putIfAbsent(manifest.getEpoch(), createEntry(manifest));
       }
     }
@@ -187,17 +194,14 @@ final class DeltaAssembler {
     links.addDelta(manifest, completeEpochs);
     completeEpochs = completeEpochs.add(epoch);
     partCount = manifest.baseEnd() == null ? partCount : epoch;
-    entry.sets().forEach(set -> openSets.remove(set.set()));
+    entry.sets().forEach(set -> removeSet(set.set()));
     manifests.keySet().removeIf(set -> set.getEpoch() == epoch);
     long expiryEpoch = completeEpochs.findFirstAbsent(1) - BLOB_EXPIRY_EPOCHS;
-    openSets
-        .entrySet()
-        .removeIf(
-            set ->
-                set.getKey().getEpoch() == epoch
-                    || (set.getKey().kind() == FrameSetId.Kind.BLOB
-                        && Math.max(set.getValue().touchedAtEpoch, sequence.getFirstNumber())
-                            < expiryEpoch));
+    removeSets(
+        (id, set) ->
+            id.getEpoch() == epoch
+                || (id.kind() == FrameSetId.Kind.BLOB
+                    && Math.max(set.touchedAtEpoch, sequence.getFirstNumber()) < expiryEpoch));
   }
 
   /**
@@ -226,7 +230,7 @@ final class DeltaAssembler {
     completeEpochs = completeEpochs.unite(IntervalSet.ofRange(1, epoch));
     corruptEpochs = corruptEpochs.subtract(IntervalSet.ofRange(1, epoch));
     links.expireThrough(epoch);
-    openSets.keySet().removeIf(set -> completeEpochs.contains(set.getEpoch()));
+    removeSets((id, _) -> completeEpochs.contains(id.getEpoch()));
     manifests.keySet().retainAll(openSets.keySet());
   }
 
@@ -260,7 +264,7 @@ final class DeltaAssembler {
   /** Removes those of {@link #listFramePositions} that fail {@code positionFilter}. */
   void retainFrames(LongPredicate positionFilter) {
     List<SavedSet> sets = saveSets();
-    openSets.clear();
+    removeSets((_, _) -> true);
     addSets(sets, positionFilter);
     manifests.keySet().retainAll(openSets.keySet());
   }
@@ -316,7 +320,7 @@ final class DeltaAssembler {
     for (SavedSet set : sets) {
       set.frames().stream()
           .filter(frame -> positionFilter.test(frame.position()))
-          .forEach(frame -> getOrCreateSet(set.id()).addFrame(frame, set.touchedAtEpoch()));
+          .forEach(frame -> addLocation(set.id(), frame, set.touchedAtEpoch()));
     }
   }
 
@@ -343,7 +347,22 @@ final class DeltaAssembler {
     return new DeltaEntry(sequence, new Delta(manifest, compressedBytes), sets);
   }
 
-  private OpenSet getOrCreateSet(FrameSetId id) {
-    return openSets.computeIfAbsent(id, _ -> new OpenSet());
+  private void addLocation(FrameSetId id, FrameLocation frame, long epoch) {
+    OpenSet set = openSets.computeIfAbsent(id, _ -> new OpenSet());
+    set.addFrame(frame, epoch);
+    partialSets.putSet(id, set.indexes);
+  }
+
+  private void removeSet(FrameSetId id) {
+    openSets.remove(id);
+    partialSets.removeSet(id);
+  }
+
+  private void removeSets(BiPredicate<FrameSetId, OpenSet> condition) {
+    openSets.entrySet().stream()
+        .filter(set -> condition.test(set.getKey(), set.getValue()))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::removeSet);
   }
 }

@@ -3,11 +3,12 @@ package io.crosscut.standby.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.Frames;
+import io.crosscut.protocol.frame.PartialSetTable;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.protocol.message.ShippingProtocol.Inventory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.UUID;
@@ -16,7 +17,6 @@ import org.junit.jupiter.api.Test;
 class OpenSetCostTest {
   /** A standby takes a snapshot after each commit, so a cost for each open set is quadratic. */
   @Test
-  @KnownBug(ids = "KB132", failure = "bytes that one further upload allocates")
   void oneFurtherUploadCostsLessThanAPassOverTheEarlierOnes() throws IOException {
     int uploadCount = 100_000;
     SequenceId sequence = new SequenceId("objects", 1, 1, 0);
@@ -24,16 +24,20 @@ class OpenSetCostTest {
     for (int index = 0; index < uploadCount; index++) {
       assembler.addFrame(createChunk(sequence, index), index);
     }
-    var _ = assembler.createSnapshot();
+    PartialSetTable table = new PartialSetTable();
+    var _ = table.extractChanges(assembler.createSnapshot().inventory());
+    // Loads the classes of a comparison.
+    var _ = table.extractChanges(assembler.createSnapshot().inventory());
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
     assembler.addFrame(createChunk(sequence, uploadCount), uploadCount);
-    var _ = assembler.createSnapshot();
+    Inventory changes = table.extractChanges(assembler.createSnapshot().inventory());
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
         .as("bytes that one further upload allocates")
         .isLessThan(uploadCount);
+    assertThat(changes.partialSets()).hasSize(1);
   }
 
   private static Frame createChunk(SequenceId sequence, int blobNumber) {
