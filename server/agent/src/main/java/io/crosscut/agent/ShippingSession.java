@@ -1,5 +1,7 @@
 package io.crosscut.agent;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.platform.Worker;
 import io.crosscut.protocol.frame.BlobExtent;
 import io.crosscut.protocol.frame.SequenceId;
@@ -9,7 +11,10 @@ import io.crosscut.protocol.frame.Transfer.FrameTransfer;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -25,6 +30,11 @@ final class ShippingSession {
   /** Bounds the work of one poll, however many blobs a delta has. */
   private static final int MAX_CHECKED_BLOBS_PER_POLL = 1024;
 
+  private static final int MAX_PREFETCHED_BLOBS = 32;
+
+  /** Within one chunk, and small enough that a read of all prefetched blobs delays no marker. */
+  private static final int MAX_PREFETCHED_BLOB_BYTES = 32 << 10;
+
   private final SourceAccess access;
   private final Worker.Task<TransferBatch> recordReader;
   private final BlobReader blobReader;
@@ -38,6 +48,7 @@ final class ShippingSession {
 
   private final Runnable failureListener;
   private final Runnable restartListener;
+  private Map<UUID, BlobReader.Result> prefetchedBlobs = new HashMap<>();
   private long readingEpoch;
   private long contentBytes;
   private long pollCount;
@@ -191,22 +202,63 @@ final class ShippingSession {
       damagedBlobs.removeBlob(blob.id());
       return;
     }
+    BlobReader.Result prefetched = prefetchedBlobs.remove(blob.id());
+    if (prefetched != null) {
+      acceptChunks(transfer, indexes, prefetched);
+      return;
+    }
+    List<BlobTransfer> following = listPrefetchableBlobs(blob);
     submitRead(
-        () -> blobReader.readCommittedChunks(transfer.object().blob(), indexes),
-        result -> {
-          if (result.damage() != null) {
-            transfers.removeFirst();
-            damagedBlobs.addBlob(transfer, result.damage());
-          } else if (!result.frames().isEmpty()) {
-            transfers.removeFirst();
-            transfers.addFirst(transfer.moveToIndex(indexes.getLast() + 1));
-            result
-                .frames()
-                .reversed()
-                .forEach(frame -> transfers.addFirst(new FrameTransfer(transfer.epoch(), frame)));
+        () -> {
+          Map<UUID, BlobReader.Result> results = new HashMap<>();
+          results.put(blob.id(), blobReader.readCommittedChunks(transfer.object().blob(), indexes));
+          for (BlobTransfer next : following) {
+            results.put(
+                next.getExtent().id(),
+                blobReader.readCommittedChunks(next.object().blob(), List.of(0)));
           }
+          return results;
+        },
+        results -> {
+          acceptChunks(transfer, indexes, requireNonNull(results.remove(blob.id())));
+          // Damage is reported only from a blob's own read.
+          results.values().removeIf(result -> result.frames().isEmpty());
+          prefetchedBlobs = results;
         },
         this::retryRead);
+  }
+
+  /**
+   * Returns the small blobs that follow {@code first} in a backlog. One task on the source thread
+   * for each would limit the rate to that of thread switches.
+   */
+  private List<BlobTransfer> listPrefetchableBlobs(BlobExtent first) {
+    if (first.getChunkCount() > 1 || transfers.size() <= MAX_PREFETCHED_BLOBS) {
+      return List.of();
+    }
+    return transfers.stream()
+        .skip(1)
+        .limit(MAX_PREFETCHED_BLOBS)
+        .filter(BlobTransfer.class::isInstance)
+        .map(BlobTransfer.class::cast)
+        .filter(next -> next.getExtent().size() <= MAX_PREFETCHED_BLOB_BYTES)
+        .filter(next -> listNeededChunks(next).findAny().isPresent())
+        .toList();
+  }
+
+  private void acceptChunks(
+      BlobTransfer transfer, List<Integer> indexes, BlobReader.Result result) {
+    if (result.damage() != null) {
+      transfers.removeFirst();
+      damagedBlobs.addBlob(transfer, result.damage());
+    } else if (!result.frames().isEmpty()) {
+      transfers.removeFirst();
+      transfers.addFirst(transfer.moveToIndex(indexes.getLast() + 1));
+      result
+          .frames()
+          .reversed()
+          .forEach(frame -> transfers.addFirst(new FrameTransfer(transfer.epoch(), frame)));
+    }
   }
 
   private void readUploads() {
