@@ -178,6 +178,10 @@ final class FakeCluster {
     }
   }
 
+  long getNowNanos() {
+    return simulation.getNowNanos();
+  }
+
   void runFor(Duration duration) {
     simulation.runFor(duration);
   }

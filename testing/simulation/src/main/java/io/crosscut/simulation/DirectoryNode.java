@@ -25,7 +25,7 @@ final class DirectoryNode implements DiskNode {
   }
 
   @Override
-  public long getSize() {
-    return entries.values().stream().mapToLong(DiskNode::getSize).sum();
+  public long getAllocatedBytes() {
+    return entries.values().stream().mapToLong(DiskNode::getAllocatedBytes).sum();
   }
 }

@@ -12,5 +12,6 @@ sealed interface DiskNode permits FileNode, DirectoryNode {
   /** Replaces the visible state with the durable state and a random part of the unsynced writes. */
   void losePower(RandomGenerator random);
 
-  long getSize();
+  /** Returns the size without the holes of sparse files. */
+  long getAllocatedBytes();
 }

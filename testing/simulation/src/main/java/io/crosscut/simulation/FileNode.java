@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The content of a file. */
 final class FileNode implements DiskNode {
   private static final int SECTOR_BYTES = 512;
+  private static final int BLOCK_BYTES = 4096;
 
   /**
    * A write of {@code bytes} at {@code offset}, or a truncation to {@code offset} if they are null.
@@ -22,12 +24,25 @@ final class FileNode implements DiskNode {
     byte[] bytes = new byte[0];
     int size;
 
+    /** The whole blocks below {@code size} that no write has reached. */
+    BitSet holeBlocks = new BitSet();
+
+    /** Returns the holes that a write from {@code startOffset} to {@code endOffset} would leave. */
+    BitSet computeHoles(int startOffset, int endOffset) {
+      BitSet holes = (BitSet) holeBlocks.clone();
+      int firstBlock = startOffset / BLOCK_BYTES;
+      holes.set(Math.min(Math.ceilDiv(size, BLOCK_BYTES), firstBlock), firstBlock);
+      holes.clear(firstBlock, Math.ceilDiv(endOffset, BLOCK_BYTES));
+      return holes;
+    }
+
     void write(int offset, byte[] source, int start, int end) {
       int endOffset = offset + end;
       if (endOffset > bytes.length) {
         bytes = Arrays.copyOf(bytes, Math.max(endOffset, 2 * bytes.length));
       }
       System.arraycopy(source, start, bytes, offset + start, end - start);
+      holeBlocks = computeHoles(offset + start, endOffset);
       size = Math.max(size, endOffset);
     }
 
@@ -36,6 +51,7 @@ final class FileNode implements DiskNode {
         write(change.offset, change.bytes, 0, change.bytes.length);
       } else if (change.offset < size) {
         Arrays.fill(bytes, change.offset, size, (byte) 0);
+        holeBlocks.clear(change.offset / BLOCK_BYTES, Math.ceilDiv(size, BLOCK_BYTES));
         size = change.offset;
       }
     }
@@ -43,6 +59,7 @@ final class FileNode implements DiskNode {
     Content copy() {
       Content copy = new Content();
       copy.write(0, bytes, 0, size);
+      copy.holeBlocks.or(holeBlocks);
       return copy;
     }
   }
@@ -135,9 +152,21 @@ final class FileNode implements DiskNode {
     }
   }
 
-  @Override
-  public long getSize() {
+  long getSize() {
     return visible.size;
+  }
+
+  @Override
+  public long getAllocatedBytes() {
+    return visible.size - (long) BLOCK_BYTES * visible.holeBlocks.cardinality();
+  }
+
+  /** Returns by how much a write of {@code length} bytes would raise {@link #getAllocatedBytes}. */
+  long countAddedBytes(long offset, int length) {
+    int endOffset = Math.toIntExact(offset + length);
+    return Math.max(visible.size, endOffset)
+        - (long) BLOCK_BYTES * visible.computeHoles((int) offset, endOffset).cardinality()
+        - getAllocatedBytes();
   }
 
   @Override

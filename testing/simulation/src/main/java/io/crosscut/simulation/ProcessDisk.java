@@ -155,7 +155,7 @@ final class ProcessDisk implements Disk {
     @Override
     public void write(ByteBuffer source, long offset) throws IOException {
       beginWrite();
-      disk.checkCapacity(offset + source.remaining() - getSize());
+      disk.checkCapacity(getFile().countAddedBytes(offset, source.remaining()));
       getFile().write(source, offset);
     }
 

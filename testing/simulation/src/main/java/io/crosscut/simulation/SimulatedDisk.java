@@ -104,7 +104,7 @@ public final class SimulatedDisk {
   }
 
   public long getUsedBytes() {
-    return root.getSize();
+    return root.getAllocatedBytes();
   }
 
   long getFreeBytes() {

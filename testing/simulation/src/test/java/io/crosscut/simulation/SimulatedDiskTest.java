@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.storage.AtomicFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -72,6 +73,19 @@ class SimulatedDiskTest {
     assertThatThrownBy(() -> writeValue(disk, 3)).hasMessageContaining("No space");
     host.wipeDisk();
     assertThat(disk.exists(FILE)).isFalse();
+  }
+
+  @Test
+  void holeOfASparseFileTakesNoSpaceUntilItIsWritten() throws IOException {
+    SimulatedHost host = new Simulation(1).getHost("sparse");
+    host.getDisk().setCapacityBytes(20_000);
+    try (DiskFile file = createFile(host).openForWriting(FILE)) {
+      file.write(ByteBuffer.allocate(8), 1 << 20);
+      assertThat(host.getDisk().getUsedBytes()).isEqualTo(4096 + 8);
+
+      assertThatThrownBy(() -> file.write(ByteBuffer.allocate(20_000), 4096))
+          .hasMessageContaining("No space");
+    }
   }
 
   private static Disk createFile(SimulatedHost host) throws IOException {
