@@ -120,8 +120,7 @@ final class ProofChecker {
 
   private boolean hasReached(long epoch, long position) throws IOException {
     lastReadEpoch = epoch;
-    Marker marker = reader.readDelta(sequence, epoch).manifest().markerEntry().marker();
-    return LogPosition.fromMarker(marker).offset() >= position;
+    return LogPosition.fromMarker(reader.readMarker(sequence, epoch)).offset() >= position;
   }
 
   /** After {@link #checkProofs} has thrown, returns the delta that is damaged or has expired. */

@@ -2,12 +2,16 @@ package io.crosscut.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Message;
+import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.protocol.frame.DeltaEncoder;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.FrameSetId;
@@ -23,10 +27,15 @@ import io.crosscut.protocol.message.CatalogProtocol.ReadDeltas;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import io.crosscut.protocol.message.CatalogProtocol.Verdicts;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.standby.store.StoreReader;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -115,6 +124,44 @@ final class UnusualManifestTest {
     standby.simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(failures).as("failures of the standby process").isEmpty();
+  }
+
+  @Test
+  void repeatedProofCheckDoesNotDecodeALargeDeltaAgain() throws IOException {
+    int blobCount = 50_000;
+    for (int index = 0; index < blobCount; index++) {
+      ByteWriter record = new ByteWriter();
+      new MutationWriter(record)
+          .putBlob(ByteBuffer.allocate(1), new BlobReference(new UUID(1, index), 0, new byte[32]));
+      encoder.acceptRecord(0, record.getArray(), 0, record.getSize());
+    }
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      encoder.finishDelta(
+          new MarkerEntry(1, LogPosition.START.toMarker(epoch, 1), null, 0),
+          DeltaManifest.Context.NONE,
+          null);
+    }
+    standby.writer.storeFrames(
+        SEQUENCE,
+        encoder.takeTransfers().stream()
+            .filter(FrameTransfer.class::isInstance)
+            .map(transfer -> ((FrameTransfer) transfer).frame())
+            .toList(),
+        () -> {});
+    standby.finishWrites();
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    try (StoreReader reader = new StoreReader(standby.platform.disk(), standby.layout)) {
+      var _ = reader.readMarker(SEQUENCE, 1);
+      var _ = reader.readMarker(SEQUENCE, 2);
+      long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+      long markerEpoch = reader.readMarker(SEQUENCE, 1).epoch();
+      var _ = reader.readCommitIndex(SEQUENCE, 1);
+
+      assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(blobCount);
+      assertThat(markerEpoch).isEqualTo(1);
+    }
   }
 
   private Frame createManifest(Marker marker) {

@@ -3,6 +3,7 @@ package io.crosscut.standby.store;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.connector.source.Dependency;
+import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.codec.UnsupportedFormatException;
@@ -29,6 +30,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Function;
 
 /**
@@ -45,6 +47,12 @@ public final class StoreReader implements Closeable {
 
   private record StoreFiles(LogReader log, DeltaIndex index) {}
 
+  private record DeltaKey(SequenceId sequence, long epoch) {}
+
+  private record DeltaSummary(Marker marker, CommitIndex index) {}
+
+  private static final int MIN_LARGE_DELTA_BLOBS = 8192;
+  private static final int MAX_LARGE_DELTA_COUNT = 16;
   private static final long MAX_SCAN_BYTES = 1L << 30;
 
   /** An upper bound of what a log entry adds to the payload of its frame. */
@@ -58,6 +66,9 @@ public final class StoreReader implements Closeable {
 
   /** A large delta is read in many requests. */
   private final Map<SequenceId, DeltaEntry> lastEntries = new HashMap<>();
+
+  /** Decoding the delta of a long outage for each proof check would exceed that check's timeout. */
+  private final SequencedMap<DeltaKey, DeltaSummary> largeDeltas = new LinkedHashMap<>();
 
   private boolean bypassesCache;
 
@@ -81,7 +92,33 @@ public final class StoreReader implements Closeable {
   }
 
   public CommitIndex readCommitIndex(SequenceId sequence, long epoch) throws IOException {
-    return DeltaManifest.decodeIndex(readManifestFrame(sequence, epoch));
+    DeltaKey key = new DeltaKey(sequence, epoch);
+    DeltaSummary cached = largeDeltas.get(key);
+    if (cached != null) {
+      return cached.index();
+    }
+    DeltaManifest manifest = readDelta(sequence, epoch).manifest();
+    CommitIndex index = DeltaManifest.decodeIndex(readManifestFrame(sequence, epoch));
+    if (manifest.blobs().size() >= MIN_LARGE_DELTA_BLOBS) {
+      largeDeltas.put(key, new DeltaSummary(manifest.markerEntry().marker(), index));
+      if (largeDeltas.size() > MAX_LARGE_DELTA_COUNT) {
+        largeDeltas.pollFirstEntry();
+      }
+    }
+    return index;
+  }
+
+  public Marker readMarker(SequenceId sequence, long epoch) throws IOException {
+    DeltaSummary cached = largeDeltas.get(new DeltaKey(sequence, epoch));
+    if (cached != null) {
+      return cached.marker();
+    }
+    DeltaManifest manifest = readDelta(sequence, epoch).manifest();
+    if (manifest.blobs().size() >= MIN_LARGE_DELTA_BLOBS) {
+      // Fills the cache.
+      var _ = readCommitIndex(sequence, epoch);
+    }
+    return manifest.markerEntry().marker();
   }
 
   public List<Dependency> readDependencies(SequenceId sequence, long epoch) throws IOException {
@@ -309,5 +346,6 @@ public final class StoreReader implements Closeable {
     }
     stores.clear();
     lastEntries.clear();
+    largeDeltas.clear();
   }
 }
