@@ -21,4 +21,13 @@ up to 6 s in the largest delta, so the resend of the whole delta after 3 s can c
 **An independent test of the fix** found it incomplete. On a tmpfs, at a load average of 20 to 30, neither 298,000 nor 303,000 uploads were
 saved 120 s after the agent's return (one run each). Stack samples show that a standby passes over all open frame sets for each commit and
 acknowledgement (`DeltaAssembler.createSnapshot`, `PartialSetTable`), and that `SendWindow.assignEpoch` scans the window for each blob. By
-reading, the reseed starts only after the first 300,000 blobs were shipped. This part is open.
+reading, the reseed starts only after the first 300,000 blobs were shipped.
+
+**The second fix** has three parts, each found once the previous one was in place.
+- A standby's snapshots share their unchanged chunks of sets (`PartialSetList`), and an acknowledgement compares only the others. Test: `OpenSetCostTest`.
+- The agent read each blob in a task of its own. It now reads up to 33 small ones at once. Test: `ManyUploadsTest.readsABacklogOfSmallBlobsInFewTasks`.
+- The cut was then saved, but no wait was confirmed, because each proof check decoded the delta for longer than its timeout. `StoreReader` keeps the marker
+  and the index of such a delta. Test: `UnusualManifestTest.repeatedProofCheckDoesNotDecodeALargeDeltaAgain`.
+
+A wait for 298,000 uploads then ended 57 s after the agent's return (one run, on a tmpfs, at a load average of about 90). The uploads had taken about 100 s.
+The reseed beyond 300,000 was not run again on real processes.

@@ -86,7 +86,12 @@ final class FloorSelector {
       return isExpiryDue.test(candidateEpoch) ? candidateEpoch : floorEpoch;
     }
     long targetEpoch = findSafeFloor(retention, closedEpoch, candidateEpoch, reportedCuts);
-    if (targetEpoch <= floorEpoch || !isExpiryDue.test(targetEpoch)) {
+    if (targetEpoch <= floorEpoch) {
+      return floorEpoch;
+    }
+    // A floor that was due when its check started stays due, so that no check is wasted.
+    boolean isDue = isExpiryDue.test(targetEpoch);
+    if (!isDue && (check == null || targetEpoch < check.request.lastEpoch())) {
       return floorEpoch;
     }
     if (check == null) {
