@@ -50,12 +50,12 @@ final class DiskLimitScenarioTest extends Scenario {
         5);
     // The order of arrival decides, and about one catch-up in four has no gap.
     for (int outageCount = 0; outageCount < 4; outageCount++) {
-    simulation.getNetwork().partition(List.of("source-0"), ClusterLayout.listStandbys(1));
-    simulation.runFor(Duration.ofSeconds(40));
+      simulation.getNetwork().partition(List.of("source-0"), ClusterLayout.listStandbys(1));
+      simulation.runFor(Duration.ofSeconds(40));
 
-    simulation.getNetwork().healAll();
-    simulation.runFor(TIMEOUT);
-    awaitFreshCut();
+      simulation.getNetwork().healAll();
+      simulation.runFor(TIMEOUT);
+      awaitFreshCut();
     }
 
     assertThat(system.checker.getAnnouncedWatermark().savedEpochs().listRanges())
