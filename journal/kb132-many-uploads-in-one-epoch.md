@@ -30,4 +30,4 @@ reading, the reseed starts only after the first 300,000 blobs were shipped.
   and the index of such a delta. Test: `UnusualManifestTest.repeatedProofCheckDoesNotDecodeALargeDeltaAgain`.
 
 A wait for 298,000 uploads then ended 57 s after the agent's return (one run, on a tmpfs, at a load average of about 90). The uploads had taken about 100 s.
-The reseed beyond 300,000 was not run again on real processes.
+With 303,000 it ended after 132 s (one run), of which 80 s passed before the reseed started.
