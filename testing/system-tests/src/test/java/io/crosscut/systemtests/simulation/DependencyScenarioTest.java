@@ -218,13 +218,13 @@ final class DependencyScenarioTest extends PaymentScenario {
     return system.getNode(region.config.findAgentOf(queue.name).orElseThrow().name());
   }
 
-  /** Writes 60 KB to each source, and starts their stopped agents with a new generation. */
+  /** Writes 60 KB to each source, and starts their stopped agents with empty directories. */
   private void seedAfterFurtherWrites() {
     for (ExpectedSource source : List.of(database, queue)) {
       for (int index = 0; index < 60; index++) {
         writeRecord(source, region.getService(source.name), HybridTimestamp.ZERO, 1_000);
       }
-      operator.reseedSource(source);
+      assertThat(new DiskLossFaults(system).tryLoseAgentDirectory(source)).isTrue();
       simulation.runFor(FAULT_DURATION);
     }
     region.nodes.forEach(SimulatedNode::startIfStopped);
