@@ -1,5 +1,6 @@
 package io.crosscut.coordinator;
 
+import io.crosscut.coordinator.TopologyRecovery.Report;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -97,6 +98,7 @@ final class AgentSubscriptions {
     if (!state.topology().equals(previous.topology())) {
       lastPatch = TopologyPatch.compareTopologies(previous.topology(), state.topology());
       updateAdmittedSources();
+      listTopologyReports(reportedTopology).forEach(this::confirmReport);
     }
     if (state.incarnation() != previous.incarnation()) {
       // The agents may have accepted another content for the previous version.
@@ -112,8 +114,8 @@ final class AgentSubscriptions {
   }
 
   /**
-   * Returns the subscription of each open connection from one of {@code agents} whose topology is
-   * not newer than {@link #getReportedTopology}.
+   * Returns the subscription of each open connection from one of {@code agents} that has no
+   * topology to report.
    */
   List<SubscribeEpochs> listSubscriptions(Set<String> agents) {
     return agents.stream()
@@ -152,9 +154,52 @@ final class AgentSubscriptions {
         .flatMap(subscription -> Stream.ofNullable(subscription.storedKey));
   }
 
-  /** Returns the newest topology that the writer of a source has stored. */
+  /**
+   * Returns the newest topology that the writer of a source has stored, and that the log or a
+   * second agent confirms.
+   */
   Topology getReportedTopology() {
     return reportedTopology;
+  }
+
+  /** Returns the topologies newer than {@code base} that connected writers have sent. */
+  List<Report> listTopologyReports(Topology base) {
+    return subscriptionsByAgent.values().stream()
+        .flatMap(List::stream)
+        .filter(subscription -> subscription.receivedTopology.isNewerThan(base))
+        .map(subscription -> new Report(subscription.agent, subscription.receivedTopology))
+        .toList();
+  }
+
+  boolean isConnected(String agent) {
+    return subscriptionsByAgent.containsKey(agent);
+  }
+
+  /**
+   * Returns whether a process of {@code agent}, which is the new name of a source's agent, has
+   * promised {@code incarnation}. It cannot be elected before the rename is committed. A process
+   * with an older topology than {@code topology} may have a former name, and does not count.
+   */
+  boolean hasSuccessorPromised(String agent, long incarnation, Topology topology) {
+    return subscriptionsByAgent.getOrDefault(agent, List.of()).stream()
+        .anyMatch(
+            subscription ->
+                subscription.request != null
+                    && subscription.request.promisedIncarnation() == incarnation
+                    && !subscription.hasNewerTopology()
+                    && (subscription.storedVersion.equals(Topology.NONE.getVersion())
+                        || !topology.getVersion().isNewerThan(subscription.storedVersion)));
+  }
+
+  private void confirmReport(Report report) {
+    if (report.topology().equals(state.topology())
+        || listTopologyReports(reportedTopology).stream()
+            .anyMatch(
+                other ->
+                    !other.agent().equals(report.agent())
+                        && other.topology().equals(report.topology()))) {
+      recordReportedTopology(report.topology());
+    }
   }
 
   private void pushToAllAgents() {
@@ -167,6 +212,10 @@ final class AgentSubscriptions {
     if (topology.timeline() <= timeline
         && topology.getVersion().isNewerThan(reportedTopology.getVersion())) {
       reportedTopology = topology;
+      subscriptionsByAgent.values().stream()
+          .flatMap(List::stream)
+          .filter(subscription -> !subscription.receivedTopology.isNewerThan(topology))
+          .forEach(subscription -> subscription.receivedTopology = Topology.NONE);
       updateAdmittedSources();
       pushToAllAgents();
       listener.onTopologyReported();
@@ -201,9 +250,11 @@ final class AgentSubscriptions {
         subscription -> subscription.closed || !subscription.hasNewerTopology());
     requestingTopology = !newerSubscriptions.isEmpty();
     if (requestingTopology) {
-      Subscription next = newerSubscriptions.getFirst();
-      newerSubscriptions.addLast(next);
-      next.connection.send(new TopologyProtocol.RequestTopology());
+      // A topology that the log lacks needs two reports.
+      for (Subscription next : newerSubscriptions.stream().limit(2).toList()) {
+        newerSubscriptions.addLast(next);
+        next.connection.send(new TopologyProtocol.RequestTopology());
+      }
       loop.schedule(TOPOLOGY_REQUEST_INTERVAL_NANOS, this::requestNewerTopology);
     }
   }
@@ -217,6 +268,7 @@ final class AgentSubscriptions {
 
     private TopologyVersion storedVersion = Topology.NONE.getVersion();
     private Topology sentTopology = Topology.NONE;
+    private Topology receivedTopology = Topology.NONE;
     private @Nullable SourceHistory sentHint;
     private long sentIncarnation;
     private long sentEpoch;
@@ -239,7 +291,7 @@ final class AgentSubscriptions {
           pushUpdates();
         }
         case TopologyProtocol.TopologyStored(TopologyVersion version) -> acceptVersion(version);
-        case TopologyUpdate(Topology topology) when isWriter -> recordReportedTopology(topology);
+        case TopologyUpdate(Topology topology) when isWriter -> acceptTopology(topology);
         case WriterStatus status -> {
           isWriter = status.isWriter();
           acceptVersion(storedVersion);
@@ -268,7 +320,17 @@ final class AgentSubscriptions {
     }
 
     private boolean hasNewerTopology() {
-      return isWriter && storedVersion.isNewerThan(reportedTopology.getVersion());
+      return isWriter
+          && storedVersion.isNewerThan(reportedTopology.getNewest(receivedTopology).getVersion());
+    }
+
+    private void acceptTopology(Topology topology) {
+      if (topology.timeline() > timeline) {
+        connection.close();
+      } else if (topology.isNewerThan(reportedTopology.getNewest(receivedTopology))) {
+        receivedTopology = topology;
+        confirmReport(new Report(agent, topology));
+      }
     }
 
     private void acceptVersion(TopologyVersion version) {

@@ -56,7 +56,7 @@ public final class Coordinator implements Closeable {
     agents = new AgentSubscriptions(platform.loop(), config.getTimeline(), new AgentListener());
     writers = new WriterRegistry(platform, node.dataDirectory(), new WriterRegistry.Witness() {});
     operators = new OperatorSessions(this::submitChange);
-    standbys = new StandbyLinks(platform, config, self);
+    standbys = new StandbyLinks(platform, config, self, agents);
     Map<String, Address> peers =
         config.coordinators().stream()
             .filter(peer -> !peer.equals(node))

@@ -1,5 +1,6 @@
 package io.crosscut.coordinator;
 
+import static io.crosscut.protocol.message.CounterLimits.MAX_SKIP_TARGET;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.connector.source.EpochKey;
@@ -40,9 +41,6 @@ final class EpochOpener {
 
   /** An agent ships a marker for each skipped epoch. Beyond this, all sources reseed instead. */
   private static final long MAX_SKIPPED_MARKERS = 10_000;
-
-  /** Leaves room for the epochs that follow. No stand-in accepts a greater unverified epoch. */
-  private static final long MAX_SKIP_TARGET = 7L << 60;
 
   /** A stand-in of version 1.0.0 refuses every token above twice this epoch. */
   private static final long MAX_SKIP_TARGET_DURING_UPGRADE = 1L << 61;
@@ -131,7 +129,7 @@ final class EpochOpener {
   private void scheduleProposal(CoordinatorState committed, boolean mayMissEpochs) {
     state = committed;
     proposedEpoch = state.getLastEpoch();
-    IncarnationStart start = new IncarnationStart(platform, config, agents, standbys, state);
+    IncarnationStart start = new IncarnationStart(platform, config, agents, standbys, state, mayMissEpochs);
     startingIncarnation = mayMissEpochs || start.isRequired();
     if (startingIncarnation) {
       pollEvidence(start);

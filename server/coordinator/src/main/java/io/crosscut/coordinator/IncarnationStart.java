@@ -1,5 +1,10 @@
 package io.crosscut.coordinator;
 
+import java.util.HashSet;
+import java.util.Comparator;
+import java.util.Arrays;
+import io.crosscut.protocol.message.CounterLimits;
+import io.crosscut.coordinator.TopologyRecovery.Report;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.platform.Platform;
@@ -42,6 +47,9 @@ final class IncarnationStart {
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
   private static final long BEACON_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
+  /** How long an agent may take to connect, if the configuration does not list it. */
+  private static final long UNLISTED_AGENT_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
   /** The step is random, so that two leaders which know nothing of each other differ. */
   private static final long MAX_INCARNATION_STEP = 1L << 32;
 
@@ -50,6 +58,7 @@ final class IncarnationStart {
   private final AgentSubscriptions agents;
   private final StandbyLinks standbys;
   private final CoordinatorState state;
+  private final boolean electedAfterRestart;
   private final long startedAtNanos;
   private long warnedAtNanos;
   private long incarnation;
@@ -60,7 +69,9 @@ final class IncarnationStart {
       ClusterConfig config,
       AgentSubscriptions agents,
       StandbyLinks standbys,
-      CoordinatorState state) {
+      CoordinatorState state,
+      boolean electedAfterRestart) {
+    this.electedAfterRestart = electedAfterRestart;
     this.platform = platform;
     this.config = config;
     this.agents = agents;
@@ -76,7 +87,8 @@ final class IncarnationStart {
     return isNewTimeline()
         || standbys.getHighestEpoch() > state.getLastEpoch()
         || getReportedTopology().isNewerThan(topology)
-        || findMaximum(listAgents(topology), SubscribeEpochs::promisedIncarnation)
+        || !listReports(topology).isEmpty()
+        || findIncarnation(listAgents(topology), SubscribeEpochs::promisedIncarnation)
             > state.incarnation();
   }
 
@@ -89,15 +101,17 @@ final class IncarnationStart {
 
   /** Requests the missing promises, and returns the baseline once nothing is missing. */
   Optional<Baseline> pollBaseline() {
-    Topology topology = state.topology().getNewest(getReportedTopology());
+    Topology base = state.topology().getNewest(getReportedTopology());
     boolean superseded =
-        findMaximum(listAgents(topology), SubscribeEpochs::acceptedIncarnation)
+        findIncarnation(listWitnesses(base), SubscribeEpochs::acceptedIncarnation)
             > state.incarnation();
     if (superseded) {
-      topology = getReportedTopology();
+      base = getReportedTopology();
     }
-    Set<String> agentNames = listAgents(topology);
-    long promisedIncarnation = findMaximum(agentNames, SubscribeEpochs::promisedIncarnation);
+    List<Report> reports = listReports(base);
+    Topology topology = recoverTopology(base, reports);
+    long promisedIncarnation =
+        findIncarnation(listWitnesses(topology), SubscribeEpochs::promisedIncarnation);
     if (incarnation == 0 || promisedIncarnation > incarnation) {
       incarnation =
           Math.max(promisedIncarnation, state.incarnation())
@@ -108,10 +122,110 @@ final class IncarnationStart {
         topology.timeline() == config.getTimeline() && (superseded || mayHaveLostEpochs(topology))
             ? standbys.listUnreportedStandbys(startedAtNanos)
             : List.of();
-    return hasAllEvidence(agentNames, topology)
-        ? Optional.of(
-            new Baseline(incarnation, computeLastEpoch(topology), topology, agentNames, superseded))
-        : Optional.empty();
+    if (!hasAllEvidence(listAwaitedAgents(topology, reports), topology)
+        || (!reports.isEmpty() && !standbys.pollTopology(base))) {
+      return Optional.empty();
+    }
+    long lastEpoch = computeLastEpoch(topology);
+    for (Report report : reports) {
+      if (!report.topology().equals(topology) && !topology.isNewerThan(report.topology())) {
+        LOGGER.warn(
+            "agent '{}' has a topology of epoch {} with changes that no other node confirms;"
+                + " replacing it",
+            report.agent(),
+            report.topology().epoch());
+        // Only a newer version replaces it at that agent.
+        return createBaseline(
+            lastEpoch,
+            topology.timeline() == config.getTimeline()
+                ? new Topology(topology.timeline(), lastEpoch + 1, topology.sources())
+                : topology,
+            superseded);
+      }
+    }
+    return createBaseline(lastEpoch, topology, superseded);
+  }
+
+  private Optional<Baseline> createBaseline(long lastEpoch, Topology topology, boolean superseded) {
+    return Optional.of(
+        new Baseline(incarnation, lastEpoch, topology, listAgents(topology), superseded));
+  }
+
+  /** Returns the agents' topologies of this timeline that are newer than {@code base}. */
+  private List<Report> listReports(Topology base) {
+    return agents.listTopologyReports(base).stream()
+        .filter(report -> report.topology().timeline() == config.getTimeline())
+        .filter(report -> CounterLimits.isPlausible(report.topology().epoch(), getTrustedEpoch()))
+        .toList();
+  }
+
+  /** Returns {@code base} with the proven changes, and the version of the newest report. */
+  private Topology recoverTopology(Topology base, List<Report> reports) {
+    if (reports.isEmpty()) {
+      return base;
+    }
+    List<SourceHistory> sources =
+        TopologyRecovery.mergeSources(
+            base,
+            reports.stream().filter(report -> mayHaveLostTopology(report.agent())).toList(),
+            (agent, source) -> findConfiguredAgent(source).equals(Optional.of(agent)));
+    long epoch =
+        reports.stream().mapToLong(report -> report.topology().epoch()).max().orElseThrow();
+    return new Topology(sources.isEmpty() ? 0 : sources.getLast().timeline(), epoch, sources);
+  }
+
+  /** Returns whether anything but the claims of {@code reporter} shows that the log may be old. */
+  private boolean mayHaveLostTopology(String reporter) {
+    Set<String> otherAgents = listAgents(state.topology());
+    otherAgents.remove(reporter);
+    return electedAfterRestart
+        || isNewTimeline()
+        || otherAgents.isEmpty()
+        || getReportedTopology().isNewerThan(state.topology())
+        || agents.listSubscriptions(otherAgents).stream()
+            .anyMatch(
+                other ->
+                    other.announcedEpoch() > state.getLastEpoch()
+                        || other.acceptedIncarnation() > state.incarnation());
+  }
+
+  /** Includes the agents of reported sources, which only they can confirm. */
+  private Set<String> listAwaitedAgents(Topology topology, List<Report> reports) {
+    Set<String> agentNames = listAgents(topology);
+    reports.stream()
+        .filter(report -> mayHaveLostTopology(report.agent()))
+        .flatMap(report -> report.topology().listCurrentSources().stream())
+        .filter(source -> topology.findSource(source.timeline(), source.getName()).isEmpty())
+        .filter(
+            source ->
+                agents.isConnected(source.agent())
+                    || findConfiguredAgent(source.getName()).equals(Optional.of(source.agent()))
+                    || !hasUnlistedAgentTimeoutElapsed())
+        .forEach(source -> agentNames.add(source.agent()));
+    return agentNames;
+  }
+
+  /** Returns whether the configuration renames {@code agent}, and the new one has promised. */
+  private boolean isReplacedAgent(String agent, Topology topology) {
+    return hasUnlistedAgentTimeoutElapsed()
+        && !agents.isConnected(agent)
+        && topology
+            .findSourceOfAgent(config.getTimeline(), agent)
+            .flatMap(this::findSuccessor)
+            .filter(successor -> agents.hasSuccessorPromised(successor, incarnation, topology))
+            .isPresent();
+  }
+
+  private boolean hasUnlistedAgentTimeoutElapsed() {
+    return platform.clock().getMonotonicNanos() - startedAtNanos >= UNLISTED_AGENT_TIMEOUT_NANOS;
+  }
+
+  private Optional<String> findSuccessor(SourceHistory source) {
+    return findConfiguredAgent(source.getName()).filter(name -> !name.equals(source.agent()));
+  }
+
+  private Optional<String> findConfiguredAgent(String source) {
+    return config.findAgentOf(source).map(NodeConfig::name);
   }
 
   /** Returns the result of the last {@link #pollBaseline}. */
@@ -123,7 +237,7 @@ final class IncarnationStart {
   private boolean mayHaveLostEpochs(Topology topology) {
     return isNewTimeline()
         || findReportedEpoch(topology) > state.getLastEpoch()
-        || agents.listSubscriptions(listAgents(topology)).stream()
+        || agents.listSubscriptions(listWitnesses(topology)).stream()
             .anyMatch(subscription -> subscription.acceptedIncarnation() == 0);
   }
 
@@ -132,6 +246,7 @@ final class IncarnationStart {
     List<String> missingAgents =
         agentNames.stream()
             .filter(agent -> !agents.pollWriterPromise(agent, incarnation, topology))
+            .filter(agent -> !isReplacedAgent(agent, topology))
             .sorted()
             .toList();
     boolean awaitsBeacons =
@@ -153,7 +268,7 @@ final class IncarnationStart {
 
   private long findReportedEpoch(Topology topology) {
     return Math.max(
-        findMaximum(listAgents(topology), SubscribeEpochs::announcedEpoch),
+        findMaximum(listWitnesses(topology), SubscribeEpochs::announcedEpoch, getTrustedEpoch()),
         Math.max(standbys.getHighestEpoch(), topology.epoch()));
   }
 
@@ -182,10 +297,41 @@ final class IncarnationStart {
         topology.timeline() == config.getTimeline()
             ? topology.listCurrentSources().stream().map(SourceHistory::agent)
             : config.agents().stream().map(NodeConfig::name);
-    return names.collect(Collectors.toSet());
+    return names.collect(Collectors.toCollection(HashSet::new));
   }
 
-  private long findMaximum(Set<String> agentNames, ToLongFunction<SubscribeEpochs> field) {
-    return agents.listSubscriptions(agentNames).stream().mapToLong(field).max().orElse(0);
+  /** Returns the agents, under their committed and their configured names. */
+  private Set<String> listWitnesses(Topology topology) {
+    Set<String> agentNames = listAgents(topology);
+    topology.listCurrentSources().forEach(source -> findSuccessor(source).ifPresent(agentNames::add));
+    return agentNames;
+  }
+
+  private long getTrustedEpoch() {
+    return Math.max(state.getLastEpoch(), standbys.getHighestEpoch());
+  }
+
+  private long findIncarnation(Set<String> agentNames, ToLongFunction<SubscribeEpochs> field) {
+    return findMaximum(agentNames, field, state.incarnation());
+  }
+
+  /** Ignores a value that is far above both {@code trustedValue} and all other agents' values. */
+  private long findMaximum(
+      Set<String> agentNames, ToLongFunction<SubscribeEpochs> field, long trustedValue) {
+    long[] values = agents.listSubscriptions(agentNames).stream().mapToLong(field).toArray();
+    if (Arrays.stream(values).allMatch(value -> CounterLimits.isPlausible(value, trustedValue))) {
+      return Arrays.stream(values).max().orElse(0);
+    }
+    long secondValue =
+        agentNames.stream()
+            .map(agent -> agents.listSubscriptions(Set.of(agent)).stream().mapToLong(field).max().orElse(0))
+            .sorted(Comparator.reverseOrder())
+            .skip(1)
+            .findFirst()
+            .orElse(0L);
+    return Arrays.stream(values)
+        .filter(value -> CounterLimits.isPlausible(value, Math.max(trustedValue, secondValue)))
+        .max()
+        .orElse(0);
   }
 }

@@ -1,5 +1,8 @@
 package io.crosscut.coordinator;
 
+import io.crosscut.protocol.message.TopologyProtocol.RequestTopology;
+import java.util.TreeSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.platform.Clock;
@@ -55,20 +58,33 @@ final class StandbyLinks {
   private final Map<String, Dialer> dialers = new TreeMap<>();
   private final Map<String, StandbyBeacon> beacons = new TreeMap<>();
   private final Map<String, Deque<ClockBound>> clockBounds = new TreeMap<>();
+  private final Map<String, RelayedSessions> relays = new TreeMap<>();
+  private final Set<String> standbysToQuery = new TreeSet<>();
   private long highestEpoch;
   private Topology reportedTopology = Topology.NONE;
   private Topology publishedTopology = Topology.NONE;
 
-  StandbyLinks(Platform platform, ClusterConfig config, Hello self) {
+  StandbyLinks(Platform platform, ClusterConfig config, Hello self, AgentSubscriptions agents) {
     clock = platform.clock();
     for (StandbyConfig standby : config.listStandbys(ClusterConfig.CATALOG_GROUP)) {
-      dialers.put(
-          standby.name(),
+      Dialer dialer =
           new Dialer(
               platform,
               Endpoint.ofStandby(standby.name(), standby.getAddressFromPrimary()),
               self,
-              message -> handleMessage(standby.name(), message)));
+              new Dialer.Listener() {
+                @Override
+                public void onMessage(Message message) {
+                  handleMessage(standby.name(), message);
+                }
+
+                @Override
+                public void onDisconnected() {
+                  requireNonNull(relays.get(standby.name())).closeSessions();
+                }
+              });
+      dialers.put(standby.name(), dialer);
+      relays.put(standby.name(), new RelayedSessions(platform.loop(), agents, dialer));
     }
   }
 
@@ -87,6 +103,19 @@ final class StandbyLinks {
   /** Returns the newest topology that a standby has sent. */
   Topology getReportedTopology() {
     return reportedTopology;
+  }
+
+  /** Returns whether no beacon shows a newer topology than {@code known}, and else requests it. */
+  boolean pollTopology(Topology known) {
+    standbysToQuery.clear();
+    beacons.forEach(
+        (standby, beacon) -> {
+          if (new TopologyVersion(beacon.topologyTimeline(), beacon.topologyEpoch())
+              .isNewerThan(known.getVersion())) {
+            standbysToQuery.add(standby);
+          }
+        });
+    return standbysToQuery.isEmpty();
   }
 
   /**
@@ -165,6 +194,10 @@ final class StandbyLinks {
     } else if (message instanceof StandbyBeacon beacon) {
       beacons.put(standby, beacon);
       updateTopology(standby, beacon);
+      if (standbysToQuery.remove(standby)) {
+        // A standby of protocol 3 closes the connection, and sends its topology on the next one.
+        sendMessage(standby, new RequestTopology());
+      }
       highestEpoch = Math.max(highestEpoch, beacon.highestEpoch());
       Deque<ClockBound> bounds = clockBounds.computeIfAbsent(standby, _ -> new ArrayDeque<>());
       bounds.removeIf(bound -> !bound.reading.bootId().equals(beacon.reading().bootId()));
@@ -172,6 +205,8 @@ final class StandbyLinks {
       if (bounds.size() > BEACON_WINDOW_SIZE) {
         bounds.removeFirst();
       }
+    } else {
+      requireNonNull(relays.get(standby)).handleMessage(message);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.crosscut.coordinator;
 
+import io.crosscut.protocol.message.TopologyProtocol.RequestTopology;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.platform.Connection;
@@ -32,12 +33,17 @@ final class FakeStandby {
         config.getStandby(name).address(),
         Hello.create(config, Role.STANDBY, name),
         (peer, connection) -> {
+          if (peer.role() == Role.AGENT) {
+            return Optional.of(_ -> {});
+          }
           connections.put(peer.name(), connection);
           connection.send(new TopologyUpdate(topology));
           return Optional.of(
               message -> {
                 if (message instanceof TopologyUpdate update) {
                   topology = topology.getNewest(update.topology());
+                } else if (message instanceof RequestTopology) {
+                  connection.send(new TopologyUpdate(topology));
                 } else {
                   reports.put(peer.name(), (CoordinatorReport) message);
                 }

@@ -3,7 +3,6 @@ package io.crosscut.coordinator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.message.EpochProtocol.WriterStatus;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Test;
 
 final class ForgedTopologyTest {
   @Test
-  @KnownBug(ids = "KB49", failure = "epochs after a forged topology")
   void agentCannotStopEpochsByReportingAnUncommittedSource() {
     CoordinatorCluster cluster = new CoordinatorCluster(1, 100);
     String leader = cluster.runUntilConverged();

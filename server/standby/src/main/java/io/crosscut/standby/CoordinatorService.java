@@ -1,5 +1,6 @@
 package io.crosscut.standby;
 
+import io.crosscut.protocol.message.TopologyProtocol.RequestTopology;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.platform.Clock;
@@ -28,6 +29,7 @@ final class CoordinatorService {
   private final RecoveryGate gate;
   private final GroupService groups;
   private final Set<CoordinatorSession> sessions = new LinkedHashSet<>();
+  private final SubscriptionRelay relay = new SubscriptionRelay();
   private final RecentReports<CoordinatorReport> reports;
 
   CoordinatorService(
@@ -48,7 +50,11 @@ final class CoordinatorService {
   Acceptor.Session openSession(Hello coordinator, Connection connection) {
     CoordinatorSession session = new CoordinatorSession(coordinator, connection);
     sessions.add(session);
-    return session;
+    return relay.wrapCoordinatorSession(coordinator.name(), connection, session);
+  }
+
+  SubscriptionRelay getRelay() {
+    return relay;
   }
 
   Map<String, CoordinatorReport> getReports() {
@@ -102,6 +108,7 @@ final class CoordinatorService {
       switch (message) {
         case CoordinatorReport report -> reports.addReport(coordinator.name(), report);
         case TopologyUpdate(Topology topology) when !isFenced() -> writer.adoptTopology(topology);
+        case RequestTopology() -> topologySent = false;
         default -> connection.close();
       }
     }

@@ -79,9 +79,12 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public void send(Message message) {
-    if (closed || !opened) {
-      return;
+    if (!closed && opened) {
+      network.filterMessage(process, message).forEach(this::enqueueMessage);
     }
+  }
+
+  private void enqueueMessage(Message message) {
     Data data = createData(message);
     if (data.wireBytes() > Message.MAX_BYTES) {
       throw new IllegalArgumentException(

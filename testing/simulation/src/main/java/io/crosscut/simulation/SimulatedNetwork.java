@@ -1,5 +1,7 @@
 package io.crosscut.simulation;
 
+import io.crosscut.platform.Message;
+import java.util.function.BiFunction;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.platform.Address;
@@ -36,6 +38,7 @@ public final class SimulatedNetwork {
   private final Map<Address, Listener> listeners = new HashMap<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private boolean serializationEnabled = true;
+  private BiFunction<SimulatedProcess, Message, List<Message>> messageFilter = (_, message) -> List.of(message);
 
   SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;
@@ -47,6 +50,11 @@ public final class SimulatedNetwork {
    */
   public void setSerializationEnabled(boolean enabled) {
     serializationEnabled = enabled;
+  }
+
+  /** Replaces each message that a process sends with those that {@code filter} returns. */
+  public void setMessageFilter(BiFunction<SimulatedProcess, Message, List<Message>> filter) {
+    messageFilter = filter;
   }
 
   /** Sets the one-way delay, in both directions, to {@code latency} plus up to {@code jitter}. */
@@ -151,6 +159,10 @@ public final class SimulatedNetwork {
         process.scheduleTask(CONNECT_TIMEOUT_NANOS, client::closeUnlessOpened);
       }
     };
+  }
+
+  List<Message> filterMessage(SimulatedProcess sender, Message message) {
+    return messageFilter.apply(sender, message);
   }
 
   boolean isSerializationEnabled() {

@@ -3,7 +3,6 @@ package io.crosscut.systemtests;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigWatcher;
@@ -32,7 +31,6 @@ class ConfigEditTest extends OperatorTestBase {
   }
 
   @Test
-  @KnownBug(ids = "KB177", failure = "apply of a renamed agent.*no coordinator confirmed")
   void renamedAgentCanBeAppliedAfterAllCoordinatorsRestart() throws Exception {
     startCluster();
     cluster.killNodes(listNodesNamed(AGENT));

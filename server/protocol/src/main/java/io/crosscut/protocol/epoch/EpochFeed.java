@@ -32,7 +32,6 @@ import io.crosscut.protocol.message.TopologyProtocol.RequestTopology;
 import io.crosscut.protocol.message.TopologyProtocol.TopologyStored;
 import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.session.Dialer;
-import io.crosscut.protocol.session.Endpoint;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange;
@@ -100,6 +99,7 @@ public final class EpochFeed {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(EpochFeed.class);
   private static final long WRITER_POLL_NANOS = MILLISECONDS.toNanos(20);
+  private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
   private static final String FILE_NAME = "subscription";
   private static final FileFormat FORMAT = new FileFormat("XSUB", 2, 1);
 
@@ -108,9 +108,10 @@ public final class EpochFeed {
   private final AgentConfig self;
   private final Listener listener;
   private final Worker worker;
-  private final List<Dialer> dialers = new ArrayList<>();
+  private final List<CoordinatorLink> links = new ArrayList<>();
   private StoredState state = new StoredState(0, 0, Topology.NONE, null);
   private long announcedEpoch;
+  private long announcedAtNanos;
   private long queriedEpoch;
   private long unopenedEpoch;
   private int pendingTaskCount;
@@ -138,6 +139,7 @@ public final class EpochFeed {
     this.self = self;
     this.listener = listener;
     announcedEpoch = markerEpoch == 0 ? 0 : markerEpoch + 1;
+    announcedAtNanos = platform.clock().getMonotonicNanos();
     worker = platform.loop().createWorker("subscription");
     worker.submit(
         this::readState,
@@ -150,7 +152,7 @@ public final class EpochFeed {
           }
           connectToCoordinators();
           updateWriterStatus();
-          platform.loop().scheduleRepeatedly(WRITER_POLL_NANOS, this::updateWriterStatus);
+          platform.loop().scheduleRepeatedly(WRITER_POLL_NANOS, () -> { updateWriterStatus(); updateRelays(); });
         });
   }
 
@@ -199,7 +201,17 @@ public final class EpochFeed {
   }
 
   private void connectToCoordinators() {
-    config.coordinators().forEach(coordinator -> dialers.add(new Subscription(coordinator).dialer));
+    Hello hello = Hello.create(config, Role.AGENT, self.name());
+    for (CoordinatorConfig coordinator : config.coordinators()) {
+      links.add(new CoordinatorLink(platform, config, hello, coordinator, Subscription::new));
+    }
+  }
+
+  private void updateRelays() {
+    boolean isStalled =
+        platform.clock().getMonotonicNanos() - announcedAtNanos
+            > config.getEpochInterval().toNanos() + STALL_TIMEOUT_NANOS;
+    links.forEach(link -> link.updateRelay(isStalled));
   }
 
   private void updateWriterStatus() {
@@ -210,7 +222,7 @@ public final class EpochFeed {
   }
 
   private void broadcastMessage(Message message) {
-    dialers.forEach(dialer -> dialer.send(message));
+    links.forEach(link -> link.sendMessage(message));
   }
 
   /** Closing the connections discards what earlier incarnations still have in flight. */
@@ -222,8 +234,8 @@ public final class EpochFeed {
   }
 
   private void renewSubscriptions(StoredState newState) {
-    dialers.forEach(Dialer::close);
-    dialers.clear();
+    links.forEach(CoordinatorLink::close);
+    links.clear();
     storeState(newState, this::connectToCoordinators);
   }
 
@@ -270,6 +282,7 @@ public final class EpochFeed {
         acceptTopology(current);
       }
       announcedEpoch = newRecords.getLast().epoch();
+      announcedAtNanos = platform.clock().getMonotonicNanos();
       // An unanswered query may have been lost, so it is repeated once in each epoch.
       queriedEpoch = unopenedEpoch;
       EpochKey key = state.epochKey;
@@ -328,22 +341,17 @@ public final class EpochFeed {
   }
 
   private final class Subscription implements Dialer.Listener {
-    private final Dialer dialer;
+    private final Consumer<Message> sender;
 
-    Subscription(CoordinatorConfig coordinator) {
-      dialer =
-          new Dialer(
-              platform,
-              Endpoint.ofCoordinator(coordinator.name(), coordinator.address()),
-              Hello.create(config, Role.AGENT, self.name()),
-              this);
+    Subscription(Consumer<Message> sender) {
+      this.sender = sender;
     }
 
     @Override
     public void onConnected() {
       if (state.epochKey == null) {
         // With another secret, the services would refuse each other's tokens until all have it.
-        listener.readKey(key -> dialer.send(new EpochKeyStored(key, false)));
+        listener.readKey(key -> sender.accept(new EpochKeyStored(key, false)));
       }
       listener.readSourceEpoch(this::sendSubscription);
     }
@@ -353,12 +361,12 @@ public final class EpochFeed {
       storeState(
           shown,
           () -> {
-            dialer.send(new WriterStatus(isWriter));
-            dialer.send(new TopologyStored(shown.topology.getVersion()));
+            sender.accept(new WriterStatus(isWriter));
+            sender.accept(new TopologyStored(shown.topology.getVersion()));
             if (shown.epochKey != null) {
-              dialer.send(new EpochKeyStored(shown.epochKey, false));
+              sender.accept(new EpochKeyStored(shown.epochKey, false));
             }
-            dialer.send(
+            sender.accept(
                 new SubscribeEpochs(
                     announcedEpoch,
                     sourceEpoch,
@@ -381,7 +389,7 @@ public final class EpochFeed {
     }
 
     private void sendWhenDurable(Message message) {
-      storeState(state, () -> dialer.send(message));
+      storeState(state, () -> sender.accept(message));
     }
 
     @Override

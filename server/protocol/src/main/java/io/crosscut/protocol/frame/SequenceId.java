@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  */
 public record SequenceId(String source, int timeline, long generation, long baseEpoch) {
   private static final int MAX_SOURCE_LENGTH = 64;
-  private static final int MAX_TIMELINE = 999_999_999;
+  public static final int MAX_TIMELINE = 999_999_999;
   private static final Pattern SYNTAX =
       Pattern.compile("([\\w-]{1,64})\\.(\\d{1,9})\\.(\\d{1,19})\\.(\\d{1,19})");
 

@@ -1,5 +1,9 @@
 package io.crosscut.protocol.message;
 
+import java.util.Optional;
+import java.io.IOException;
+import io.crosscut.platform.codec.BinaryCodec;
+import io.crosscut.platform.Message;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.util.List;
@@ -38,6 +42,35 @@ public sealed interface EpochProtocol extends ProtocolMessage {
    * source} only for the writer election, because it may be outdated.
    */
   record SourceHint(SourceHistory source) implements EpochProtocol {}
+
+  /**
+   * From an agent that cannot reach the coordinator {@code peer} to a catalog standby, and from
+   * there to that coordinator, with the agent as {@code peer}. Nodes of protocol 3 skip it.
+   *
+   * @param relayId chosen by the standby; an agent has one relay on a connection, and sends 0
+   */
+  record OpenRelay(long relayId, String peer) implements EpochProtocol {}
+
+  /** One encoded message of a relayed subscription, in either direction. */
+  record RelayedMessage(long relayId, byte[] content) implements EpochProtocol {
+    public static RelayedMessage wrapMessage(long relayId, Message message) {
+      return new RelayedMessage(
+          relayId, BinaryCodec.encode((ProtocolMessage) message, ProtocolMessage.class));
+    }
+
+    /** Returns the message, unless it is undecodable or inconsistent. */
+    public Optional<Message> decodeContent() {
+      try {
+        return Optional.<Message>of(BinaryCodec.decode(content, ProtocolMessage.class))
+            .filter(MessageValidator::isConsistent);
+      } catch (IOException _) {
+        return Optional.empty();
+      }
+    }
+  }
+
+  /** Between a standby and a coordinator. The standby closes the agent's connection. */
+  record CloseRelay(long relayId) implements EpochProtocol {}
 
   /** From a coordinator, before any topology or record that is committed with or after it. */
   record EpochKeyCommitted(EpochKey key) implements EpochProtocol {}

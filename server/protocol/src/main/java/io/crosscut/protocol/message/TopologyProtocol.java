@@ -26,7 +26,7 @@ public sealed interface TopologyProtocol extends ProtocolMessage {
   /** From an agent before it subscribes, and for each version that it has received and stored. */
   record TopologyStored(TopologyVersion version) implements TopologyProtocol {}
 
-  /** From a coordinator to an agent that has stored a version which it did not send. */
+  /** From a coordinator to an agent or standby that has stored a version which it did not send. */
   record RequestTopology() implements TopologyProtocol {}
 
   /** To every coordinator, repeated until a {@link TopologyUpdate} shows the result. */

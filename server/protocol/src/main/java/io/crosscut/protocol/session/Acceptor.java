@@ -1,5 +1,6 @@
 package io.crosscut.protocol.session;
 
+import io.crosscut.protocol.message.MessageValidator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -159,7 +160,10 @@ public final class Acceptor {
     @Override
     public void onMessage(Connection connection, Message message) {
       ConnectionState state = requireNonNull(states.get(connection));
-      if (state.session != null) {
+      if (!MessageValidator.isConsistent(message)) {
+        logWarning("closed a connection, because its " + message.getClass().getSimpleName() + " is inconsistent");
+        connection.close();
+      } else if (state.session != null) {
         onProgress(connection);
         if (message instanceof Ping) {
           connection.send(message);
@@ -181,13 +185,17 @@ public final class Acceptor {
       }
     }
 
-    /** Logs at a bounded rate, because anyone who reaches the port can cause this. */
     @Override
     public void onAuthenticationFailure(Connection connection, String reason) {
+      logWarning("refused a connection, because " + reason);
+    }
+
+    /** Logs at a bounded rate, because anyone who reaches the port can cause this. */
+    private void logWarning(String text) {
       long nowNanos = clock.getMonotonicNanos();
       if (nowNanos - nextWarningAtNanos >= 0) {
         nextWarningAtNanos = nowNanos + WARNING_INTERVAL_NANOS;
-        LOGGER.warn("refused a connection, because {}", reason);
+        LOGGER.warn("{}", text);
       }
     }
 

@@ -1,5 +1,6 @@
 package io.crosscut.protocol.session;
 
+import io.crosscut.protocol.message.MessageValidator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -295,6 +296,10 @@ public final class Dialer {
       onProgress(sender);
       if (message instanceof Refusal(String reason)) {
         handleRefusal(sender, reason);
+        return;
+      }
+      if (!MessageValidator.isConsistent(message)) {
+        handleRefusal(sender, "it has sent an inconsistent " + message.getClass().getSimpleName());
         return;
       }
       if (message instanceof Ping(long sentAtNanos)) {

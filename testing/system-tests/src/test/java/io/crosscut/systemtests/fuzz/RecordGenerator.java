@@ -24,7 +24,7 @@ public record RecordGenerator(RandomGenerator random) {
     return type.cast(createObject(type));
   }
 
-  private Object createObject(Type type) {
+  Object createObject(Type type) {
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
       if (arguments.length == 2) {

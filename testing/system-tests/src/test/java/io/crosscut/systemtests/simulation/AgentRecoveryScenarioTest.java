@@ -2,7 +2,6 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.simulation.SimulatedProcess;
@@ -69,7 +68,6 @@ final class AgentRecoveryScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB82", failure = RESUMES)
   void cutsContinueWhileASourceHostReachesOnlyTheStandbys() {
     startWithoutClients();
     disconnectHosts(List.of(databaseHost.getName()), region.coordinatorHosts);
@@ -86,7 +84,6 @@ final class AgentRecoveryScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB39", failure = RESUMES)
   void restartedCoordinatorsOpenEpochsWhileASourceHostReachesOnlyTheFollowers() {
     startWithoutClients();
     List<String> sourceHost = List.of(databaseHost.getName());

@@ -62,6 +62,7 @@ final class CoordinatorLogLossScenarioTest extends Scenario {
 
   @Test
   void promiseOfAnImageDoesNotCountWhileOnlyTheStandbysHearTheWriter() {
+    disableRelays();
     disconnectHosts(List.of(host.getName()), region.coordinatorHosts);
     wipeCoordinators();
 

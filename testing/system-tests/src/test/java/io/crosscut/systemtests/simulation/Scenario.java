@@ -1,5 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
+import io.crosscut.protocol.message.EpochProtocol.OpenRelay;
+import java.util.List;
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
@@ -23,6 +25,13 @@ abstract class Scenario {
     system = new SimulatedSystem(simulation, parameters, layout);
     operator = new OperatorActions(system);
     system.runUntilReplicated(savedEpoch, TIMEOUT);
+  }
+
+  /** Makes the standbys ignore requests to relay a subscription, like those of protocol 3. */
+  void disableRelays() {
+    simulation
+        .getNetwork()
+        .setMessageFilter((_, message) -> message instanceof OpenRelay ? List.of() : List.of(message));
   }
 
   ExpectedSource getSource(int index) {
