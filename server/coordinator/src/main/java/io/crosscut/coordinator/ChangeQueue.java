@@ -29,7 +29,10 @@ final class ChangeQueue {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeQueue.class);
   private static final int MAX_REQUESTS = 1024;
-  private static final int MAX_TOPOLOGY_BYTES = GroupMember.MAX_COMMAND_BYTES / 2;
+  private static final int MAX_TIMELINE_BYTES = GroupMember.MAX_COMMAND_BYTES / 2;
+
+  /** Leaves room for the rest of a command. */
+  private static final int MAX_TOPOLOGY_BYTES = GroupMember.MAX_COMMAND_BYTES - (256 << 10);
 
   private final ClusterConfig config;
   private final AgentSubscriptions agents;
@@ -88,20 +91,8 @@ final class ChangeQueue {
     if (changed.equals(topology)) {
       return topology;
     }
-    long byteCount = 0;
-    for (SourceHistory source : changed.sources()) {
-      byteCount +=
-          encodedSizes.computeIfAbsent(
-              source, _ -> BinaryCodec.encode(source, SourceHistory.class).length);
-    }
-    if (byteCount > MAX_TOPOLOGY_BYTES) {
-      throw new UsageException(
-          "the topology would take "
-              + byteCount
-              + " bytes, above the limit of "
-              + MAX_TOPOLOGY_BYTES
-              + "; use fewer streams, or start a new backup");
-    }
+    checkSize("the topology", changed.listCurrentSources(), MAX_TIMELINE_BYTES);
+    checkSize("the topology of all timelines", changed.sources(), MAX_TOPOLOGY_BYTES);
     Set<String> knownAgents =
         topology.listCurrentSources().stream()
             .map(SourceHistory::agent)
@@ -121,5 +112,23 @@ final class ChangeQueue {
     }
     LOGGER.info("proposing {} from epoch {}", request.change, epoch);
     return changed;
+  }
+
+  private void checkSize(String description, List<SourceHistory> sources, int maxBytes) {
+    long byteCount = 0;
+    for (SourceHistory source : sources) {
+      byteCount +=
+          encodedSizes.computeIfAbsent(
+              source, _ -> BinaryCodec.encode(source, SourceHistory.class).length);
+    }
+    if (byteCount > maxBytes) {
+      throw new UsageException(
+          description
+              + " would take "
+              + byteCount
+              + " bytes, above the limit of "
+              + maxBytes
+              + "; use fewer streams, or start a new backup");
+    }
   }
 }

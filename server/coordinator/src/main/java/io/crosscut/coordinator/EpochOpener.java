@@ -178,7 +178,7 @@ final class EpochOpener {
     long lateNanos = Math.max(0, platform.clock().getMonotonicNanos() - dueAtNanos);
     dueAtNanos += (lateNanos / intervalNanos + 1) * intervalNanos;
     Topology topology = changes.applyChanges(baseline.topology(), proposedEpoch);
-    if (proposedEpoch - baseline.lastEpoch() > MAX_SKIPPED_MARKERS) {
+    if (baseline.needsReseed() || proposedEpoch - baseline.lastEpoch() > MAX_SKIPPED_MARKERS) {
       topology = requestReseeds(topology);
     }
     ProposalInvariants.checkProposal(state, baseline, proposedEpoch, topology);

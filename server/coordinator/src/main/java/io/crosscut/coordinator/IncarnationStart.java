@@ -35,13 +35,15 @@ final class IncarnationStart {
    *
    * @param agentNames the agents of the next epoch's timeline
    * @param discardsRecords whether an agent has accepted records that may contradict the log's
+   * @param needsReseed whether {@code lastEpoch} is too far ahead to ship a marker for each epoch
    */
   record Baseline(
       long incarnation,
       long lastEpoch,
       Topology topology,
       Set<String> agentNames,
-      boolean discardsRecords) {}
+      boolean discardsRecords,
+      boolean needsReseed) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(IncarnationStart.class);
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
@@ -49,6 +51,9 @@ final class IncarnationStart {
 
   /** How long an agent may take to connect, if the configuration does not list it. */
   private static final long UNLISTED_AGENT_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** A lost log and an outage of an agent can cause such a lead, so the limit is generous. */
+  private static final long MAX_UNCONFIRMED_EPOCH_COUNT = 1_000_000;
 
   /** The step is random, so that two leaders which know nothing of each other differ. */
   private static final long MAX_INCARNATION_STEP = 1L << 32;
@@ -96,7 +101,7 @@ final class IncarnationStart {
   Baseline getCommittedBaseline() {
     Topology topology = state.topology();
     return new Baseline(
-        state.incarnation(), state.getLastEpoch(), topology, listAgents(topology), false);
+        state.incarnation(), state.getLastEpoch(), topology, listAgents(topology), false, false);
   }
 
   /** Requests the missing promises, and returns the baseline once nothing is missing. */
@@ -147,8 +152,17 @@ final class IncarnationStart {
   }
 
   private Optional<Baseline> createBaseline(long lastEpoch, Topology topology, boolean superseded) {
+    Set<String> agentNames = listAgents(topology);
+    // An agent without markers reseeds anyway. Of the others, one may be lying.
+    boolean needsReseed =
+        listMaximaByAgent(agentNames, SubscribeEpochs::announcedEpoch).stream()
+            .filter(epoch -> epoch > 0)
+            .limit(2)
+            .min(Long::compare)
+            .filter(epoch -> lastEpoch - Math.max(epoch, state.getLastEpoch()) > MAX_UNCONFIRMED_EPOCH_COUNT)
+            .isPresent();
     return Optional.of(
-        new Baseline(incarnation, lastEpoch, topology, listAgents(topology), superseded));
+        new Baseline(incarnation, lastEpoch, topology, agentNames, superseded, needsReseed));
   }
 
   /** Returns the agents' topologies of this timeline that are newer than {@code base}. */
@@ -322,16 +336,18 @@ final class IncarnationStart {
     if (Arrays.stream(values).allMatch(value -> CounterLimits.isPlausible(value, trustedValue))) {
       return Arrays.stream(values).max().orElse(0);
     }
-    long secondValue =
-        agentNames.stream()
-            .map(agent -> agents.listSubscriptions(Set.of(agent)).stream().mapToLong(field).max().orElse(0))
-            .sorted(Comparator.reverseOrder())
-            .skip(1)
-            .findFirst()
-            .orElse(0L);
+    long secondValue = listMaximaByAgent(agentNames, field).stream().skip(1).findFirst().orElse(0L);
     return Arrays.stream(values)
         .filter(value -> CounterLimits.isPlausible(value, Math.max(trustedValue, secondValue)))
         .max()
         .orElse(0);
+  }
+
+  /** Returns each agent's greatest value, in descending order. */
+  private List<Long> listMaximaByAgent(Set<String> agentNames, ToLongFunction<SubscribeEpochs> field) {
+    return agentNames.stream()
+        .map(agent -> agents.listSubscriptions(Set.of(agent)).stream().mapToLong(field).max().orElse(0))
+        .sorted(Comparator.reverseOrder())
+        .toList();
   }
 }

@@ -1,5 +1,13 @@
 package io.crosscut.coordinator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.message.EpochProtocol.SubscribeEpochs;
+import io.crosscut.platform.Message;
+import java.util.List;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,5 +72,109 @@ final class ForgedTopologyTest {
     assertThat(cluster.getLastEpoch())
         .as("epochs after a forged topology")
         .isGreaterThan(previousEpoch);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void agentCannotChangeAnotherSource(boolean losesCoordinatorDisks) {
+    CoordinatorCluster cluster = new CoordinatorCluster(1, 100);
+    cluster.runUntilConverged();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.gapsAllowed = true;
+    Topology committed = cluster.agents.get("agent-0").topology;
+    long epoch = cluster.getLastEpoch() + 5;
+    Topology forged =
+        committed
+            .applyChange(new ReportBreak("source-1", 1, 1, 1, "forged"), 1, epoch)
+            .applyChange(
+                DefineSources.fromConfig(SimulatedClusters.createConfig(3, 1, 100)), 1, epoch);
+
+    sendAsAgent(cluster, List.of(new WriterStatus(true), new TopologyUpdate(forged)));
+    if (losesCoordinatorDisks) {
+      SimulatedClusters.COORDINATORS.forEach(name -> cluster.simulation.getHost(name).wipeDisk());
+      cluster.startStoppedNodes();
+    }
+    cluster.runUntilEpochsOpen(30);
+
+    assertThat(cluster.agents.values())
+        .extracting(agent -> agent.topology.sources())
+        .containsOnly(committed.sources());
+    assertThat(cluster.standbys.values())
+        .extracting(standby -> standby.topology.sources())
+        .containsOnly(committed.sources());
+  }
+
+  @Test
+  void recoversAChangeThatOnlyTheAgentOfItsSourceHasStored() {
+    CoordinatorCluster cluster = new CoordinatorCluster(1, 100);
+    cluster.runUntilConverged();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.gapsAllowed = true;
+    cluster.simulation.getNetwork().partition(SimulatedClusters.COORDINATORS, SimulatedClusters.STANDBYS);
+    cluster.getProcess("agent-1").kill();
+    FakeAgent agent = cluster.agents.get("agent-0");
+    agent.feed.sendChange(new ReportBreak("source-0", 1, 1, 1, "lost disk"));
+    cluster.runUntilEpochsOpen(5);
+    Topology committed = agent.topology;
+    assertThat(committed.listBreaksBefore(2)).hasSize(1);
+
+    SimulatedClusters.COORDINATORS.forEach(name -> cluster.simulation.getHost(name).wipeDisk());
+    cluster.simulation.getNetwork().healAll();
+    cluster.startStoppedNodes();
+    cluster.runUntilEpochsOpen(20);
+
+    assertThat(cluster.agents.values()).extracting(node -> node.topology).containsOnly(committed);
+    assertThat(cluster.standbys.values()).extracting(node -> node.topology).containsOnly(committed);
+  }
+
+  @Test
+  void agentCannotExhaustEpochsOrIncarnations() {
+    CoordinatorCluster cluster = new CoordinatorCluster(1, 100);
+    cluster.runUntilConverged();
+
+    sendAsAgent(
+        cluster, List.of(new SubscribeEpochs(Long.MAX_VALUE, 0, Long.MAX_VALUE, Long.MAX_VALUE)));
+    SimulatedClusters.COORDINATORS.forEach(name -> cluster.getProcess(name).kill());
+    cluster.startStoppedNodes();
+    cluster.runUntilEpochsOpen(20);
+
+    assertThat(cluster.records).hasSize((int) cluster.getLastEpoch());
+  }
+
+  /** Without a reseed, every agent would journal a marker for each skipped epoch. */
+  @Test
+  void sourcesReseedAfterOneNodeHasReportedADistantEpoch() {
+    CoordinatorCluster cluster = new CoordinatorCluster(1, 100);
+    cluster.runUntilConverged();
+    cluster.gapsAllowed = true;
+
+    cluster.standbys.get("standby-0").highestEpoch = 1L << 40;
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.agents.get("agent-1").topology.sources())
+        .extracting(SourceHistory::state)
+        .containsOnly(SourceHistory.State.EPOCHS_SKIPPED);
+  }
+
+  /** Sends {@code messages} on each connection to a coordinator, with the key of agent-0. */
+  private static void sendAsAgent(CoordinatorCluster cluster, List<Message> messages) {
+    cluster
+        .simulation
+        .getHost("source-0")
+        .startProcess(
+            "compromised-agent",
+            platform -> {
+              for (CoordinatorConfig coordinator : cluster.config.coordinators()) {
+                Dialer dialer =
+                    new Dialer(
+                        platform,
+                        Endpoint.ofCoordinator(coordinator.name(), coordinator.address()),
+                        Hello.create(cluster.config, Role.AGENT, "agent-0"),
+                        _ -> {});
+                platform
+                    .loop()
+                    .scheduleRepeatedly(MILLISECONDS.toNanos(10), () -> messages.forEach(dialer::send));
+              }
+            });
   }
 }

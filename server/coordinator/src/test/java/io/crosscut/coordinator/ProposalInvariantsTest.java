@@ -16,21 +16,21 @@ import org.junit.jupiter.api.Test;
 class ProposalInvariantsTest {
   private static final Topology TOPOLOGY =
       Topology.fromConfig(SimulatedClusters.createConfig(1, 1, 100));
-  private static final Baseline BASELINE = new Baseline(7, 5, TOPOLOGY, Set.of(), false);
+  private static final Baseline BASELINE = new Baseline(7, 5, TOPOLOGY, Set.of(), false, false);
 
   @Test
   void anEpochFollowsTheLogAndTheBaseline() throws IOException {
     checkProposal(BASELINE, 6, TOPOLOGY);
-    assertViolation(new Baseline(7, 4, TOPOLOGY, Set.of(), false), 5, TOPOLOGY);
-    assertViolation(new Baseline(8, 9, TOPOLOGY, Set.of(), false), 6, TOPOLOGY);
+    assertViolation(new Baseline(7, 4, TOPOLOGY, Set.of(), false, false), 5, TOPOLOGY);
+    assertViolation(new Baseline(8, 9, TOPOLOGY, Set.of(), false, false), 6, TOPOLOGY);
   }
 
   @Test
   void onlyAHigherIncarnationReplacesHistory() throws IOException {
-    checkProposal(new Baseline(8, 5, TOPOLOGY, Set.of(), true), 6, TOPOLOGY);
-    assertViolation(new Baseline(7, 5, TOPOLOGY, Set.of(), true), 6, TOPOLOGY);
-    assertViolation(new Baseline(7, 5, reseedAt(3), Set.of(), false), 6, reseedAt(3));
-    assertViolation(new Baseline(6, 5, TOPOLOGY, Set.of(), false), 6, TOPOLOGY);
+    checkProposal(new Baseline(8, 5, TOPOLOGY, Set.of(), true, false), 6, TOPOLOGY);
+    assertViolation(new Baseline(7, 5, TOPOLOGY, Set.of(), true, false), 6, TOPOLOGY);
+    assertViolation(new Baseline(7, 5, reseedAt(3), Set.of(), false, false), 6, reseedAt(3));
+    assertViolation(new Baseline(6, 5, TOPOLOGY, Set.of(), false, false), 6, TOPOLOGY);
   }
 
   @Test

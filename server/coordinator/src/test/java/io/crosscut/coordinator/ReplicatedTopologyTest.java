@@ -1,5 +1,10 @@
 package io.crosscut.coordinator;
 
+import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
+import io.crosscut.connector.source.SourceTopology;
+import java.util.stream.IntStream;
+import io.crosscut.knownbugs.KnownBug;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static io.crosscut.simulation.SimulatedClusters.COORDINATORS;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -135,6 +140,44 @@ class ReplicatedTopologyTest {
         .extracting(SourceHistory::timeline)
         .containsExactly(2);
     assertAllNodesHave(topology);
+  }
+
+  @Test
+  void seedsAfterEarlierTimelinesHaveExceededTheLimitOfOneTimeline() {
+    assertReseedAfterLargeTimelines(2);
+  }
+
+  @Test
+  @KnownBug(ids = "KB180", failure = "reseed after 3 large timelines")
+  void seedsAfterEarlierTimelinesHaveFilledACommand() {
+    assertReseedAfterLargeTimelines(3);
+  }
+
+  /** The stream names of each earlier timeline take 1.3 MB. */
+  private void assertReseedAfterLargeTimelines(int timelineCount) {
+    List<String> streams =
+        IntStream.range(0, 6400).mapToObj(index -> "t".repeat(200) + "/" + index).toList();
+    DefineSources definition =
+        new DefineSources(
+            List.of(new SourceDefinition(new SourceTopology("source-0", "queue", streams), "agent-0", 1)));
+    Topology earlier = Topology.NONE;
+    for (int timeline = 1; timeline <= timelineCount; timeline++) {
+      earlier = earlier.applyChange(definition, timeline, timeline);
+    }
+    COORDINATORS.forEach(name -> simulation.getHost(name).wipeDisk());
+    wipeAgents();
+    for (FakeStandby standby : cluster.standbys.values()) {
+      standby.topology = earlier;
+    }
+    cluster.config =
+        ConfigTrees.fromTree(ConfigTrees.toTree(cluster.config).put("timeline", timelineCount + 1));
+    cluster.startStoppedNodes();
+    cluster.runUntilConverged();
+    SourceHistory source = cluster.agents.get("agent-0").topology.listCurrentSources().getFirst();
+
+    assertThat(catchThrowable(() -> commitChange(RequestReseed.fromHistory(source))))
+        .as("reseed after %d large timelines", timelineCount)
+        .isNull();
   }
 
   private void wipeAgents() {

@@ -1,5 +1,10 @@
 package io.crosscut.standby;
 
+import io.crosscut.protocol.message.CounterLimits;
+import io.crosscut.protocol.frame.Frames;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.platform.codec.UnsupportedFormatException;
+import java.io.IOException;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -271,9 +276,9 @@ final class AgentService {
     public void onMessage(Message message) {
       switch (message) {
         case Frame frame when member.mayWrite() && ownsSequence(frame.sequence()) ->
-            frameReceiver.acceptFrame(frame, true);
+            receiveFrame(frame, true);
         case DirectFrame(Frame frame) when member.mayWrite() && ownsSequence(frame.sequence()) ->
-            frameReceiver.acceptFrame(frame, false);
+            receiveFrame(frame, false);
         case AgentReport report -> {
           subscribed = true;
           spare = report.state() == AgentState.SPARE;
@@ -299,6 +304,33 @@ final class AgentService {
     public void onClose() {
       sessions.remove(this);
       readService.cancelReads(connection);
+    }
+
+    private void receiveFrame(Frame frame, boolean needsForwarding) {
+      if (isConsistent(frame)) {
+        frameReceiver.acceptFrame(frame, needsForwarding);
+      } else {
+        connection.close();
+      }
+    }
+
+    /** The receiver drops a damaged frame, and the store a manifest of a later release. */
+    private boolean isConsistent(Frame frame) {
+      SequenceId sequence = frame.sequence();
+      // Only compaction builds the other bases.
+      if (sequence.isBase() && sequence.baseEpoch() != sequence.generation() - 1) {
+        return false;
+      }
+      try {
+        DeltaManifest.checkFrame(frame);
+      } catch (UnsupportedFormatException _) {
+        return true;
+      } catch (IOException _) {
+        return !Frames.hasValidChecksum(frame);
+      }
+      // The coordinators continue above the epoch of every stored manifest.
+      return CounterLimits.isPlausible(
+          frame.set().getEpoch(), writer.getView().getTopology().epoch());
     }
 
     private boolean ownsSequence(SequenceId sequence) {

@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
  * nodes once it learns of a promotion without cuts that it has announced, so that it keeps them.
  */
 final class PeerAdmission {
+  /** The timeline of a watermark comes from other nodes, and must not determine an allocation. */
+  private static final int MAX_DESCRIBED_TIMELINE_COUNT = 10_000;
+
   private final StoreWriter writer;
   private final BackupIdFile backupIdFile;
   private final List<String> peerNames;
@@ -41,6 +44,7 @@ final class PeerAdmission {
     int firstTimeline = sources.isEmpty() ? 0 : sources.getFirst().timeline();
     List<Long> finalEpochs =
         IntStream.range(firstTimeline, sources.isEmpty() ? 0 : watermark.timeline())
+            .limit(MAX_DESCRIBED_TIMELINE_COUNT)
             .mapToObj(timeline -> findFinalEpoch(sources, watermark, timeline))
             .toList();
     return new StoredHistory(

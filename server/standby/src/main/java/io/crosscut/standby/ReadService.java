@@ -1,5 +1,6 @@
 package io.crosscut.standby;
 
+import io.crosscut.platform.codec.CorruptDataException;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -380,7 +381,10 @@ public final class ReadService {
     SequenceId base = sequence.getBaseAt(epoch);
     DeltaManifest lastPart =
         reader.readDelta(base, durableState.getSequence(base).partCount()).manifest();
-    return requireNonNull(requireNonNull(lastPart.baseEnd()).delta());
+    if (lastPart.baseEnd() == null || lastPart.baseEnd().delta() == null) {
+      throw new CorruptDataException("the base " + base + " does not end with a delta");
+    }
+    return lastPart.baseEnd().delta();
   }
 
   private <T> void submitRead(

@@ -111,9 +111,8 @@ final class UnusualManifestTest {
         .containsExactly(Verdict.MATCHES, Verdict.MATCHES);
   }
 
-  /** The checksum is all that {@link Standby} verifies before it offers an agent's frame. */
+  /** The checksum is all that {@link Standby} verifies before it offers a peer's frame. */
   @Test
-  @KnownBug(ids = "KB48", failure = "failures of the standby process")
   void frameWithAnUndecodableManifestDoesNotStopTheStandby() {
     List<Throwable> failures = new ArrayList<>();
     standby.simulation.setFailureHandler((_, failure) -> failures.add(failure));

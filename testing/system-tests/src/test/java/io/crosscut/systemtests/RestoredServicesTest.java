@@ -1,5 +1,6 @@
 package io.crosscut.systemtests;
 
+import java.time.Duration;
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -56,9 +57,8 @@ class RestoredServicesTest extends OperatorTestBase {
         .hasMessageContaining("is not the output of the promotion");
   }
 
-  /** The stream names take 1.1 MB on each timeline, and the limit of a topology is 2 MiB. */
+  /** The stream names take 1.1 MB on each timeline, and the limit of a timeline is 2 MiB. */
   @Test
-  @KnownBug(ids = "KB180", failure = "reseed of a promoted source.*the topology would take")
   void largeTopologyCanBeSeededAfterAPromotion() throws Exception {
     createCluster(Map.of("t".repeat(200), 5300), 500);
     cluster.startNodes(listNodesWithoutSpares());
@@ -69,6 +69,27 @@ class RestoredServicesTest extends OperatorTestBase {
     Result result = runCommand("reseed", "--timeout=3m", "--source", SOURCE);
 
     assertThat(result.exitCode()).as("reseed of a promoted source; %s", result).isZero();
+  }
+
+  @Test
+  @KnownBug(ids = "KB82", failure = "status while the follower is stopped")
+  void statusShowsAStoppedFollower() throws Exception {
+    startCluster();
+    CrosscutProcess follower =
+        startProcess(
+            "follow", "--json", "--config", cluster.getConfigFile(), "--output", directory.resolve("warm"));
+    waitUntil("the follower reports a cut", () -> follower.readOutput().contains("epoch"));
+
+    String processId = String.valueOf(follower.getHandle().pid());
+    assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + processId).start().waitFor()).isZero();
+    try {
+      Thread.sleep(Duration.ofSeconds(10));
+      assertThat(runCommand("status").output())
+          .as("status while the follower is stopped")
+          .contains(directory.resolve("warm").toString());
+    } finally {
+      follower.getHandle().destroyForcibly();
+    }
   }
 
   /** The other services have later writes, so production would not be causally closed. */

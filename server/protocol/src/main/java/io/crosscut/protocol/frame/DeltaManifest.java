@@ -1,5 +1,6 @@
 package io.crosscut.protocol.frame;
 
+import io.crosscut.platform.codec.CorruptDataException;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.connector.source.Dependency;
@@ -60,6 +61,22 @@ public record DeltaManifest(
 
   public static DeltaManifest decode(Frame frame) throws IOException {
     return decodeContent(frame).manifest();
+  }
+
+  /**
+   * Checks that a received {@code frame} can be stored and replayed.
+   *
+   * @throws IOException if it is a manifest that does not decode or contradicts its header
+   */
+  public static void checkFrame(Frame frame) throws IOException {
+    if (frame.set().kind() == FrameSetId.Kind.MANIFEST) {
+      DeltaManifest manifest = decode(frame);
+      if (frame.index() != 0 || !manifest.getManifestSet().equals(frame.set())) {
+        throw new CorruptDataException(
+            "frame %d of %s has the manifest of %s"
+                .formatted(frame.index(), frame.set(), manifest.getManifestSet()));
+      }
+    }
   }
 
   public static CommitIndex decodeIndex(Frame frame) throws IOException {

@@ -5,6 +5,9 @@ public final class CounterLimits {
   /** Leaves room for the epochs that follow. No stand-in accepts a greater unverified epoch. */
   public static final long MAX_SKIP_TARGET = 7L << 60;
 
+  /** No epoch can be opened above this one, so sums of epochs do not overflow. */
+  public static final long MAX_OPENED_EPOCH = 15L << 59;
+
   /** Over 300 years of epochs at the shortest interval. */
   private static final long MAX_LEAD = 1L << 40;
 

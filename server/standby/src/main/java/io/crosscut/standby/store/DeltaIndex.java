@@ -1,5 +1,8 @@
 package io.crosscut.standby.store;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.HashMap;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.storage.FileFormat;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class DeltaIndex implements Closeable {
   private static final FileFormat FORMAT = new FileFormat("XIDX", 1);
   private static final long SLOTS_PER_FILE = 1 << 16;
+  private static final Pattern FILE_NAME = Pattern.compile("(.+)\\.(\\d{1,18})");
 
   private record ReadFile(SequenceId sequence, long number, DiskFile file) {}
 
@@ -106,18 +110,14 @@ final class DeltaIndex implements Closeable {
   /** Deletes the files of other sequences, and those with expired slots only. */
   void retainFiles(Map<SequenceId, SequenceSnapshot> sequences) throws IOException {
     close();
-    Set<Path> retained = new HashSet<>();
-    sequences.forEach(
-        (sequence, content) -> {
-          for (long epoch = content.expiredThrough() + 1;
-              epoch < content.newestMarker().epoch() + SLOTS_PER_FILE;
-              epoch += SLOTS_PER_FILE) {
-            retained.add(getPath(sequence, epoch));
-          }
-        });
-    unsyncedPaths.retainAll(retained);
+    Map<String, SequenceSnapshot> sequencesByName = new HashMap<>();
+    sequences.forEach((sequence, content) -> sequencesByName.put(sequence.toString(), content));
     for (String name : disk.listNames(directory)) {
-      if (!retained.contains(directory.resolve(name))) {
+      Matcher matcher = FILE_NAME.matcher(name);
+      SequenceSnapshot content = matcher.matches() ? sequencesByName.get(matcher.group(1)) : null;
+      if (content == null
+          || Long.parseLong(matcher.group(2)) < (content.expiredThrough() + 1) / SLOTS_PER_FILE) {
+        unsyncedPaths.remove(directory.resolve(name));
         disk.delete(directory.resolve(name));
       }
     }

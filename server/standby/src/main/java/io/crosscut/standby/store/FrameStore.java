@@ -110,14 +110,12 @@ public final class FrameStore implements Closeable {
     }
   }
 
-  /** A manifest of a later release would stop this node at every replay of its log. */
-  private boolean isUnderstood(Frame frame) throws IOException {
+  /** An invalid manifest, or one of a later release, would stop this node at every replay. */
+  private boolean isUnderstood(Frame frame) {
     try {
-      if (frame.set().kind() == FrameSetId.Kind.MANIFEST) {
-        var _ = DeltaManifest.decode(frame);
-      }
+      DeltaManifest.checkFrame(frame);
       return true;
-    } catch (UnsupportedFormatException e) {
+    } catch (IOException e) {
       if (!hasRefusedManifest) {
         hasRefusedManifest = true;
         LOGGER.error(

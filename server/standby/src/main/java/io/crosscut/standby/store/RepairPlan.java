@@ -18,7 +18,7 @@ public record RepairPlan(
     IntervalSet present = request.inventory().completeEpochs();
     return LongStream.iterate(
             present.findFirstAbsent(1),
-            epoch -> epoch <= request.throughEpoch(),
+            epoch -> epoch <= request.throughEpoch() && epoch != Long.MAX_VALUE,
             epoch -> present.findFirstAbsent(findNextEpoch(epoch)))
         .filter(request::coversEpoch);
   }

@@ -1,5 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
+import io.crosscut.simulation.SimulatedClusters;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.platform.Disk;
@@ -73,6 +75,20 @@ final class AgentRecoveryScenarioTest extends PaymentScenario {
     disconnectHosts(List.of(databaseHost.getName()), region.coordinatorHosts);
 
     assertThat(tryAwaitNewCut()).as(RESUMES).isTrue();
+  }
+
+  @Test
+  void relayMovesToAnotherStandbyAndSurvivesAFailover() {
+    startWithoutClients();
+    disconnectHosts(List.of(databaseHost.getName()), region.coordinatorHosts);
+
+    for (String name : Stream.concat(SimulatedClusters.STANDBYS.stream(), region.coordinatorHosts.stream()).toList()) {
+      system.getNode(name).getProcess().kill();
+      assertThat(tryAwaitNewCut()).as("%s without %s", RESUMES, name).isTrue();
+      system.getNode(name).startIfStopped();
+      simulation.runFor(FAULT_DURATION);
+    }
+    awaitFreshCut();
   }
 
   @Test
