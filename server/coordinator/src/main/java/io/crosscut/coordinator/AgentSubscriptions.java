@@ -171,6 +171,17 @@ final class AgentSubscriptions {
         .toList();
   }
 
+  /** Returns whether {@code agent} has promised {@code incarnation}, and has no topology. */
+  boolean hasPromisedWithoutTopology(String agent, long incarnation) {
+    return isConnected(agent)
+        && requireNonNull(subscriptionsByAgent.get(agent)).stream()
+            .allMatch(
+                subscription ->
+                    subscription.request != null
+                        && subscription.request.promisedIncarnation() == incarnation
+                        && subscription.storedVersion.equals(Topology.NONE.getVersion()));
+  }
+
   boolean isConnected(String agent) {
     return subscriptionsByAgent.containsKey(agent);
   }

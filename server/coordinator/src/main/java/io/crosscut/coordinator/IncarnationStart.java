@@ -182,7 +182,7 @@ final class IncarnationStart {
         TopologyRecovery.mergeSources(
             base,
             reports.stream().filter(report -> mayHaveLostTopology(report.agent())).toList(),
-            (agent, source) -> findConfiguredAgent(source).equals(Optional.of(agent)));
+            config);
     long epoch =
         reports.stream().mapToLong(report -> report.topology().epoch()).max().orElseThrow();
     return new Topology(sources.isEmpty() ? 0 : sources.getLast().timeline(), epoch, sources);
@@ -215,6 +215,7 @@ final class IncarnationStart {
                 agents.isConnected(source.agent())
                     || findConfiguredAgent(source.getName()).equals(Optional.of(source.agent()))
                     || !hasUnlistedAgentTimeoutElapsed())
+        .filter(source -> !agents.hasPromisedWithoutTopology(source.agent(), incarnation))
         .forEach(source -> agentNames.add(source.agent()));
     return agentNames;
   }

@@ -1,5 +1,7 @@
 package io.crosscut.coordinator;
 
+import io.crosscut.protocol.topology.TopologyChange.DefineSources;
+import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.protocol.topology.Placement;
 import io.crosscut.protocol.topology.SourceHistory;
@@ -11,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -27,13 +28,9 @@ final class TopologyRecovery {
 
   private TopologyRecovery() {}
 
-  /**
-   * Returns the sources of {@code base} with the changes that {@code reports} prove.
-   *
-   * @param isConfigured whether the configuration assigns an agent, by name, to a source, by name
-   */
+  /** Returns the sources of {@code base} with the changes that {@code reports} prove. */
   static List<SourceHistory> mergeSources(
-      Topology base, List<Report> reports, BiPredicate<String, String> isConfigured) {
+      Topology base, List<Report> reports, ClusterConfig config) {
     List<ReportedSource> entries =
         reports.stream()
             .sorted(Comparator.comparingLong(report -> -report.topology.epoch()))
@@ -57,10 +54,10 @@ final class TopologyRecovery {
       List<ReportedSource> versions =
           known.timeline() == timeline ? entriesByName.remove(known.getName()) : null;
       merged.add(
-          versions == null ? known : selectExtension(known, base.epoch(), versions, isConfigured));
+          versions == null ? known : selectExtension(known, base.epoch(), versions, config));
     }
     for (List<ReportedSource> versions : entriesByName.values()) {
-      selectAddition(base.timeline() < timeline, versions, isConfigured)
+      selectAddition(base.timeline() < timeline, versions, config)
           .filter(source -> source.getFirstEpoch() > base.epoch())
           .ifPresent(merged::add);
     }
@@ -71,14 +68,14 @@ final class TopologyRecovery {
       SourceHistory known,
       long knownEpoch,
       List<ReportedSource> versions,
-      BiPredicate<String, String> isConfigured) {
+      ClusterConfig config) {
     return versions.stream()
         .filter(
             entry ->
                 isCorroborated(entry, versions)
                     || (isOwnEntry(entry)
                         && (entry.agent.equals(known.agent())
-                            || isConfigured.test(entry.agent, known.getName()))
+                            || isConfigured(config, entry.agent, known.getName()))
                         && isExtension(known, knownEpoch, entry)))
         .map(ReportedSource::source)
         .findFirst()
@@ -89,7 +86,7 @@ final class TopologyRecovery {
   private static Optional<SourceHistory> selectAddition(
       boolean isFirstTopology,
       List<ReportedSource> versions,
-      BiPredicate<String, String> isConfigured) {
+      ClusterConfig config) {
     Stream<ReportedSource> proven =
         versions.stream()
             .filter(
@@ -101,9 +98,21 @@ final class TopologyRecovery {
             .filter(
                 entry ->
                     isFirstTopology
-                        && isConfigured.test(entry.source.agent(), entry.source.getName()))
+                        ? isConfigured(config, entry.source.agent(), entry.source.getName())
+                        : isUnchangedDefinition(config, entry.source))
             .sorted(Comparator.comparing(entry -> !isOwnEntry(entry)));
     return Stream.concat(proven, configured).map(ReportedSource::source).findFirst();
+  }
+
+  private static boolean isConfigured(ClusterConfig config, String agent, String source) {
+    return config.findAgentOf(source).filter(node -> node.name().equals(agent)).isPresent();
+  }
+
+  /** Returns whether {@code source} is what applying {@code config} has added. */
+  private static boolean isUnchangedDefinition(ClusterConfig config, SourceHistory source) {
+    return DefineSources.fromConfig(config).sources().stream()
+        .map(definition -> SourceHistory.create(definition, source.timeline(), source.getFirstEpoch()))
+        .anyMatch(source::equals);
   }
 
   private static boolean isOwnEntry(ReportedSource entry) {

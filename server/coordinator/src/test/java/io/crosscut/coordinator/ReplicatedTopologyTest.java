@@ -173,6 +173,7 @@ class ReplicatedTopologyTest {
         ConfigTrees.fromTree(ConfigTrees.toTree(cluster.config).put("timeline", timelineCount + 1));
     cluster.startStoppedNodes();
     cluster.runUntilConverged();
+    simulation.runFor(Duration.ofSeconds(1));
     SourceHistory source = cluster.agents.get("agent-0").topology.listCurrentSources().getFirst();
 
     assertThat(catchThrowable(() -> commitChange(RequestReseed.fromHistory(source))))

@@ -43,7 +43,7 @@ public record SourceHistory(
     EPOCHS_SKIPPED
   }
 
-  static SourceHistory create(SourceDefinition definition, int timeline, long firstEpoch) {
+  public static SourceHistory create(SourceDefinition definition, int timeline, long firstEpoch) {
     return new SourceHistory(
         timeline,
         definition.source(),

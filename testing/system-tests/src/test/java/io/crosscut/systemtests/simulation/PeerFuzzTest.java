@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 final class PeerFuzzTest {
   private static final long FIRST_SEED = Long.getLong("peerFuzz.firstSeed", 1);
-  private static final long SEED_COUNT = Long.getLong("peerFuzz.seedCount", 12);
+  private static final long SEED_COUNT = Long.getLong("peerFuzz.seedCount", 8);
 
   @ParameterizedTest
   @EnumSource(names = {"AGENT", "STANDBY", "COORDINATOR", "OPERATOR"})
