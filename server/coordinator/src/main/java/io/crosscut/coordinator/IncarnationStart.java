@@ -115,8 +115,10 @@ final class IncarnationStart {
     }
     List<Report> reports = listReports(base);
     Topology topology = recoverTopology(base, reports);
-    long promisedIncarnation =
-        findIncarnation(listWitnesses(topology), SubscribeEpochs::promisedIncarnation);
+    Set<String> awaitedAgents = listAwaitedAgents(topology, reports);
+    Set<String> witnesses = listWitnesses(topology);
+    witnesses.addAll(awaitedAgents);
+    long promisedIncarnation = findIncarnation(witnesses, SubscribeEpochs::promisedIncarnation);
     if (incarnation == 0 || promisedIncarnation > incarnation) {
       incarnation =
           Math.max(promisedIncarnation, state.incarnation())
@@ -127,7 +129,7 @@ final class IncarnationStart {
         topology.timeline() == config.getTimeline() && (superseded || mayHaveLostEpochs(topology))
             ? standbys.listUnreportedStandbys(startedAtNanos)
             : List.of();
-    if (!hasAllEvidence(listAwaitedAgents(topology, reports), topology)
+    if (!hasAllEvidence(awaitedAgents, topology)
         || (!reports.isEmpty() && !standbys.pollTopology(base))) {
       return Optional.empty();
     }
