@@ -173,13 +173,10 @@ final class AgentSubscriptions {
 
   /** Returns whether {@code agent} has promised {@code incarnation}, and has no topology. */
   boolean hasPromisedWithoutTopology(String agent, long incarnation) {
-    return isConnected(agent)
-        && requireNonNull(subscriptionsByAgent.get(agent)).stream()
-            .allMatch(
-                subscription ->
-                    subscription.request != null
-                        && subscription.request.promisedIncarnation() == incarnation
-                        && subscription.storedVersion.equals(Topology.NONE.getVersion()));
+    return listSubscriptions(Set.of(agent)).stream()
+            .anyMatch(request -> request.promisedIncarnation() == incarnation)
+        && subscriptionsByAgent.getOrDefault(agent, List.of()).stream()
+            .allMatch(subscription -> subscription.storedVersion.equals(Topology.NONE.getVersion()));
   }
 
   boolean isConnected(String agent) {
