@@ -53,7 +53,7 @@ block one.
 
 Waiting for a dead agent delays no cut, since every cut needs that agent. Known limits:
 
-- If an agent reaches the other coordinators but not that leader, epochs wait until it does.
+- If an agent reaches neither that leader nor [a standby](kb39-unreachable-leader.md), epochs wait until it does.
 - A stale member always needs both peers. The design would also allow a leader elected without it; that only
   matters while its link to the other follower is down.
 
