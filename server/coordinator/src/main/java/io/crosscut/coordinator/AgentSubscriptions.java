@@ -1,10 +1,10 @@
 package io.crosscut.coordinator;
 
-import io.crosscut.coordinator.TopologyRecovery.Report;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.connector.source.EpochKey;
+import io.crosscut.coordinator.TopologyRecovery.Report;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.EventLoop;
 import io.crosscut.platform.Message;
@@ -176,7 +176,8 @@ final class AgentSubscriptions {
     return listSubscriptions(Set.of(agent)).stream()
             .anyMatch(request -> request.promisedIncarnation() == incarnation)
         && subscriptionsByAgent.getOrDefault(agent, List.of()).stream()
-            .allMatch(subscription -> subscription.storedVersion.equals(Topology.NONE.getVersion()));
+            .allMatch(
+                subscription -> subscription.storedVersion.equals(Topology.NONE.getVersion()));
   }
 
   boolean isConnected(String agent) {

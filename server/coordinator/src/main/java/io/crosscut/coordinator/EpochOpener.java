@@ -129,7 +129,8 @@ final class EpochOpener {
   private void scheduleProposal(CoordinatorState committed, boolean mayMissEpochs) {
     state = committed;
     proposedEpoch = state.getLastEpoch();
-    IncarnationStart start = new IncarnationStart(platform, config, agents, standbys, state, mayMissEpochs);
+    IncarnationStart start =
+        new IncarnationStart(platform, config, agents, standbys, state, mayMissEpochs);
     startingIncarnation = mayMissEpochs || start.isRequired();
     if (startingIncarnation) {
       pollEvidence(start);

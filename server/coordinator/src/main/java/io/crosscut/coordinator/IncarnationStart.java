@@ -1,18 +1,18 @@
 package io.crosscut.coordinator;
 
-import java.util.HashSet;
-import java.util.Comparator;
-import java.util.Arrays;
-import io.crosscut.protocol.message.CounterLimits;
-import io.crosscut.coordinator.TopologyRecovery.Report;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.coordinator.TopologyRecovery.Report;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig;
+import io.crosscut.protocol.message.CounterLimits;
 import io.crosscut.protocol.message.EpochProtocol.SubscribeEpochs;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -161,7 +161,9 @@ final class IncarnationStart {
             .filter(epoch -> epoch > 0)
             .limit(2)
             .min(Long::compare)
-            .filter(epoch -> lastEpoch - Math.max(epoch, state.getLastEpoch()) > MAX_UNCONFIRMED_EPOCH_COUNT)
+            .filter(
+                epoch ->
+                    lastEpoch - Math.max(epoch, state.getLastEpoch()) > MAX_UNCONFIRMED_EPOCH_COUNT)
             .isPresent();
     return Optional.of(
         new Baseline(incarnation, lastEpoch, topology, agentNames, superseded, needsReseed));
@@ -320,7 +322,9 @@ final class IncarnationStart {
   /** Returns the agents, under their committed and their configured names. */
   private Set<String> listWitnesses(Topology topology) {
     Set<String> agentNames = listAgents(topology);
-    topology.listCurrentSources().forEach(source -> findSuccessor(source).ifPresent(agentNames::add));
+    topology
+        .listCurrentSources()
+        .forEach(source -> findSuccessor(source).ifPresent(agentNames::add));
     return agentNames;
   }
 
@@ -347,9 +351,12 @@ final class IncarnationStart {
   }
 
   /** Returns each agent's greatest value, in descending order. */
-  private List<Long> listMaximaByAgent(Set<String> agentNames, ToLongFunction<SubscribeEpochs> field) {
+  private List<Long> listMaximaByAgent(
+      Set<String> agentNames, ToLongFunction<SubscribeEpochs> field) {
     return agentNames.stream()
-        .map(agent -> agents.listSubscriptions(Set.of(agent)).stream().mapToLong(field).max().orElse(0))
+        .map(
+            agent ->
+                agents.listSubscriptions(Set.of(agent)).stream().mapToLong(field).max().orElse(0))
         .sorted(Comparator.reverseOrder())
         .toList();
   }

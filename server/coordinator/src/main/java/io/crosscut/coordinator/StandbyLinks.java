@@ -1,8 +1,5 @@
 package io.crosscut.coordinator;
 
-import io.crosscut.protocol.message.TopologyProtocol.RequestTopology;
-import java.util.TreeSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.platform.Clock;
@@ -14,6 +11,7 @@ import io.crosscut.protocol.message.ClockReading;
 import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.protocol.message.EpochProtocol.StandbyBeacon;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.TopologyProtocol.RequestTopology;
 import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
@@ -25,7 +23,9 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The connections to the standbys, and what their beacons prove about their clocks. */

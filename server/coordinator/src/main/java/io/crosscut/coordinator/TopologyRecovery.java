@@ -1,11 +1,11 @@
 package io.crosscut.coordinator;
 
-import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.protocol.topology.Placement;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -48,13 +48,14 @@ final class TopologyRecovery {
     Map<String, List<ReportedSource>> entriesByName = new LinkedHashMap<>();
     entries.forEach(
         entry ->
-            entriesByName.computeIfAbsent(entry.source.getName(), _ -> new ArrayList<>()).add(entry));
+            entriesByName
+                .computeIfAbsent(entry.source.getName(), _ -> new ArrayList<>())
+                .add(entry));
     List<SourceHistory> merged = new ArrayList<>();
     for (SourceHistory known : base.sources()) {
       List<ReportedSource> versions =
           known.timeline() == timeline ? entriesByName.remove(known.getName()) : null;
-      merged.add(
-          versions == null ? known : selectExtension(known, base.epoch(), versions, config));
+      merged.add(versions == null ? known : selectExtension(known, base.epoch(), versions, config));
     }
     for (List<ReportedSource> versions : entriesByName.values()) {
       selectAddition(base.timeline() < timeline, versions, config)
@@ -65,10 +66,7 @@ final class TopologyRecovery {
   }
 
   private static SourceHistory selectExtension(
-      SourceHistory known,
-      long knownEpoch,
-      List<ReportedSource> versions,
-      ClusterConfig config) {
+      SourceHistory known, long knownEpoch, List<ReportedSource> versions, ClusterConfig config) {
     return versions.stream()
         .filter(
             entry ->
@@ -84,9 +82,7 @@ final class TopologyRecovery {
 
   /** The configuration defines a timeline's first sources, and an operator adds the later ones. */
   private static Optional<SourceHistory> selectAddition(
-      boolean isFirstTopology,
-      List<ReportedSource> versions,
-      ClusterConfig config) {
+      boolean isFirstTopology, List<ReportedSource> versions, ClusterConfig config) {
     Stream<ReportedSource> proven =
         versions.stream()
             .filter(
@@ -111,7 +107,9 @@ final class TopologyRecovery {
   /** Returns whether {@code source} is what applying {@code config} has added. */
   private static boolean isUnchangedDefinition(ClusterConfig config, SourceHistory source) {
     return DefineSources.fromConfig(config).sources().stream()
-        .map(definition -> SourceHistory.create(definition, source.timeline(), source.getFirstEpoch()))
+        .map(
+            definition ->
+                SourceHistory.create(definition, source.timeline(), source.getFirstEpoch()))
         .anyMatch(source::equals);
   }
 

@@ -1,6 +1,5 @@
 package io.crosscut.coordinator;
 
-import io.crosscut.protocol.message.TopologyProtocol.RequestTopology;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.platform.Connection;
@@ -11,6 +10,7 @@ import io.crosscut.protocol.message.ClockReading;
 import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.protocol.message.EpochProtocol.StandbyBeacon;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.TopologyProtocol.RequestTopology;
 import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.session.Acceptor;
 import io.crosscut.protocol.topology.Topology;

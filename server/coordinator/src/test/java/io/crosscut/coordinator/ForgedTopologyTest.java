@@ -1,28 +1,28 @@
 package io.crosscut.coordinator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
-import io.crosscut.protocol.topology.SourceHistory;
-import io.crosscut.protocol.message.EpochProtocol.SubscribeEpochs;
-import io.crosscut.platform.Message;
-import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.platform.Message;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
+import io.crosscut.protocol.message.EpochProtocol.SubscribeEpochs;
 import io.crosscut.protocol.message.EpochProtocol.WriterStatus;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
+import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
+import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
 import io.crosscut.simulation.SimulatedClusters;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ForgedTopologyTest {
   @Test
@@ -110,7 +110,10 @@ final class ForgedTopologyTest {
     cluster.runUntilConverged();
     cluster.simulation.runFor(Duration.ofSeconds(1));
     cluster.gapsAllowed = true;
-    cluster.simulation.getNetwork().partition(SimulatedClusters.COORDINATORS, SimulatedClusters.STANDBYS);
+    cluster
+        .simulation
+        .getNetwork()
+        .partition(SimulatedClusters.COORDINATORS, SimulatedClusters.STANDBYS);
     cluster.getProcess("agent-1").kill();
     FakeAgent agent = cluster.agents.get("agent-0");
     agent.feed.sendChange(new ReportBreak("source-0", 1, 1, 1, "lost disk"));
@@ -173,7 +176,8 @@ final class ForgedTopologyTest {
                         _ -> {});
                 platform
                     .loop()
-                    .scheduleRepeatedly(MILLISECONDS.toNanos(10), () -> messages.forEach(dialer::send));
+                    .scheduleRepeatedly(
+                        MILLISECONDS.toNanos(10), () -> messages.forEach(dialer::send));
               }
             });
   }

@@ -1,15 +1,13 @@
 package io.crosscut.coordinator;
 
-import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
-import io.crosscut.connector.source.SourceTopology;
-import java.util.stream.IntStream;
-import io.crosscut.knownbugs.KnownBug;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static io.crosscut.simulation.SimulatedClusters.COORDINATORS;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.epoch.TopologyClient;
 import io.crosscut.protocol.topology.SourceHistory;
@@ -18,6 +16,7 @@ import io.crosscut.protocol.topology.TopologyChange;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
 import io.crosscut.protocol.topology.TopologyChange.RequestReseed;
+import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.Simulation;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -159,7 +159,9 @@ class ReplicatedTopologyTest {
         IntStream.range(0, 6400).mapToObj(index -> "t".repeat(200) + "/" + index).toList();
     DefineSources definition =
         new DefineSources(
-            List.of(new SourceDefinition(new SourceTopology("source-0", "queue", streams), "agent-0", 1)));
+            List.of(
+                new SourceDefinition(
+                    new SourceTopology("source-0", "queue", streams), "agent-0", 1)));
     Topology earlier = Topology.NONE;
     for (int timeline = 1; timeline <= timelineCount; timeline++) {
       earlier = earlier.applyChange(definition, timeline, timeline);

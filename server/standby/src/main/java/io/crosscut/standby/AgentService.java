@@ -1,10 +1,5 @@
 package io.crosscut.standby;
 
-import io.crosscut.protocol.message.CounterLimits;
-import io.crosscut.protocol.frame.Frames;
-import io.crosscut.protocol.frame.DeltaManifest;
-import io.crosscut.platform.codec.UnsupportedFormatException;
-import java.io.IOException;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -13,6 +8,9 @@ import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
+import io.crosscut.platform.codec.UnsupportedFormatException;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.frame.PartialSetTable;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
@@ -21,6 +19,7 @@ import io.crosscut.protocol.message.CatalogProtocol.ReadTails;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
 import io.crosscut.protocol.message.CatalogProtocol.StoredTails;
+import io.crosscut.protocol.message.CounterLimits;
 import io.crosscut.protocol.message.EvidenceProtocol.ShareEpochKey;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
@@ -39,6 +38,7 @@ import io.crosscut.protocol.topology.TopologyVersion;
 import io.crosscut.protocol.writer.WriterRegistry;
 import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.store.DurableState;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.crosscut.standby;
 
-import io.crosscut.platform.codec.CorruptDataException;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +10,7 @@ import io.crosscut.platform.Clock;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Worker;
+import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.SequenceId;

@@ -379,7 +379,12 @@ public final class Standby {
       admission.admitStandby(remote);
     }
     return switch (remote.role()) {
-      case AGENT -> Optional.of(coordinators.getRelay().wrapAgentSession(remote.name(), connection, agents.openSession(remote, connection)));
+      case AGENT ->
+          Optional.of(
+              coordinators
+                  .getRelay()
+                  .wrapAgentSession(
+                      remote.name(), connection, agents.openSession(remote, connection)));
       case STANDBY -> Optional.of(new StandbySession(remote, connection));
       case COORDINATOR ->
           config.coordinators().stream()

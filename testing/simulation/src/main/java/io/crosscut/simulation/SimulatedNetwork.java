@@ -1,11 +1,10 @@
 package io.crosscut.simulation;
 
-import io.crosscut.platform.Message;
-import java.util.function.BiFunction;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.platform.Address;
 import io.crosscut.platform.ConnectionHandler;
+import io.crosscut.platform.Message;
 import io.crosscut.platform.Network;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
 /**
@@ -38,7 +38,8 @@ public final class SimulatedNetwork {
   private final Map<Address, Listener> listeners = new HashMap<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private boolean serializationEnabled = true;
-  private BiFunction<SimulatedProcess, Message, List<Message>> messageFilter = (_, message) -> List.of(message);
+  private BiFunction<SimulatedProcess, Message, List<Message>> messageFilter =
+      (_, message) -> List.of(message);
 
   SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;

@@ -1,6 +1,5 @@
 package io.crosscut.systemtests;
 
-import java.time.Duration;
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -14,6 +13,7 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.standin.StandinConfig;
 import io.crosscut.systemtests.CrosscutProcess.Result;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -77,11 +77,17 @@ class RestoredServicesTest extends OperatorTestBase {
     startCluster();
     CrosscutProcess follower =
         startProcess(
-            "follow", "--json", "--config", cluster.getConfigFile(), "--output", directory.resolve("warm"));
+            "follow",
+            "--json",
+            "--config",
+            cluster.getConfigFile(),
+            "--output",
+            directory.resolve("warm"));
     waitUntil("the follower reports a cut", () -> follower.readOutput().contains("epoch"));
 
     String processId = String.valueOf(follower.getHandle().pid());
-    assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + processId).start().waitFor()).isZero();
+    assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + processId).start().waitFor())
+        .isZero();
     try {
       Thread.sleep(Duration.ofSeconds(10));
       assertThat(runCommand("status").output())

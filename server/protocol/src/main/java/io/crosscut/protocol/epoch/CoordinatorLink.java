@@ -146,7 +146,9 @@ final class CoordinatorLink {
     public void onMessage(Message message) {
       if (message instanceof RelayedMessage relayed) {
         receivedAtNanos = platform.clock().getMonotonicNanos();
-        relayed.decodeContent().ifPresentOrElse(listener::onMessage, CoordinatorLink.this::closeRelay);
+        relayed
+            .decodeContent()
+            .ifPresentOrElse(listener::onMessage, CoordinatorLink.this::closeRelay);
       }
     }
   }

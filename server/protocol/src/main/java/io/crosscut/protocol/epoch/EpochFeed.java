@@ -152,7 +152,14 @@ public final class EpochFeed {
           }
           connectToCoordinators();
           updateWriterStatus();
-          platform.loop().scheduleRepeatedly(WRITER_POLL_NANOS, () -> { updateWriterStatus(); updateRelays(); });
+          platform
+              .loop()
+              .scheduleRepeatedly(
+                  WRITER_POLL_NANOS,
+                  () -> {
+                    updateWriterStatus();
+                    updateRelays();
+                  });
         });
   }
 

@@ -1,10 +1,10 @@
 package io.crosscut.protocol.frame;
 
-import io.crosscut.platform.codec.CorruptDataException;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.connector.source.Dependency;
 import io.crosscut.platform.codec.BinaryCodec;
+import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;

@@ -1,12 +1,12 @@
 package io.crosscut.protocol.message;
 
-import java.util.Optional;
-import java.io.IOException;
-import io.crosscut.platform.codec.BinaryCodec;
-import io.crosscut.platform.Message;
 import io.crosscut.connector.source.EpochKey;
+import io.crosscut.platform.Message;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.topology.SourceHistory;
+import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Messages from and to coordinators. Agents connect to coordinators, and coordinators to standbys.

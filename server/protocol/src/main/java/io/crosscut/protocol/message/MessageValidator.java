@@ -1,31 +1,32 @@
 package io.crosscut.protocol.message;
 
-import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import static io.crosscut.protocol.message.CounterLimits.MAX_OPENED_EPOCH;
+import static java.util.Objects.requireNonNullElse;
+
+import io.crosscut.platform.Message;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
 import io.crosscut.protocol.message.DecisionProtocol.DecisionRequest;
+import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.message.EpochProtocol.EpochsOpened;
+import io.crosscut.protocol.message.EpochProtocol.SourceHint;
+import io.crosscut.protocol.message.EpochProtocol.StandbyBeacon;
 import io.crosscut.protocol.message.GroupProtocol.CatalogUpdate;
 import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
 import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
-import io.crosscut.protocol.message.ShippingProtocol.PartialSet;
-import io.crosscut.protocol.message.ShippingProtocol.Inventory;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import io.crosscut.protocol.message.ShippingProtocol.DirectFrame;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
-import io.crosscut.protocol.message.EpochProtocol.StandbyBeacon;
-import io.crosscut.protocol.message.EpochProtocol.EpochsOpened;
-import io.crosscut.protocol.topology.HistoryBreak;
-import io.crosscut.protocol.frame.IntervalSet;
-import static java.util.Objects.requireNonNullElse;
-import static io.crosscut.protocol.message.CounterLimits.MAX_OPENED_EPOCH;
-import io.crosscut.protocol.frame.SequenceId;
-import io.crosscut.platform.Message;
-import io.crosscut.protocol.message.EpochProtocol.SourceHint;
+import io.crosscut.protocol.message.ShippingProtocol.Inventory;
+import io.crosscut.protocol.message.ShippingProtocol.PartialSet;
 import io.crosscut.protocol.message.TopologyProtocol.PatchTopology;
 import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.topology.Generation;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.Placement;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
@@ -45,7 +46,8 @@ public final class MessageValidator {
     return switch (message) {
       case TopologyUpdate(Topology topology) -> isValidTopology(topology);
       case PatchTopology(TopologyPatch patch) ->
-          patch.epoch() > patch.base().epoch() && isValidEpoch(patch.epoch())
+          patch.epoch() > patch.base().epoch()
+              && isValidEpoch(patch.epoch())
               && patch.sources().stream()
                   .allMatch(
                       source ->
@@ -142,7 +144,10 @@ public final class MessageValidator {
     }
     return isValidEpoch(topology.epoch())
         && sources.getLast().timeline() == topology.timeline()
-        && isSorted(sources.stream().map(source -> (long) source.timeline()).toList(), 1, SequenceId.MAX_TIMELINE)
+        && isSorted(
+            sources.stream().map(source -> (long) source.timeline()).toList(),
+            1,
+            SequenceId.MAX_TIMELINE)
         && sources.stream().allMatch(source -> isValidSource(source, Math.max(1, topology.epoch())))
         && sources.stream()
                 .map(source -> Map.entry(source.timeline(), source.getName()))

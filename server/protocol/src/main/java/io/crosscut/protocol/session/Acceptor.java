@@ -1,6 +1,5 @@
 package io.crosscut.protocol.session;
 
-import io.crosscut.protocol.message.MessageValidator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,6 +11,7 @@ import io.crosscut.platform.ConnectionHandler;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.PeerIdentity;
 import io.crosscut.platform.Platform;
+import io.crosscut.protocol.message.MessageValidator;
 import io.crosscut.protocol.message.SessionProtocol.Heartbeat;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.SessionProtocol.Padding;
@@ -161,7 +161,10 @@ public final class Acceptor {
     public void onMessage(Connection connection, Message message) {
       ConnectionState state = requireNonNull(states.get(connection));
       if (!MessageValidator.isConsistent(message)) {
-        logWarning("closed a connection, because its " + message.getClass().getSimpleName() + " is inconsistent");
+        logWarning(
+            "closed a connection, because its "
+                + message.getClass().getSimpleName()
+                + " is inconsistent");
         connection.close();
       } else if (state.session != null) {
         onProgress(connection);

@@ -1,6 +1,5 @@
 package io.crosscut.protocol.session;
 
-import io.crosscut.protocol.message.MessageValidator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +9,7 @@ import io.crosscut.platform.Message;
 import io.crosscut.platform.PeerIdentity;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.TcpState;
+import io.crosscut.protocol.message.MessageValidator;
 import io.crosscut.protocol.message.SessionProtocol.Heartbeat;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.SessionProtocol.Ping;

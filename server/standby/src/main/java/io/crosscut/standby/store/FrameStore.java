@@ -2,12 +2,10 @@ package io.crosscut.standby.store;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.BinaryCodec;
-import io.crosscut.platform.codec.UnsupportedFormatException;
 import io.crosscut.platform.codec.ValueOutput;
 import io.crosscut.platform.storage.DamagedLogException;
 import io.crosscut.platform.storage.RecordLog;
 import io.crosscut.protocol.frame.DeltaManifest;
-import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
 import io.crosscut.protocol.message.Retention;

@@ -87,10 +87,10 @@ public final class MessageMutator {
       throws IOException, ReflectiveOperationException {
     return switch (value) {
       case Long number -> mutateNumber(number);
-      case Integer number ->
-          Math.clamp(mutateNumber(number), Integer.MIN_VALUE, Integer.MAX_VALUE);
+      case Integer number -> Math.clamp(mutateNumber(number), Integer.MIN_VALUE, Integer.MAX_VALUE);
       case Boolean flag -> !flag;
-      case String _ -> generator.selectElement(new Object[] {"", observedValues.get(String.class), "other"});
+      case String _ ->
+          generator.selectElement(new Object[] {"", observedValues.get(String.class), "other"});
       case IntervalSet set ->
           random.nextBoolean()
               ? set.add(mutateNumber(set.getLast()))
@@ -107,14 +107,23 @@ public final class MessageMutator {
   private long mutateNumber(long value) {
     return generator.selectElement(
         new Long[] {
-          0L, 1L, -1L, value - 1, value + 1, value + random.nextInt(-20, 20), value + (1L << 40),
-          Long.MAX_VALUE, Long.MAX_VALUE - 1, Long.MIN_VALUE
+          0L,
+          1L,
+          -1L,
+          value - 1,
+          value + 1,
+          value + random.nextInt(-20, 20),
+          value + (1L << 40),
+          Long.MAX_VALUE,
+          Long.MAX_VALUE - 1,
+          Long.MIN_VALUE
         });
   }
 
   private byte[] mutateBytes(byte[] bytes) {
     byte[] mutated =
-        Arrays.copyOf(bytes, random.nextBoolean() ? bytes.length : random.nextInt(bytes.length + 2));
+        Arrays.copyOf(
+            bytes, random.nextBoolean() ? bytes.length : random.nextInt(bytes.length + 2));
     if (mutated.length > 0) {
       mutated[random.nextInt(mutated.length)] = (byte) random.nextInt();
     }

@@ -1,11 +1,10 @@
 package io.crosscut.systemtests.simulation;
 
-import io.crosscut.simulation.SimulatedClusters;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
+import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Faults of one source host after which the backup must resume without an operator. */
@@ -82,7 +82,9 @@ final class AgentRecoveryScenarioTest extends PaymentScenario {
     startWithoutClients();
     disconnectHosts(List.of(databaseHost.getName()), region.coordinatorHosts);
 
-    for (String name : Stream.concat(SimulatedClusters.STANDBYS.stream(), region.coordinatorHosts.stream()).toList()) {
+    for (String name :
+        Stream.concat(SimulatedClusters.STANDBYS.stream(), region.coordinatorHosts.stream())
+            .toList()) {
       system.getNode(name).getProcess().kill();
       assertThat(tryAwaitNewCut()).as("%s without %s", RESUMES, name).isTrue();
       system.getNode(name).startIfStopped();

@@ -57,10 +57,13 @@ final class PeerFuzzTest {
     private final List<String> receivers = new ArrayList<>();
     private final Map<Class<?>, Long> sentAtNanos = new HashMap<>();
     private final String sender;
+
     /** The mean number of changed messages of each type in a second. */
     private final double mutationRate;
+
     /** Most generated messages close their connection, and then hide the changed ones. */
     private final boolean generatesMessages;
+
     private int mutatedCount;
 
     FuzzRun(Role role, long seed) {
@@ -89,7 +92,8 @@ final class PeerFuzzTest {
             new SimulatedNode(
                 name,
                 simulation.getHost(name),
-                platform -> Standby.start(platform, config, name, SimulatedSystem.RESERVE_OPTIONS)));
+                platform ->
+                    Standby.start(platform, config, name, SimulatedSystem.RESERVE_OPTIONS)));
       }
       sender =
           switch (role) {
@@ -145,7 +149,8 @@ final class PeerFuzzTest {
         return List.of(message);
       }
       Message changed = mutator.mutateMessage((ProtocolMessage) message);
-      Message generated = !generatesMessages ? null : mutator.generateMessage(ProtocolMessage.class);
+      Message generated =
+          !generatesMessages ? null : mutator.generateMessage(ProtocolMessage.class);
       mutatedCount++;
       return Stream.concat(Stream.ofNullable(changed), Stream.ofNullable(generated)).toList();
     }
@@ -153,19 +158,25 @@ final class PeerFuzzTest {
     /** In the runs of other roles it only reads, so that poisoned state has an effect. */
     private void startOperator(Platform platform) {
       List<Endpoint> endpoints = new ArrayList<>();
-      config.standbys().forEach(node -> endpoints.add(Endpoint.ofStandby(node.name(), node.address())));
-      config.coordinators().forEach(node -> endpoints.add(Endpoint.ofCoordinator(node.name(), node.address())));
+      config
+          .standbys()
+          .forEach(node -> endpoints.add(Endpoint.ofStandby(node.name(), node.address())));
+      config
+          .coordinators()
+          .forEach(node -> endpoints.add(Endpoint.ofCoordinator(node.name(), node.address())));
       List<Dialer> dialers =
           endpoints.stream()
               .map(peer -> new Dialer(platform, peer, Hello.createOperator(config), _ -> {}))
               .toList();
       List<Class<? extends ProtocolMessage>> types =
-          role != Role.OPERATOR ? List.of(CatalogProtocol.Request.class) : List.of(
-              CatalogProtocol.Request.class,
-              CatalogProtocol.Request.class,
-              DecisionProtocol.DecisionRequest.class,
-              TopologyProtocol.ChangeTopology.class,
-              ProtocolMessage.class);
+          role != Role.OPERATOR
+              ? List.of(CatalogProtocol.Request.class)
+              : List.of(
+                  CatalogProtocol.Request.class,
+                  CatalogProtocol.Request.class,
+                  DecisionProtocol.DecisionRequest.class,
+                  TopologyProtocol.ChangeTopology.class,
+                  ProtocolMessage.class);
       platform
           .loop()
           .scheduleRepeatedly(

@@ -1,15 +1,15 @@
 package io.crosscut.systemtests.simulation;
 
-import io.crosscut.protocol.message.EpochProtocol.OpenRelay;
-import java.util.List;
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.message.EpochProtocol.OpenRelay;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 
 /** The steps that fixed schedules share. The checker runs after every event of each. */
 abstract class Scenario {
@@ -31,7 +31,8 @@ abstract class Scenario {
   void disableRelays() {
     simulation
         .getNetwork()
-        .setMessageFilter((_, message) -> message instanceof OpenRelay ? List.of() : List.of(message));
+        .setMessageFilter(
+            (_, message) -> message instanceof OpenRelay ? List.of() : List.of(message));
   }
 
   ExpectedSource getSource(int index) {
