@@ -15,7 +15,7 @@ import picocli.CommandLine.TypeConversionException;
 final class OutputPathConverter implements ITypeConverter<Path> {
   @Override
   public Path convert(String text) throws IOException {
-    Path path = Path.of(text);
+    Path path = new PathConverter().convert(text);
     for (Path prefix = path; prefix != null; prefix = prefix.getParent()) {
       if (Files.isSymbolicLink(prefix) && !Files.exists(prefix)) {
         throw new TypeConversionException(

@@ -2,6 +2,9 @@ package io.crosscut.systemtests.simulation;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.storage.AtomicFiles;
+import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.platform.storage.LogReader;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig;
@@ -46,10 +49,8 @@ final class FileDamageFaults {
               ? damageFile(coordinator, findCoordinator(config, coordinator), _ -> true)
               : null;
       case 1 ->
-          damageFile(
-              system.getPrimary().getHost(source),
-              config.findAgentOf(source.name).orElseThrow(),
-              file -> !file.getParent().endsWith("markers"));
+          damageAgent(
+              system.getPrimary().getHost(source), config.findAgentOf(source.name).orElseThrow());
       case 2 ->
           damageFile(
               system.getPrimary().getHost(source),
@@ -70,6 +71,23 @@ final class FileDamageFaults {
                 listFiles(disk, directory).stream()
                     .filter(LogReader::isSegment)
                     .reduce(null, (_, later) -> later)));
+  }
+
+  /** A second fault can reach the other identity file, so the operator confirms its rewrite. */
+  private Damage damageAgent(SimulatedHost host, NodeConfig agent) {
+    Damage damage = damageFile(host, agent, file -> !file.getParent().endsWith("markers"));
+    Disk disk = host.getDisk().openDirectly();
+    try {
+      try {
+        var _ = DataDirectory.readIdentity(disk, agent.dataDirectory());
+      } catch (CorruptDataException _) {
+        AtomicFiles.replace(
+            disk, agent.dataDirectory().resolve("identity.rewrite"), ByteBuffer.allocate(0));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return damage;
   }
 
   private Damage damageStandby(SimulatedHost host, Predicate<Path> filter) {
