@@ -50,6 +50,8 @@ final class SourceCopyFaults {
     if (copyCount == 1 && system.simulation.getRandom().nextInt(3) == 0) {
       // Without an agent, only the clients know of the image's writes.
       source.receivesEvidence = true;
+      // Clients of an earlier release send no dependencies, and only present their proofs.
+      system.getPrimary().sendsDependencies &= system.simulation.getRandom().nextBoolean();
       return superviseCopy(source, copy, true, /* mayReplaceSource= */ false);
     }
     boolean keepsHostName = system.simulation.getRandom().nextBoolean();
