@@ -1,6 +1,6 @@
 # KB177: a renamed agent stopped the backup after a restart of the coordinators
 
-**Found by** an independent test of configuration edits. **Symptom:** `topology apply` timed out, and no cut was saved.
+**Found** before this fix, as a known issue with an expected-failure test. **Symptom:** `topology apply` timed out, and no cut was saved.
 
 **Cause.** The restarted leader waited for the promise of the old name, and only an epoch could commit the new one.
 

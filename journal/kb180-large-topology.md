@@ -1,6 +1,6 @@
 # KB180: a large topology could not be seeded after a promotion
 
-**Found by** an independent test of failover. **Symptom:** with 1.1 MB of stream names, the coordinators refused every seeding after a promotion.
+**Found** before this fix, as a known issue with an expected-failure test. **Symptom:** with 1.1 MB of stream names, the coordinators refused every seeding after a promotion.
 
 **Cause.** Each timeline has its own copy of the names, and the limit of 2 MiB counted all timelines.
 

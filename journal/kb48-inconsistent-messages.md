@@ -1,6 +1,6 @@
 # KB48: an inconsistent message stopped its receiver
 
-**Found by** a design review, and then by `PeerFuzzTest`, in which one node of a simulated backup changes its messages and adds generated ones.
+**Found by** reading the code, and then by `PeerFuzzTest`, in which one node of a simulated backup changes its messages and adds generated ones.
 
 | Sender | Message | Effect |
 |---|---|---|
@@ -15,10 +15,11 @@
 
 **Fix.** `MessageValidator` checks each message before any handler, in `Acceptor` and `Dialer`, and a failure closes the connection. `AgentService`
 does the same for an agent's manifests, their epochs, and bases that only compaction may build. The store drops an invalid manifest from any sender.
+The details of one source's breaks may take 128 Ki characters, so that one report cannot fill the topology.
 Nothing catches a handler's exceptions, so a violated invariant still stops the node.
 
 **Tests:** `PeerFuzzTest` (`-DpeerFuzz.firstSeed`, `-DpeerFuzz.seedCount`), `UnusualManifestTest`, `ForgedTopologyTest`.
 
 **Cost.** The standby that receives a manifest from its agent decodes it once more, on the event loop. That was not measured.
 
-**Not covered.** Raft's own messages are not fuzzed, and a consistent lie within a role is believed.
+**Not covered.** Raft's own messages are not fuzzed, and a consistent lie within a role is believed. An agent that starts a generation in every epoch can still fill the topology.

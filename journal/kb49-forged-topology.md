@@ -1,6 +1,6 @@
 # KB49: coordinators adopted a topology that one agent had made up
 
-**Found by** a design review. **Symptom:** an agent reported a newer topology with a source that does not exist. The leader took it for a
+**Found by** reading the code. **Symptom:** an agent reported a newer topology with a source that does not exist. The leader took it for a
 change that its log had lost, and waited for that source's agent for ever. Another source's breaks or generations could be changed likewise.
 
 **Cause.** The recovery of a lost log took the newest topology of any one writer.

@@ -1,6 +1,6 @@
 # KB82: a source host that reached only the standbys stopped all cuts
 
-**Found by** a review of single broken links. **Symptom:** the agent received no epoch, so it placed no marker, although it could ship.
+**Found** before this fix, as a known issue with an expected-failure test. **Symptom:** the agent received no epoch, so it placed no marker, although it could ship.
 
 **Cause.** Epochs reached an agent only on its own connections to the coordinators.
 

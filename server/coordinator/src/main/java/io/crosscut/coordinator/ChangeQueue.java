@@ -1,5 +1,6 @@
 package io.crosscut.coordinator;
 
+import io.crosscut.protocol.topology.TopologyChange.SourceChange;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.consensus.GroupMember;
@@ -30,6 +31,9 @@ final class ChangeQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeQueue.class);
   private static final int MAX_REQUESTS = 1024;
   private static final int MAX_TIMELINE_BYTES = GroupMember.MAX_COMMAND_BYTES / 2;
+
+  /** Keeps one agent from filling the topology, after which no other source could change. */
+  private static final int MAX_BREAK_DETAIL_CHARACTERS = 128 << 10;
 
   /** Leaves room for the rest of a command. */
   private static final int MAX_TOPOLOGY_BYTES = GroupMember.MAX_COMMAND_BYTES - (256 << 10);
@@ -91,6 +95,9 @@ final class ChangeQueue {
     if (changed.equals(topology)) {
       return topology;
     }
+    if (request.change instanceof SourceChange change) {
+      checkBreaks(topology, changed, change.source());
+    }
     checkSize("the topology", changed.listCurrentSources(), MAX_TIMELINE_BYTES);
     checkSize("the topology of all timelines", changed.sources(), MAX_TOPOLOGY_BYTES);
     Set<String> knownAgents =
@@ -112,6 +119,22 @@ final class ChangeQueue {
     }
     LOGGER.info("proposing {} from epoch {}", request.change, epoch);
     return changed;
+  }
+
+  private void checkBreaks(Topology previous, Topology changed, String source) {
+    long characterCount = countDetailCharacters(changed, source);
+    if (characterCount
+        > Math.max(MAX_BREAK_DETAIL_CHARACTERS, countDetailCharacters(previous, source))) {
+      throw new UsageException(
+          "the breaks of source '%s' would take %d characters, above the limit of %d; start a new backup"
+              .formatted(source, characterCount, MAX_BREAK_DETAIL_CHARACTERS));
+    }
+  }
+
+  private long countDetailCharacters(Topology topology, String source) {
+    return topology.findSource(config.getTimeline(), source).orElseThrow().breaks().stream()
+        .mapToLong(historyBreak -> historyBreak.detail().length())
+        .sum();
   }
 
   private void checkSize(String description, List<SourceHistory> sources, int maxBytes) {

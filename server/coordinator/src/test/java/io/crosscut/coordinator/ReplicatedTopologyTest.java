@@ -1,5 +1,6 @@
 package io.crosscut.coordinator;
 
+import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
 import static io.crosscut.simulation.SimulatedClusters.COORDINATORS;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -105,6 +106,16 @@ class ReplicatedTopologyTest {
     assertThat(agent.topology.listCurrentSources())
         .extracting(SourceHistory::state)
         .containsExactly(SourceHistory.State.DIVERGED, SourceHistory.State.ACTIVE);
+  }
+
+  @Test
+  void agentCannotFillTheTopologyWithBreaks() {
+    for (int index = 0; index < 8; index++) {
+      agent.feed.sendChange(new ReportCopy(getSource("agent-0"), 1, 1, index + "x".repeat(100_000), 0));
+    }
+    cluster.runUntilEpochsOpen(20);
+
+    assertThat(agent.topology.listBreaksBefore(2).size()).isOne();
   }
 
   @ParameterizedTest
