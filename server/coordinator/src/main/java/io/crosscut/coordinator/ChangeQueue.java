@@ -1,6 +1,5 @@
 package io.crosscut.coordinator;
 
-import io.crosscut.protocol.topology.TopologyChange.SourceChange;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.consensus.GroupMember;
@@ -16,6 +15,7 @@ import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
+import io.crosscut.protocol.topology.TopologyChange.SourceChange;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.crosscut.coordinator;
 
-import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
 import static io.crosscut.simulation.SimulatedClusters.COORDINATORS;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
+import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
 import io.crosscut.protocol.topology.TopologyChange.RequestReseed;
 import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import io.crosscut.simulation.ConfigTrees;
@@ -111,7 +111,8 @@ class ReplicatedTopologyTest {
   @Test
   void agentCannotFillTheTopologyWithBreaks() {
     for (int index = 0; index < 8; index++) {
-      agent.feed.sendChange(new ReportCopy(getSource("agent-0"), 1, 1, index + "x".repeat(100_000), 0));
+      agent.feed.sendChange(
+          new ReportCopy(getSource("agent-0"), 1, 1, index + "x".repeat(100_000), 0));
     }
     cluster.runUntilEpochsOpen(20);
 
