@@ -73,6 +73,9 @@ final class PromotionScenarioTest extends Scenario {
 
     WatermarkReader reader =
         new WatermarkReader(startProcess(readerHost.getFirst()), system.getPrimary().config);
+    // A reader repeats its first query, because it knows no connection ids yet.
+    CompletableFuture<Reading> firstReading = reader.readWatermark(0, Duration.ZERO);
+    system.runUntil("the first read has finished", firstReading::isDone, TIMEOUT);
     // Only standby-2 saves further cuts: standby-1 lacks them, and standby-0 receives no claim.
     system.setDiskLimit("standby-1", 1000);
     system.runUntil(
