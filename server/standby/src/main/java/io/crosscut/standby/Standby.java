@@ -315,7 +315,7 @@ public final class Standby {
     PeerAddresses addresses = instances.describeAddresses();
     for (Peer peer : peers.values()) {
       peer.sendAddresses(addresses);
-      if (instances.isReplaced(peer.getName())) {
+      if (isPeerIgnored(peer.getName())) {
         writer.removeNode(peer.getName());
       } else {
         peer.sendState(
@@ -327,6 +327,11 @@ public final class Standby {
             peers.values());
       }
     }
+  }
+
+  private boolean isPeerIgnored(String peerName) {
+    return instances.isIgnored(
+        peerName, reporter -> !requireNonNull(peers.get(reporter)).isUnresponsive());
   }
 
   private UnreportedBreaks.ClaimedBreaks pollClaimedBreaks() {
@@ -527,9 +532,9 @@ public final class Standby {
         case Frame frame -> acceptFrame(frame);
         case TopologyUpdate(Topology topology) -> writer.adoptTopology(topology);
         case PeerAddresses addresses when peers.containsKey(name) ->
-            instances.mergeAddresses(addresses);
-        case PeerState _ when instances.isReplaced(name) -> {}
-        case ConsensusProtocol _ when instances.isReplaced(name) -> connection.close();
+            instances.mergeAddresses(name, addresses);
+        case PeerState _ when isPeerIgnored(name) -> {}
+        case ConsensusProtocol _ when isPeerIgnored(name) -> connection.close();
         case ConsensusProtocol _ -> {
           catalogSession = catalogSession.or(() -> catalog.openPeerSession(name, connection));
           catalogSession.ifPresentOrElse(session -> session.onMessage(message), connection::close);

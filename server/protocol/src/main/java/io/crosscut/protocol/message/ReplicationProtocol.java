@@ -38,7 +38,10 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
       FloorProposal floor)
       implements ReplicationProtocol {}
 
-  /** Where the sender knows its peers, by name. Sent on each connection, and after each change. */
+  /**
+   * Where the sender knows its peers, by name. {@code configuredAddresses} also has the address at
+   * which the sender listens. Sent on each connection, and after each change.
+   */
   record PeerAddresses(
       Map<String, AddressHistory> histories, Map<String, String> configuredAddresses)
       implements ReplicationProtocol {

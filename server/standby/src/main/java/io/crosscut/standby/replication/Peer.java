@@ -198,7 +198,8 @@ public final class Peer implements RepairSource {
     return isUnresponsive() || clock.getMonotonicNanos() - failedAtNanos < FAILURE_EXPIRY_NANOS;
   }
 
-  private boolean isUnresponsive() {
+  /** Returns whether no state was accepted for {@code STATE_TIMEOUT_NANOS}. */
+  public boolean isUnresponsive() {
     return clock.getMonotonicNanos() - stateReceivedAtNanos > STATE_TIMEOUT_NANOS;
   }
 

@@ -14,8 +14,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.node.ObjectNode;
 
-/** standby-2 is replaced. Its old instance keeps running, and the new one is down. */
+/** Some standbys get a new address for standby-2, whose old instance keeps running. */
 final class ReplacedInstanceScenarioTest extends Scenario {
+  private final Map<String, ClusterConfig> configsByStandby = new HashMap<>();
+  private final Map<String, Standby> standbys = new HashMap<>();
+  private ClusterConfig oldConfig;
+  private ClusterConfig newConfig;
+
   @Test
   void oldInstanceIsNoCopyForAStandbyWithTheCurrentFile() {
     verifyThatOneCurrentNodeSavesNoCut(List.of("standby-2"));
@@ -26,13 +31,76 @@ final class ReplacedInstanceScenarioTest extends Scenario {
     verifyThatOneCurrentNodeSavesNoCut(List.of("standby-1", "standby-2"));
   }
 
-  private void verifyThatOneCurrentNodeSavesNoCut(List<String> standbysWithOldFile) {
+  @Test
+  void wrongAddressOnAFailedStandbyDoesNotSeparateItsPeers() {
+    startStandbys();
+    updateConfig("standby-0", newConfig);
+    simulation.runFor(FAULT_DURATION);
+
+    verifyThatCutsContinueWithoutStandby0();
+  }
+
+  @Test
+  void wrongAddressOnBothPeersIsCorrectedWithoutOneOfThem() {
+    startStandbys();
+    updateConfig("standby-0", newConfig);
+    updateConfig("standby-1", newConfig);
+    simulation.runFor(FAULT_DURATION);
+    updateConfig("standby-1", oldConfig);
+
+    verifyThatCutsContinueWithoutStandby0();
+  }
+
+  @Test
+  void oldInstanceStaysIgnoredAfterItsSuccessorHasConnected() {
+    startStandbys();
+    updateConfig("standby-0", newConfig);
+    simulation
+        .getHost("replacement")
+        .startProcess(
+            "replacement",
+            platform ->
+                Standby.start(
+                    RedirectingNetwork.decoratePlatform(
+                        platform, newConfig, "standby-2", () -> newConfig),
+                    newConfig,
+                    "standby-2",
+                    SimulatedSystem.RESERVE_OPTIONS));
+    simulation.runFor(FAULT_DURATION);
+    isolateStandby0();
+    long openEpoch = system.getPrimary().findOpenEpoch();
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(system.checker.getImage("standby-1").getState().watermark().epoch())
+        .isLessThan(openEpoch);
+  }
+
+  private void verifyThatCutsContinueWithoutStandby0() {
+    isolateStandby0();
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(getLossWindow()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  private void isolateStandby0() {
+    simulation
+        .getNetwork()
+        .partition(
+            List.of("standby-0"),
+            system.listHosts().stream().filter(host -> !host.equals("standby-0")).toList());
+  }
+
+  private void updateConfig(String name, ClusterConfig config) {
+    configsByStandby.put(name, config);
+    standbys.get(name).updateConfig(config, config.getStandby(name));
+  }
+
+  private void startStandbys() {
     startSystem(SystemParameters.DEFAULT, ClusterLayout.ONE_GROUP, 5);
-    ClusterConfig oldConfig = system.getPrimary().config;
+    oldConfig = system.getPrimary().config;
     ObjectNode tree = ConfigTrees.toTree(oldConfig);
     tree.withObject("/standby/2").put("address", "replacement:7000");
-    Map<String, ClusterConfig> configsByStandby = new HashMap<>();
-    Map<String, Standby> standbys = new HashMap<>();
+    newConfig = ConfigTrees.fromTree(tree);
     for (String name : STANDBYS) {
       system.getNode(name).getProcess().kill();
       simulation
@@ -53,12 +121,13 @@ final class ReplacedInstanceScenarioTest extends Scenario {
                           SimulatedSystem.RESERVE_OPTIONS)));
       simulation.runFor(FAULT_DURATION);
     }
+  }
 
+  private void verifyThatOneCurrentNodeSavesNoCut(List<String> standbysWithOldFile) {
+    startStandbys();
     STANDBYS.stream()
         .filter(name -> !standbysWithOldFile.contains(name))
-        .forEach(name -> configsByStandby.put(name, ConfigTrees.fromTree(tree)));
-    configsByStandby.forEach(
-        (name, config) -> standbys.get(name).updateConfig(config, config.getStandby(name)));
+        .forEach(name -> updateConfig(name, newConfig));
     // With the current file, no other process connects to the old instance.
     simulation
         .getNetwork()
