@@ -6,7 +6,16 @@ import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.service.Service;
 import io.crosscut.standinclient.ServiceDirectory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.Optional;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.epoch.EpochFeed;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,10 +26,13 @@ import java.util.concurrent.ConcurrentHashMap;
  * each stream (rule 1). Until then it exists in memory only. Thread-safe.
  */
 final class ServedStreams {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServedStreams.class);
+
   /** What one version of the configuration says about the server. */
   private record Table(
       StandinConfig standin,
-      boolean hasAgent,
+      Optional<Path> agentDirectory,
+      int timeline,
       ServiceDirectory directory,
       List<Long> prefixHashes) {
     static Table fromConfig(ClusterConfig config, String name) {
@@ -28,9 +40,14 @@ final class ServedStreams {
       ServiceDirectory directory = ServiceDirectories.fromConfig(config);
       return new Table(
           standin,
-          config.findAgentOf(name).isPresent(),
+          config.findAgentOf(name).map(AgentConfig::dataDirectory),
+ config.getTimeline(),
           directory,
           StreamHashes.hashPrefixes(standin.streams(), directory::getHashedCount));
+    }
+
+    boolean hasAgent() {
+      return agentDirectory.isPresent();
     }
   }
 
@@ -86,11 +103,7 @@ final class ServedStreams {
   synchronized void serveAdmittedStreams() throws IOException {
     StandinConfig standin = table.standin();
     int prefixLength =
-        table.hasAgent()
-            ? Math.min(
-                table.prefixHashes().lastIndexOf(log.getCommittedStreamsHash()) + 1,
-                log.getAdmittedStreamCount())
-            : standin.streams().size();
+        table.hasAgent() ? countAdmittedStreams() : standin.streams().size();
     if (prefixLength > storedPrefixLength) {
       DirectoryLayout extended = layout.addStreams(standin.streams().subList(0, prefixLength));
       if (!extended.equals(layout)) {
@@ -103,6 +116,44 @@ final class ServedStreams {
       storedPrefixLength = prefixLength;
     }
     log.serveStreams(layout.streams().size(), table.hasAgent());
+  }
+
+  /** Returns how many leading streams of {@link #table} are admitted under their own names. */
+  private int countAdmittedStreams() {
+    int admittedCount = log.getAdmittedStreamCount();
+    long hash =
+        admittedCount > storedPrefixLength && log.isAdmittedByEarlierAgent()
+            ? hashAgentTopology()
+            : log.getCommittedStreamsHash();
+    return Math.min(table.prefixHashes().lastIndexOf(hash) + 1, admittedCount);
+  }
+
+  /**
+   * Returns the hash that an agent of protocol version 3 does not publish, from the topology in its
+   * directory; 0 if that is unknown.
+   */
+  private long hashAgentTopology() {
+    Topology topology;
+    try {
+      topology =
+          EpochFeed.readStoredTopology(disk, table.agentDirectory().orElseThrow())
+              .orElse(Topology.NONE);
+    } catch (IOException | UncheckedIOException e) {
+      LOGGER.debug("{} cannot read its agent's topology: {}", name, e.getMessage());
+      return 0;
+    }
+    return topology
+        .findSource(table.timeline(), name)
+        .map(
+            source ->
+                StreamHashes.hashCommittedStreams(
+                    source.definition(),
+                    StreamHashes.computeRouting(
+                        source.definition(),
+                        topology.listCurrentSources().stream()
+                            .map(SourceHistory::definition)
+                            .toList())))
+        .orElse(0L);
   }
 
   private void publishStreams() {

@@ -113,15 +113,10 @@ final class TopologyCheck {
   /** Tells the service which streams it may add to its directory. */
   private void publishStreams(CommittedSource committed) {
     committedRouting =
-        ServiceDirectory.countHashedStreams(
-            committed.clusterSources().stream()
-                .filter(other -> other.service().equals(committed.definition().service()))
-                .flatMap(other -> other.streams().stream())
-                .toList());
+        StreamHashes.computeRouting(committed.definition(), committed.clusterSources());
     control.store(
         Field.COMMITTED_STREAMS_HASH,
-        StreamHashes.hashPrefixes(committed.definition().streams(), this::getHashedCount)
-            .getLast());
+        StreamHashes.hashCommittedStreams(committed.definition(), committedRouting));
   }
 
   private int getHashedCount(String committedStream) {

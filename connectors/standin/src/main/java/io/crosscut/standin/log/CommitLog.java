@@ -429,6 +429,14 @@ public final class CommitLog implements Closeable {
     return (int) control.load(Field.ADMITTED_STREAM_COUNT);
   }
 
+  /**
+   * Returns whether the preceding result of {@link #getAdmittedStreamCount} is from an agent of
+   * protocol version 3. A later one sets {@code AGENT_READS_DEPENDENCIES} before that count.
+   */
+  public boolean isAdmittedByEarlierAgent() {
+    return control.load(Field.AGENT_READS_DEPENDENCIES) == 0 && getCommittedStreamsHash() == 0;
+  }
+
   /** See {@link Field#COMMITTED_STREAMS_HASH}. */
   public long getCommittedStreamsHash() {
     return control.load(Field.COMMITTED_STREAMS_HASH);
