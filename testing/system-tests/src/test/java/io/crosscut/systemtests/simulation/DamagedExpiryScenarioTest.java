@@ -2,6 +2,7 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.IntervalSet;
 import java.time.Duration;
@@ -81,6 +82,39 @@ final class DamagedExpiryScenarioTest extends Scenario {
     assertThat(system.checker.heldEpochs).containsExactly(damagedEpoch);
     assertThat(system.lostCopies.getReportedCuts())
         .isEqualTo(IntervalSet.ofRange(damagedEpoch, damagedEpoch));
+  }
+
+  @Test
+  @KnownBug(ids = "KB224", failure = "saved epoch after the retention has passed")
+  void fullStandbysResumeAlthoughTheirNewestCutsAreLost() {
+    long fullEpoch = fillStandbys();
+    destroyDelta(1);
+
+    assertCutsResumeAfterExpiry(fullEpoch);
+  }
+
+  @Test
+  void fullStandbysResumeAfterExpiry() {
+    assertCutsResumeAfterExpiry(fillStandbys());
+  }
+
+  /** Returns the last cut that fits. */
+  private long fillStandbys() {
+    startWithLease(ClusterLayout.ONE_GROUP);
+    system.runUntil(
+        "the standbys are full",
+        () -> getLossWindow().compareTo(FAULT_DURATION) > 0,
+        Duration.ofMinutes(3));
+    return system.checker.getSavedEpoch();
+  }
+
+  private void assertCutsResumeAfterExpiry(long fullEpoch) {
+    leaseRelease.run();
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(system.checker.getSavedEpoch())
+        .as("saved epoch after the retention has passed")
+        .isGreaterThan(fullEpoch + 50);
   }
 
   /** The lease keeps the floor below {@link #damagedEpoch} until {@link #leaseRelease} runs. */
