@@ -2,6 +2,10 @@ package io.crosscut.standin;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.epoch.EpochFeed;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.service.Service;
 import io.crosscut.standinclient.ServiceDirectory;
@@ -9,16 +13,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.Optional;
-import io.crosscut.protocol.config.NodeConfig.AgentConfig;
-import io.crosscut.protocol.epoch.EpochFeed;
-import io.crosscut.protocol.topology.SourceHistory;
-import io.crosscut.protocol.topology.Topology;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives the streams of a server their indexes, which are permanent. With an agent, a stream gets
@@ -41,7 +41,7 @@ final class ServedStreams {
       return new Table(
           standin,
           config.findAgentOf(name).map(AgentConfig::dataDirectory),
- config.getTimeline(),
+          config.getTimeline(),
           directory,
           StreamHashes.hashPrefixes(standin.streams(), directory::getHashedCount));
     }
@@ -102,8 +102,7 @@ final class ServedStreams {
   /** Stores and serves the streams that have been admitted. Call it periodically. */
   synchronized void serveAdmittedStreams() throws IOException {
     StandinConfig standin = table.standin();
-    int prefixLength =
-        table.hasAgent() ? countAdmittedStreams() : standin.streams().size();
+    int prefixLength = table.hasAgent() ? countAdmittedStreams() : standin.streams().size();
     if (prefixLength > storedPrefixLength) {
       DirectoryLayout extended = layout.addStreams(standin.streams().subList(0, prefixLength));
       if (!extended.equals(layout)) {

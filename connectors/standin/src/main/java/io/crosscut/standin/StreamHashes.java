@@ -1,14 +1,14 @@
 package io.crosscut.standin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.codec.Hashes;
+import io.crosscut.standinclient.ServiceDirectory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import static java.util.Objects.requireNonNull;
-import io.crosscut.standinclient.ServiceDirectory;
-import io.crosscut.connector.source.SourceTopology;
 import java.util.function.ToIntFunction;
 
 /** Lets a service compare its configuration with the topology through one control block field. */
