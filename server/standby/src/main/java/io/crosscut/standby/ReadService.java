@@ -27,6 +27,7 @@ import io.crosscut.protocol.message.CatalogProtocol.StoredStart;
 import io.crosscut.protocol.message.CatalogProtocol.Verdicts;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
+import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.SequenceSnapshot;
@@ -326,8 +327,12 @@ public final class ReadService {
   void readFrames(ReadFrames query, Consumer<Answer> callback) {
     DurableState durableState = writer.getDurableState();
     SequenceId sequence = query.sequence();
-    if ((sequence.isBase() ? sequence.baseEpoch() + 1 : query.epoch())
-        <= durableState.getRetention().floorEpoch()) {
+    Retention retention = durableState.getRetention();
+    // The base of a held or leased cut is not deleted, so reading it delays no deletion.
+    if (sequence.isBase()
+        ? sequence.baseEpoch() < retention.floorEpoch()
+            && !retention.listBaseEpochs().contains(sequence.baseEpoch())
+        : query.epoch() <= retention.floorEpoch()) {
       graceEndNanos = clock.getMonotonicNanos() + READ_GRACE_NANOS;
     }
     int epochCount = query.set().kind() == FrameSetId.Kind.RECORDS ? MAX_REPLY_ITEMS : 1;

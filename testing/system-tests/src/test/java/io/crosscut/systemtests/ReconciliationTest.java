@@ -59,7 +59,8 @@ class ReconciliationTest extends OperatorTestBase {
     assertThat(readKeys("host"))
         .as("writes listed with the cut that promote printed")
         .containsExactly("stranded");
-    result.requireSuccess();
+    // Without the standbys, this disk looks like a copy from before a timeline's first cut.
+    assertThat(result.exitCode()).as("exit code without the standbys").isOne();
     runCommand(
             "stranded",
             "--merge",

@@ -21,6 +21,11 @@ public record Coverage(
     @Nullable JsonNode log,
     List<String> problems,
     List<String> warnings) {
+  /** The problem of a list that is right only if the final cut has nothing of its source's log. */
+  public static final String UNCONFIRMED_START =
+      "its log has no marker, so it is listed from its start, which is right only if its timeline"
+          + " saved no cut; a --merge without --cut checks that";
+
   @EnumNaming(EnumNamingStrategies.SnakeCaseStrategy.class)
   public enum State {
     COMPLETE,
@@ -36,5 +41,16 @@ public record Coverage(
         log,
         Stream.concat(problems.stream(), addedProblems.stream()).distinct().toList(),
         Stream.concat(warnings.stream(), addedWarnings.stream()).distinct().toList());
+  }
+
+  /** Returns this coverage without {@link #UNCONFIRMED_START}. */
+  public Coverage confirmStart() {
+    if (!problems.contains(UNCONFIRMED_START)) {
+      return this;
+    }
+    return new Coverage(State.COMPLETE, marker, log, List.of(), warnings)
+        .addFindings(
+            problems.stream().filter(problem -> !problem.equals(UNCONFIRMED_START)).toList(),
+            List.of());
   }
 }

@@ -1,5 +1,6 @@
 package io.crosscut.standin.audit;
 
+import io.crosscut.connector.audit.Coverage;
 import io.crosscut.connector.audit.StrandedWriteReader;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
@@ -68,9 +69,11 @@ record LogRange(
         problems.add(describeMissingRecords(lastMarker));
       }
       Long markerPosition = null;
-      if (cut.excludesSource()
-          || (marker == null && lastMarker == null && isUnmarkedPromotion(disk, standin))) {
+      if (cut.excludesSource()) {
         markerPosition = 0L;
+      } else if (marker == null && lastMarker == null && isUnmarkedPromotion(disk, standin)) {
+        markerPosition = 0L;
+        problems.add(Coverage.UNCONFIRMED_START);
       } else if (marker != null && !log.contradictsMarker(marker)) {
         markerPosition = PublishedLog.getPosition(marker);
       } else if (marker != null && log.findRollbackPosition(marker).isPresent()) {
@@ -113,7 +116,7 @@ record LogRange(
     }
   }
 
-  /** No cut has anything of a promoted service's log before the first marker is placed in it. */
+  /** This is also true of a copy from before the first marker, and after damage to its epoch. */
   private static boolean isUnmarkedPromotion(Disk disk, StandinConfig standin) throws IOException {
     return DirectoryOrigin.isRestored(disk, standin.dataDirectory())
         && DirectoryOrigin.readPlacedEpoch(disk, standin.dataDirectory()) == 0;

@@ -151,7 +151,8 @@ public record FinalCut(
                     "it lost acknowledged writes before the failover (" + loss.detail() + ")"));
     List<HistoryBreak> ownBreaks =
         breaks.stream().filter(loss -> loss.source().equals(source)).toList();
-    return coverage.addFindings(problems, CutCaveats.create(ownBreaks, false).listWarnings(epoch));
+    return (excludesSource(source) ? coverage.confirmStart() : coverage)
+        .addFindings(problems, CutCaveats.create(ownBreaks, false).listWarnings(epoch));
   }
 
   private List<HistoryBreak> listLaterBreaks(int timeline, String source) {
