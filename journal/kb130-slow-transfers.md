@@ -19,3 +19,5 @@ now executed. Other writes get their original code while the server remembers it
 was aborted, which no finite lease survives; it now takes 4 s for each, and also reads both rows. `sealedWriteStaysRefusedAfterALaterWrite` asserted the false code.
 
 **Cost.** A transfer that takes over 3 s sends its rows twice.
+
+The fix needs the new client library. With that of dffd5f36, a slow transfer still ends with the false `CONFLICT`, and applies no row.

@@ -78,6 +78,8 @@ final class ServerSession implements Closeable {
   private final CausalContext context;
   private final ImportReplacer importReplacer;
   private final DependencySender dependencySender;
+  private final boolean acceptsEarlierServer;
+  private volatile boolean sendsDependencies;
   private final Duration outageTimeout;
 
   // Guarded by this.
@@ -120,7 +122,9 @@ final class ServerSession implements Closeable {
       InetSocketAddress address,
       CausalContext context,
       ImportReplacer importReplacer,
-      Duration outageTimeout) {
+      Duration outageTimeout,
+      boolean acceptsEarlierServer) {
+    this.acceptsEarlierServer = acceptsEarlierServer;
     this.streams = streams;
     this.address = address;
     this.context = context;
@@ -286,7 +290,7 @@ final class ServerSession implements Closeable {
   }
 
   private void sendRequestFrame(FrameChannel channel, PendingRequest<?> request) {
-    if (request.operation().getKind() == Operation.Kind.WRITE) {
+    if (sendsDependencies && request.operation().getKind() == Operation.Kind.WRITE) {
       dependencySender.sendChangedProofs(channel);
     }
     channel.sendFrame(request.frame());
@@ -518,7 +522,7 @@ final class ServerSession implements Closeable {
         limitTimeout(CONNECT_TIMEOUT_MS));
     socket.setSoTimeout(limitTimeout(READ_TIMEOUT_MS));
     ServiceDirectory directory = streams.getDirectory();
-    long position =
+    Handshake.Acceptance acceptance =
         new Handshake(
                 directory.getClusterId(),
                 directory.getTimeline(),
@@ -527,8 +531,16 @@ final class ServerSession implements Closeable {
                 sentAfterPosition,
                 /* requestsProofs= */ true)
             .performOn(new FrameSocket(socket));
+    if (!acceptance.checksImports() && !acceptsEarlierServer) {
+      throw new StandinException(
+          StandinException.Code.INVALID_REQUEST,
+          "the stand-in runs an earlier release, which cannot order writes after the imports of"
+              + " other scopes; upgrade all standbys and stand-ins, or use the client library of"
+              + " their release");
+    }
+    sendsDependencies = acceptance.checksImports();
     if (!hasWriteToResend()) {
-      sentAfterPosition = position;
+      sentAfterPosition = acceptance.logPosition();
     }
   }
 

@@ -16,6 +16,7 @@ final class SessionPool implements Closeable {
   private final StreamTable streams;
   private final CausalContext context;
   private final Duration outageTimeout;
+  private final boolean acceptsEarlierServers;
   private final Map<String, ServerSession> sessionsByStream = new ConcurrentHashMap<>();
   private final Map<InetSocketAddress, ServerSession> sessionsByAddress = new ConcurrentHashMap<>();
   private final Set<ServerSession> dedicatedSessions = ConcurrentHashMap.newKeySet();
@@ -24,7 +25,12 @@ final class SessionPool implements Closeable {
   private final TransactionWindows transactionWindows = new TransactionWindows();
   private volatile boolean isClosed;
 
-  SessionPool(ServiceDirectory directory, CausalContext context, Duration outageTimeout) {
+  SessionPool(
+      ServiceDirectory directory,
+      CausalContext context,
+      Duration outageTimeout,
+      boolean acceptsEarlierServers) {
+    this.acceptsEarlierServers = acceptsEarlierServers;
     streams = new StreamTable(directory);
     this.context = context;
     this.outageTimeout = outageTimeout;
@@ -78,7 +84,8 @@ final class SessionPool implements Closeable {
   }
 
   private ServerSession createSession(InetSocketAddress address) {
-    return new ServerSession(streams, address, context, importReplacer, outageTimeout);
+    return new ServerSession(
+        streams, address, context, importReplacer, outageTimeout, acceptsEarlierServers);
   }
 
   @Override

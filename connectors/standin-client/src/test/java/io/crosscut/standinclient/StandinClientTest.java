@@ -1,6 +1,7 @@
 package io.crosscut.standinclient;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.client.HybridTimestamp;
@@ -71,6 +72,23 @@ final class StandinClientTest {
                       Collectors.counting()));
       assertThat(keyCounts.values()).hasSize(40).allMatch(count -> count > 850 && count < 1150);
       assertThat(client.getDatabase().getStream(10)).isEqualTo("db/10");
+    }
+  }
+
+  @Test
+  void recoveryClientWritesToAServerWithoutImportChecks() throws Exception {
+    try (StandinClient client = StandinClient.createForRecovery(directory)) {
+      CompletableFuture<WriteResult> write = client.getDatabase().put(0, "a", new byte[1]);
+      try (FrameSocket connection = acceptConnection()) {
+        assertThat(Handshake.decode(connection.readFrame()).requestsProofs()).isTrue();
+        connection.sendFrames(
+            List.of(
+                Reply.finishFrame(
+                    Reply.startSuccess(0).writeLong(LOG_POSITION), HybridTimestamp.ZERO)));
+
+        assertThatCode(connection::readFrame).doesNotThrowAnyException();
+        assertThat(write).isNotDone();
+      }
     }
   }
 

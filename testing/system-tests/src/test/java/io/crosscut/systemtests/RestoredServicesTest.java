@@ -2,15 +2,17 @@ package io.crosscut.systemtests;
 
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.standin.ServiceDirectories;
 import io.crosscut.standin.StandinConfig;
+import io.crosscut.standinclient.StandinClient;
 import io.crosscut.systemtests.CrosscutProcess.Result;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -114,7 +116,11 @@ class RestoredServicesTest extends OperatorTestBase {
 
     failOver("promoted");
 
-    assertThatCode(this::openDatabase).doesNotThrowAnyException();
+    ClusterReadiness.startAndAwait(cluster, listNodesNamed(SOURCE));
+    try (StandinClient client =
+        new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()))) {
+      assertThat(client.getDatabase().get("payment").join()).isPresent();
+    }
     assertThat(Path.of("../../docs/damage.md"))
         .content()
         .contains("one service cannot be restored into production");

@@ -50,11 +50,14 @@ public record Handshake(
   }
 
   /**
-   * Sends this handshake, and returns the server's log position. Throws the {@link
-   * StandinException} of a server that refuses it, or, with {@link #requestsProofs}, that does not
-   * support {@link ImportCheck}.
+   * A server's answer to a handshake.
+   *
+   * @param checksImports the server supports {@link ImportCheck} and {@link DependencyFrame}
    */
-  public long performOn(FrameSocket socket) throws IOException {
+  public record Acceptance(long logPosition, boolean checksImports) {}
+
+  /** Sends this handshake, or throws the {@link StandinException} of a server that refuses it. */
+  public Acceptance performOn(FrameSocket socket) throws IOException {
     socket.sendFrames(List.of(encode()));
     Reply reply = Reply.decode(socket.readFrame());
     StandinException refusal = reply.failure();
@@ -62,15 +65,7 @@ public record Handshake(
       throw refusal;
     }
     long position = reply.fields().readLong();
-    boolean checksImports = reply.fields().hasRemaining() && reply.fields().readBoolean();
-    if (requestsProofs && !checksImports) {
-      throw new StandinException(
-          StandinException.Code.INVALID_REQUEST,
-          "the stand-in runs an earlier release, which cannot order writes after the imports of"
-              + " other scopes; upgrade all standbys and stand-ins, or use the client library of"
-              + " their release");
-    }
-    return position;
+    return new Acceptance(position, reply.fields().hasRemaining() && reply.fields().readBoolean());
   }
 
   public static Handshake decode(FrameReader frame) {

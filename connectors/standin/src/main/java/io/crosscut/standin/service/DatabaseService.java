@@ -67,7 +67,7 @@ public final class DatabaseService implements Service {
     routing = Routing.create(streams, directory);
     transactions = new TransactionTable(clock, store, streams.size());
     recoveryDirectory = directory;
-    recoveryClient = new StandinClient(directory);
+    recoveryClient = StandinClient.createForRecovery(directory);
   }
 
   @Override
@@ -218,7 +218,7 @@ public final class DatabaseService implements Service {
       // A new client also accepts another server's changed address.
       recoveryClient.close();
       recoveryDirectory = current.directory();
-      recoveryClient = new StandinClient(recoveryDirectory);
+      recoveryClient = StandinClient.createForRecovery(recoveryDirectory);
     }
     // Rule 4: a message from one stream to another carries a token.
     recoveryClient.getCausalContext().observeTimestamp(logClock.get());
