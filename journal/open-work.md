@@ -6,28 +6,18 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 ## Open bugs
 
 The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
-file `kbNNN-*.md` here. The next free id is KB212. The poms still say 1.0.0; raise the version before a release.
+file `kbNNN-*.md` here. The next free id is KB230.
 
-## Fixes that are written but not applied
-
-The patches are in [unlanded/](unlanded). Most are based on `reverted`. None has passed the full suite or had a second reader. Delete each once it is applied.
-
-| Patches | Bugs |
-|---|---|
-| `proofs` | KB11, KB12, KB21: writes carry their dependencies' proofs. With it, standby traffic grows with the sources that each client uses (KB211) |
-| `expiry` | Parts of expiry and leases, and the original assertion of the tight-disk test |
-| `reverted` | KB17, KB19, KB20, KB22, KB32, KB142, KB144, KB151, KB167 and others. With it, seed 13 fails P1 for an unknown cause: cuts count as saved that only one disk of group 2 has. With `evidence`, seed 57 failed likewise |
-
-No independent test has tried to break the fixes of KB62, KB64, KB153, KB23, KB122, KB165,
-or read the tests that they changed.
+No fix has been built for KB2 (memory snapshots), KB9, KB21, KB36, KB51, KB60, KB105, KB199 and KB224; most have a file here with the reason.
 
 ## Checks that are weaker than they should be
 
 | Ids | State |
 |---|---|
 | KB68 for standbys, KB72 | Lifted: the seeds inject undetectable standby rollbacks and wide log damage |
-| None | `GroupImage.isFullAfterExpiry` accepts a reseed from 5/8 of a disk instead of 3/4. One [tight-disk test](tight-disk-loss-window.md) judges 95% of its samples, and a change of the system that passed the old test is still to be tried on real disks |
-| KB66, KB67 | Their right behaviour is an expected failure. `SlowStandbyScenarioTest` still allows 1,500 ms |
+| None | `GroupImage.isFullAfterExpiry` accepts a reseed from 5/8 of a disk instead of 3/4. `PromiseChecker` exempts destroyed cuts below the floor. `SavedCuts` exempts a retention under 8 epochs from rule 20, and accepts any earlier break of the source. `promiseOfAnImageDoesNotCount…` runs without relays. No test checks that `TopologyClient` sends its topology epoch, or asserts `OVERLOADED` for transfers and waiting reads |
+| KB211 | `ScaleTest` applies its bound of 1.5 times only without dependencies, and 3 times with them |
+| KB67 | Its right behaviour is an expected failure. `SlowStandbyScenarioTest` still allows 1,500 ms |
 | KB71, KB73 | Partly lifted: a second catalog disk is lost after a fence, and a hole is excused only in a segment that was damaged or torn. No loss follows file damage, and no promotion the loss of every copy |
 | KB68 for sources, part of KB75 | Lifted: the seeds inject one unnoticed disk rollback of a source without an earlier loss, and excuse no `UNPROVEN` after a seeding. An unnoticed snapshot with memory is not injected |
 | KB70 for copies with the source's host name and for several at once, KB74 to KB81 | Open: the simulator and `bench` still avoid or excuse these faults ([test-changes.md](test-changes.md)) |
@@ -36,16 +26,23 @@ or read the tests that they changed.
 
 None of these is reproduced on a quiet machine.
 
+- **Coordinators:** whether an agent with an empty directory makes a restarted leader wait for all standbys depends on timing (3 of 5 runs), so the guard of KB19 may be skipped.
+- **Replacements:** if one is abandoned after the new instance reached a single standby, which then fails, the other two may stay separated. Status names no ignored peer.
+- **Expiry:** a follower that resumes after its cut expired may copy without a lease. `LostHolds` may trust outdated repair results on a full disk. The content of a restored
+  delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
+- **Transfers:** a paused driver with over 8 MiB of unread replies may keep its lease. An unreadable prepare over 64 KiB may stay locked. `--discard-log-from` may truncate
+  and still fail if `state/` is damaged too. A spare of the previous release may take over a log that has dependencies.
+- **Messages:** after two disk losses during a promotion, `wait` and `restore` say that only one standby answers. A drill of a flagged cut prints its restore as passed, and then as failed.
 - **Flags:** a restarted catalog node lacks other groups' claims for up to 1 s. A copy with its original's host name, address and directory is dated like a
   rollback. Cuts with streams under other names may stay unflagged if the source has already diverged. `drill` may miss a break that is reported while it runs.
 - **Failover:** if a timeline moves from the old standbys to new ones, `promote` on the old ones returns their last cut without a warning. The promoted file
   drops `link_address`. 256 leases may block `promote`. A follower may exit when its own backup moves to empty standbys. A refused clone is not sealed.
   `recover` with one wiped and one lagging standby may leave nothing to promote. Most refusals before the fence leave `follow` stopped. `promote` with the file of a
   later timeline waits for its timeout, and then advises a repetition that cannot help (seen once).
-- **Standbys:** `ExpiryEstimate.estimateFloor` is quadratic, and took 90% of the leader's event loop with 256 holds. `LossDetector` intersects cuts, so
+- **Standbys:** `LossDetector` intersects cuts, so
   three differently damaged copies show as lost until one is repaired. `verify` may wait for ever on a node whose reads hang. Nobody has crossed epoch 65,536
   on real processes.
-- **Sources and clients:** `fingerprints/` may be stale after `--discard-log-from`. `SessionOutcomes` never shrinks. `ConfigWatcher` and `ProofRefresher` can end
+- **Sources and clients:** `fingerprints/` may be stale after `--discard-log-from`. `SessionOutcomes` never shrinks. `ProofRefresher` can end
   silently. A start on a full disk deletes blobs that only the unflushed log replaces, which a later `--discard-log-from` could make live again.
   One such start failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps falsely. Pending waits may fill `StandbyPoller`'s 64 requests, and delay a saved token.
