@@ -5,9 +5,11 @@ import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.platform.Platform;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.epoch.TopologyClient;
 import io.crosscut.protocol.topology.SourceHistory;
@@ -22,7 +24,6 @@ import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.Simulation;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -135,6 +136,36 @@ class ReplicatedTopologyTest {
   }
 
   @Test
+  void commitsAChangeAfterTheCoordinatorsHaveLostTheTopologyThatItHasSeen() {
+    Topology stored = agent.topology;
+    assertAllNodesHave(stored);
+    cluster.agents.keySet().forEach(name -> cluster.getProcess(name).kill());
+    Topology lost = commitChange(new RequestReseed(getSource("agent-0"), 1, true));
+    DefineSources move =
+        new DefineSources(
+            stored.listCurrentSources().stream()
+                .map(source -> new SourceDefinition(source.definition(), source.agent(), 2))
+                .toList());
+    CompletableFuture<Topology> seenTopology = new CompletableFuture<>();
+    CompletableFuture<TopologyClient.Result> result =
+        submitChange(
+            topology -> {
+              seenTopology.complete(topology);
+              return Optional.of(move);
+            });
+    simulation.runUntil("the leader answers", seenTopology::isDone, TIMEOUT);
+    assertThat(seenTopology).isCompletedWithValue(lost);
+
+    COORDINATORS.forEach(name -> simulation.getHost(name).wipeDisk());
+    cluster.gapsAllowed = true;
+    cluster.startStoppedNodes();
+
+    assertThat(awaitTopology(result).listCurrentSources())
+        .extracting(SourceHistory::state, source -> source.placement().targetGroup())
+        .containsOnly(tuple(SourceHistory.State.ACTIVE, 2));
+  }
+
+  @Test
   void newTimelineExtendsTheStandbysTopologyAboveTheirEpochs() {
     assertAllNodesHave(agent.topology);
     COORDINATORS.forEach(name -> simulation.getHost(name).wipeDisk());
@@ -216,19 +247,19 @@ class ReplicatedTopologyTest {
   }
 
   private Topology commitChange(TopologyChange change) {
-    List<CompletableFuture<TopologyClient.Result>> results = new ArrayList<>();
-    simulation
-        .getHost("operator")
-        .startProcess(
-            "operator",
-            platform ->
-                results.add(
-                    TopologyClient.submitChange(
-                        platform, cluster.config, TIMEOUT, _ -> Optional.of(change))));
-    simulation.runUntil(
-        "the request ends",
-        () -> !results.isEmpty() && results.getFirst().isDone(),
-        TIMEOUT.multipliedBy(2));
-    return results.getFirst().join().after();
+    return awaitTopology(submitChange(_ -> Optional.of(change)));
+  }
+
+  private CompletableFuture<TopologyClient.Result> submitChange(
+      TopologyClient.ChangeFactory factory) {
+    CompletableFuture<Platform> started = new CompletableFuture<>();
+    simulation.getHost("operator").startProcess("operator", started::complete);
+    return started.thenCompose(
+        platform -> TopologyClient.submitChange(platform, cluster.config, TIMEOUT, factory));
+  }
+
+  private Topology awaitTopology(CompletableFuture<TopologyClient.Result> result) {
+    simulation.runUntil("the request ends", result::isDone, TIMEOUT.multipliedBy(2));
+    return result.join().after();
   }
 }

@@ -22,8 +22,10 @@ import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.protocol.transport.SystemEventLoop;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +44,16 @@ public final class TopologyClient {
   private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final ChangeFactory factory;
-  private final List<Dialer> dialers = new ArrayList<>();
+  private final Map<String, Dialer> dialersByCoordinator = new LinkedHashMap<>();
+
+  /**
+   * The epoch of each coordinator's latest topology. It can decrease, because the loss of all
+   * coordinator disks also loses a topology that no agent has stored.
+   */
+  private final Map<String, Long> topologyEpochsByCoordinator = new HashMap<>();
+
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private Topology initialTopology = Topology.NONE;
-  private long topologyEpoch;
   private @Nullable TopologyChange change;
   private List<String> absentAgents = List.of();
 
@@ -79,12 +87,13 @@ public final class TopologyClient {
       Platform platform, ClusterConfig config, Duration timeout, ChangeFactory factory) {
     TopologyClient client = new TopologyClient(factory);
     for (CoordinatorConfig coordinator : config.coordinators()) {
-      client.dialers.add(
+      client.dialersByCoordinator.put(
+          coordinator.name(),
           new Dialer(
               platform,
               Endpoint.ofCoordinator(coordinator.name(), coordinator.address()),
               Hello.createOperator(config),
-              client::handleMessage));
+              message -> client.handleMessage(coordinator.name(), message)));
     }
     client.repeatChange(platform.loop());
     platform
@@ -94,27 +103,31 @@ public final class TopologyClient {
             () ->
                 client.result.completeExceptionally(
                     new IOException(client.describeTimeout(timeout))));
-    return client.result.whenComplete((_, _) -> client.dialers.forEach(Dialer::close));
+    return client.result.whenComplete(
+        (_, _) -> client.dialersByCoordinator.values().forEach(Dialer::close));
   }
 
   private void repeatChange(EventLoop loop) {
     if (change != null) {
-      ChangeTopology request =
-          new ChangeTopology(
-              change instanceof DefineSources definition
-                  ? new DefineSources(definition.sources(), topologyEpoch)
-                  : change);
-      dialers.forEach(dialer -> dialer.send(request));
+      for (Map.Entry<String, Dialer> entry : dialersByCoordinator.entrySet()) {
+        long topologyEpoch =
+            topologyEpochsByCoordinator.getOrDefault(entry.getKey(), initialTopology.epoch());
+        TopologyChange request =
+            change instanceof DefineSources definition
+                ? new DefineSources(definition.sources(), topologyEpoch)
+                : change;
+        entry.getValue().send(new ChangeTopology(request));
+      }
     }
     if (!result.isDone()) {
       loop.schedule(RETRY_INTERVAL_NANOS, () -> repeatChange(loop));
     }
   }
 
-  private void handleMessage(Message message) {
+  private void handleMessage(String coordinator, Message message) {
     try {
       switch (message) {
-        case TopologyUpdate(Topology topology) -> handleTopology(topology);
+        case TopologyUpdate(Topology topology) -> handleTopology(coordinator, topology);
         case ChangeDeferred(List<String> agents) -> absentAgents = agents;
         case ChangeRefused(String reason) -> throw new UsageException(reason);
         default -> {}
@@ -124,8 +137,8 @@ public final class TopologyClient {
     }
   }
 
-  private void handleTopology(Topology topology) {
-    topologyEpoch = Math.max(topologyEpoch, topology.epoch());
+  private void handleTopology(String coordinator, Topology topology) {
+    topologyEpochsByCoordinator.put(coordinator, topology.epoch());
     if (initialTopology.equals(Topology.NONE)) {
       initialTopology = topology;
       change = factory.createChange(topology).orElse(null);
@@ -149,7 +162,7 @@ public final class TopologyClient {
     return "no coordinator confirmed the request within "
         + timeout.toMillis()
         + " ms; "
-        + dialers.stream()
+        + dialersByCoordinator.values().stream()
             .flatMap(dialer -> dialer.getRefusal().stream())
             .findFirst()
             .map(reason -> "one refuses the connection, because " + reason)
