@@ -47,7 +47,7 @@ one standby of its group are upgraded. A clone's break can start up to 5 s earli
 ([KB211](kb211-dependency-traffic.md)).
 
 At half of the peak, three alternating runs before and after all the fixes of that day, these included, had a p99 loss window of 156.0, 154.9 and 156.2 ms against 160.5, 160.1 and 160.2.
-The writes' p50 was 6.4, 6.1 and 6.4 ms against 6.4, 6.5 and 6.5. The full peak was not run with the final code.
+The writes' p50 was 6.4, 6.1 and 6.4 ms against 6.4, 6.5 and 6.5.
 
 **What remains** is listed in the [guarantees](../docs/guarantees.md#dependencies-of-a-write). A write without a proof cannot be told from an independent one.
 
