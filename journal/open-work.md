@@ -26,6 +26,7 @@ No fix has been built for KB2 (memory snapshots), KB9, KB21, KB36, KB51, KB60, K
 
 None of these is reproduced on a quiet machine.
 
+- **Seeds:** 7400135 fails at f0323db5, because a saved write is `UNPROVEN` outside the cases that `TokenChecker` excuses. It is not diagnosed.
 - **Coordinators:** whether an agent with an empty directory makes a restarted leader wait for all standbys depends on timing (3 of 5 runs), so the guard of KB19 may be skipped.
 - **Replacements:** if one is abandoned after the new instance reached a single standby, which then fails, the other two may stay separated. Status names no ignored peer.
 - **Expiry:** a follower that resumes after its cut expired may copy without a lease. `LostHolds` may trust outdated repair results on a full disk. The content of a restored
