@@ -5,7 +5,7 @@
 
   <groupId>io.crosscut</groupId>
   <artifactId>crosscut-parent</artifactId>
-  <version>1.0.0</version>
+  <version>2.0.0</version>
   <packaging>pom</packaging>
   <name>Crosscut</name>
   <description>Continuous backup of a database, a queue and an object store to one causally closed cut.</description>
