@@ -29,7 +29,7 @@ None of these is reproduced on a quiet machine.
 - **Seeds:** 7400135 fails at f0323db5, because a saved write is `UNPROVEN` outside the cases that `TokenChecker` excuses. It is not diagnosed.
 - **Coordinators:** whether an agent with an empty directory makes a restarted leader wait for all standbys depends on timing (3 of 5 runs), so the guard of KB19 may be skipped.
 - **Replacements:** if one is abandoned after the new instance reached a single standby, which then fails, the other two may stay separated. Status names no ignored peer.
-- **Expiry:** a follower that resumes after its cut expired may copy without a lease. `LostHolds` may trust outdated repair results on a full disk. The content of a restored
+- **Expiry:** `LostHolds` may trust outdated repair results on a full disk. The content of a restored
   delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
 - **Transfers:** a paused driver with over 8 MiB of unread replies may keep its lease. An unreadable prepare over 64 KiB may stay locked. `--discard-log-from` may truncate
   and still fail if `state/` is damaged too. A spare of the previous release may take over a log that has dependencies.
@@ -41,14 +41,14 @@ None of these is reproduced on a quiet machine.
   `recover` with one wiped and one lagging standby may leave nothing to promote. Most refusals before the fence leave `follow` stopped. `promote` with the file of a
   later timeline waits for its timeout, and then advises a repetition that cannot help (seen once).
 - **Standbys:** `LossDetector` intersects cuts, so
-  three differently damaged copies show as lost until one is repaired. `verify` may wait for ever on a node whose reads hang. Nobody has crossed epoch 65,536
+  three differently damaged copies show as lost until one is repaired. Nobody has crossed epoch 65,536
   on real processes.
 - **Sources and clients:** `fingerprints/` may be stale after `--discard-log-from`. `SessionOutcomes` never shrinks. `ProofRefresher` can end
   silently. A start on a full disk deletes blobs that only the unflushed log replaces, which a later `--discard-log-from` could make live again.
   One such start failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps falsely. Pending waits may fill `StandbyPoller`'s 64 requests, and delay a saved token.
   A server that crashes after each handshake may keep the outage timeout from firing. Cancelling `ObjectStoreClient.get` may not end its download.
-- **Others:** `RecoverRetention` may shorten a released hold's grace period to 60 s. A warm copy stores no backup id. `--from-timeline` on standbys with only part of that timeline.
+- **Others:** a warm copy stores no backup id. `--from-timeline` on standbys with only part of that timeline.
   The example may pay again after a `restore`, which changes `cluster_id`, and its payout service accepts an empty token.
 - **Tests:** the statistical P5 checks of `BenchTest` fail at load averages of about 80 and above ([write-stall.md](write-stall.md)). Emulated power loss never
   reaches a [reused log segment](segment-reuse.md).

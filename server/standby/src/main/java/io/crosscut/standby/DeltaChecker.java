@@ -58,6 +58,7 @@ final class DeltaChecker {
   private final StoreWriter writer;
   private final Deque<CheckThread> idleThreads = new ArrayDeque<>();
   private final List<Step> runningSteps = new ArrayList<>();
+  private final List<StoreReader> readers = new ArrayList<>();
 
   DeltaChecker(Platform platform, StoreLayout layout, StoreWriter writer, String threadName) {
     this.writer = writer;
@@ -65,6 +66,7 @@ final class DeltaChecker {
       // A cached page would hide damage on the device.
       StoreReader reader = new StoreReader(platform.disk(), layout);
       reader.bypassCache();
+      readers.add(reader);
       idleThreads.add(
           new CheckThread(platform.loop().createWorker(threadName + "-" + index), reader));
     }
@@ -72,6 +74,11 @@ final class DeltaChecker {
 
   static long computeCostBytes(long byteCount, long deltaCount) {
     return byteCount + deltaCount * DELTA_OVERHEAD_BYTES;
+  }
+
+  /** Returns the bytes that all steps have read, the running ones included. */
+  long getReadBytes() {
+    return readers.stream().mapToLong(StoreReader::getCheckedBytes).sum();
   }
 
   int getRunningStepCount() {

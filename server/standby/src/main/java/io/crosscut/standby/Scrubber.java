@@ -55,6 +55,7 @@ public final class Scrubber {
   private long verificationId;
   private boolean verifying;
   private long checkedBytes;
+  private long readBytesBeforeVerification;
   private long damagedCount;
   private long bytesPerSecond = MIN_BYTES_PER_SECOND;
   private long dueAtNanos;
@@ -91,15 +92,18 @@ public final class Scrubber {
       verificationId = query.id();
       verifying = true;
       checkedBytes = 0;
+      readBytesBeforeVerification = checker.getReadBytes();
       damagedCount = 0;
       corruptObjects.clear();
       startPass();
       startSteps();
     }
     PassResult result = earlier == null ? getPassResult() : earlier;
+    boolean finished = earlier != null || !verifying;
     return new Verification(
-        earlier != null || !verifying,
-        result.checkedBytes(),
+        finished,
+        // One delta can take longer than the caller's timeout without progress.
+        finished ? result.checkedBytes() : checker.getReadBytes() - readBytesBeforeVerification,
         result.damagedCount(),
         repairedBytes,
         writer.getDurableState().getMissingCuts(),

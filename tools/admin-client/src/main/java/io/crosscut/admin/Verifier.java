@@ -51,6 +51,9 @@ public final class Verifier {
   /** If a repair fetches no byte for this long, no peer has the data. */
   private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A node whose unfinished pass reads no byte for this long has failed. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(120);
+
   /** A busy node can lose a connection, and its scrub continues meanwhile. */
   private static final int MAX_ATTEMPTS = 4;
 
@@ -119,7 +122,7 @@ public final class Verifier {
               ? 0
               : report.watermark().epoch();
       if (knownEpoch >= retainedEpochs.getLast()) {
-        NodeResult result = verifyNode(node, query, retainedEpochs);
+        NodeResult result = verifyNode(node, query, retainedEpochs, READ_TIMEOUT);
         return result.isIntact() ? verifyFloor(node, result) : result;
       }
       if (System.nanoTime() - startNanos > timeout.toNanos()) {
@@ -170,9 +173,12 @@ public final class Verifier {
     return new NodeResult(node.getName(), error, 0, 0, missingCuts.listRanges(), List.of());
   }
 
-  static NodeResult verifyNode(StandbyClient node, Verify query, IntervalSet savedEpochs)
+  static NodeResult verifyNode(
+      StandbyClient node, Verify query, IntervalSet savedEpochs, Duration readTimeout)
       throws InterruptedIOException {
     long repairedBytes = 0;
+    long checkedBytes = -1;
+    long readAtNanos = 0;
     long progressAtNanos = System.nanoTime();
     while (true) {
       Verification answer;
@@ -180,6 +186,15 @@ public final class Verifier {
         answer = sendQuery(node, query, Verification.class);
       } catch (IOException e) {
         return createFailure(node, String.valueOf(e.getMessage()), IntervalSet.EMPTY);
+      }
+      if (answer.finished() || answer.checkedBytes() != checkedBytes) {
+        checkedBytes = answer.checkedBytes();
+        readAtNanos = System.nanoTime();
+      } else if (System.nanoTime() - readAtNanos > readTimeout.toNanos()) {
+        return createFailure(
+            node,
+            "the node has read nothing for " + readTimeout.toSeconds() + " s; check its disk",
+            IntervalSet.EMPTY);
       }
       if (!answer.finished() || answer.repairedBytes() != repairedBytes) {
         repairedBytes = answer.repairedBytes();

@@ -77,6 +77,21 @@ class VerifierTest {
     assertThat(result.missingCuts()).containsExactly(new IntervalSet.Range(6, 9));
   }
 
+  /** The node reports the same {@code checkedBytes} in each answer. */
+  @Test
+  void reportsANodeWhoseReadsHang() throws IOException {
+    NodeResult result =
+        verifyStandby(
+            _ -> false,
+            20,
+            node ->
+                Verifier.verifyNode(
+                    node, QUERY, IntervalSet.ofRange(1, 5), Duration.ofMillis(300)));
+
+    assertThat(result.isIntact()).isFalse();
+    assertThat(result.error()).contains("has read nothing");
+  }
+
   @FunctionalInterface
   private interface NodeVerifier {
     NodeResult verifyNode(StandbyClient node) throws IOException;
@@ -88,7 +103,7 @@ class VerifierTest {
     return verifyStandby(
         closesConnection,
         finalQueryCount,
-        node -> Verifier.verifyNode(node, QUERY, IntervalSet.ofRange(1, 5)));
+        node -> Verifier.verifyNode(node, QUERY, IntervalSet.ofRange(1, 5), Duration.ofMinutes(3)));
   }
 
   private NodeResult verifyStandby(

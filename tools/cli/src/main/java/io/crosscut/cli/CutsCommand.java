@@ -5,9 +5,9 @@ import io.crosscut.admin.decision.DecisionClient;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.Durations;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.CatalogView;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -61,7 +61,6 @@ final class CutsCommand {
               + " the retention if that is shorter. Until then it can be held again.",
       footer = "  crosscut cuts release 1200 --config crosscut.toml")
   static final class ReleaseCut extends ClusterCommand implements Callable<Integer> {
-    private static final Duration MAX_GRACE_PERIOD = Duration.ofHours(1);
 
     @Parameters(paramLabel = "EPOCH", description = "The epoch of a held cut.")
     long epoch;
@@ -76,7 +75,9 @@ final class CutsCommand {
       try (DecisionClient decisions = new DecisionClient(configOption.readConfig())) {
         CatalogView before = decisions.readCatalog();
         long gracePeriodMs =
-            Math.min(MAX_GRACE_PERIOD.toMillis(), before.retention().getPolicy().periodMs());
+            Math.min(
+                DecisionProtocol.MAX_GRACE_PERIOD.toMillis(),
+                before.retention().getPolicy().periodMs());
         if (!decisions.releaseHold(epoch, expiresNow ? null : gracePeriodMs)
             && !(expiresNow && before.findLease(epoch).isPresent())) {
           throw new UsageException(

@@ -15,6 +15,9 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
   /** The least time for which a lease outlives its last {@link PutLease}. */
   Duration LEASE_DURATION = Duration.ofSeconds(60);
 
+  /** The grace period of a {@link ReleaseHold}, unless the retention is shorter. */
+  Duration MAX_GRACE_PERIOD = Duration.ofHours(1);
+
   /** The time for which a seal request outlives its last {@link RequestSeal}. */
   Duration SEAL_DURATION = Duration.ofSeconds(3);
 

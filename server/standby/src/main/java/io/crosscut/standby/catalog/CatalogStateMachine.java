@@ -115,11 +115,18 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
         recovered.heldEpochs().forEach(epoch -> holdVersions.put(epoch, recovered.version()));
         // The lease ids are lost. These leases lapse after their owners have renewed the real ones.
         leasesById.clear();
+        long graceEndMs = timeMs + Math.min(periodMs, DecisionProtocol.MAX_GRACE_PERIOD.toMillis());
+        long lastExpiringEpoch =
+            Math.max(floorEpoch, announcements.findFloorCandidate(graceEndMs, periodMs));
         for (long epoch : recovered.leasedEpochs()) {
+          // The purposes are lost too, and nobody renews the lease of a released hold.
+          if (epoch > 0 && epoch <= lastExpiringEpoch && !holdVersions.containsKey(epoch)) {
+            leasesById.put(epoch, createGraceLease(epoch, graceEndMs));
+          }
           leasesById.put(
-              epoch,
+              -epoch,
               new RenewedLease(
-                  new LeaseGrant(epoch, epoch, floorEpoch, "recovered lease"), timeMs));
+                  new LeaseGrant(-epoch, epoch, floorEpoch, "recovered lease"), timeMs));
         }
       }
       case Execute(_, ReadCatalog _) -> {}

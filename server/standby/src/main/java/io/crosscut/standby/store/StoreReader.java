@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -71,6 +72,7 @@ public final class StoreReader implements Closeable {
   private final SequencedMap<DeltaKey, DeltaSummary> largeDeltas = new LinkedHashMap<>();
 
   private boolean bypassesCache;
+  private final AtomicLong checkedBytes = new AtomicLong();
 
   public StoreReader(Disk disk, StoreLayout layout) {
     this(disk, layout::getStoreDirectory);
@@ -190,6 +192,7 @@ public final class StoreReader implements Closeable {
       for (long position : set.positions()) {
         try {
           Frame frame = readFrame(sequence, position);
+          checkedBytes.addAndGet(frame.payload().length);
           blobCheck.addFrame(frame);
           addLocation(intactFrames, frame, position);
         } catch (IOException e) {
@@ -204,6 +207,11 @@ public final class StoreReader implements Closeable {
         damage == null ? blobCheck.getCorruptObject() : null,
         intactFrames.containsKey(manifest.getManifestSet()) ? manifest : null,
         intactFrames);
+  }
+
+  /** Returns the payload bytes that {@link #checkDelta} has read. Any thread may call it. */
+  public long getCheckedBytes() {
+    return checkedBytes.get();
   }
 
   boolean isDeltaEntryReadable(SequenceId sequence, long epoch) throws IOException {

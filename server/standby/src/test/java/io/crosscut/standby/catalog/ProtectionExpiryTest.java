@@ -70,6 +70,43 @@ final class ProtectionExpiryTest {
   }
 
   @Test
+  void followerThatContinuesAfterItsCutHasExpiredStopsTheFloor() {
+    LeaseRenewer lease = operator.runCall(session -> session.acquireLease(0, "follow"));
+    simulation.runFor(Duration.ofSeconds(10));
+    long appliedEpoch = catalog.getAnnouncedEpoch();
+    lease.advanceLease(appliedEpoch);
+    catalog.runUntilFloorReaches(appliedEpoch + 1, RETENTION.multipliedBy(3));
+
+    lease.watchProgress(simulation::getNowNanos);
+    simulation.runFor(Duration.ofSeconds(5));
+    long floorEpoch = catalog.getRetention().floorEpoch();
+    simulation.runFor(RETENTION.multipliedBy(3));
+
+    assertThat(catalog.getRetention().floorEpoch()).isEqualTo(floorEpoch);
+    lease.advanceLease(catalog.getAnnouncedEpoch());
+    catalog.runUntilFloorReaches(floorEpoch + 1, Duration.ofSeconds(10));
+  }
+
+  @Test
+  void gracePeriodSurvivesTheLossOfAllCatalogLogs() {
+    Duration retention = Duration.ofSeconds(150);
+    catalog.restartWithRetention(retention);
+    simulation.runFor(Duration.ofSeconds(10));
+    operator.runCall(session -> session.holdCut(10));
+    catalog.runUntilFloorReaches(11, retention.multipliedBy(2));
+    operator.runCall(session -> session.releaseHold(10, retention.toMillis()));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    SimulatedCatalog.NAMES.forEach(name -> simulation.getHost(name).wipeDisk());
+    catalog.removeFaults();
+    simulation.runFor(retention.minusSeconds(10));
+
+    assertThat(catalog.getRetention().listBaseEpochs()).contains(10L);
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(catalog.getRetention().leasedEpochs()).isEmpty();
+  }
+
+  @Test
   void restoreStopsTheFloorOnlyWhileItReadsAndKeepsItsCut() {
     simulation.runFor(Duration.ofSeconds(10));
     long epoch = catalog.getAnnouncedEpoch();

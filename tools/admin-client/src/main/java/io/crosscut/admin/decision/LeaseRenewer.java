@@ -93,7 +93,27 @@ public final class LeaseRenewer {
             .whenComplete(
                 (_, failure) -> {
                   lapsed = failure != null && (lapsed || failure instanceof UsageException);
+                  if (lapsed && hasAdvanced) {
+                    moveLeaseToFloor();
+                  }
                   loop.schedule(RENEWAL_INTERVAL_NANOS, this::renewLease);
+                });
+  }
+
+  /** A follower whose cut has expired copies the bases at the present floor. */
+  private void moveLeaseToFloor() {
+    LeaseGrant refusedGrant = grant;
+    var _ =
+        session
+            .readCatalog()
+            .thenCompose(
+                view -> {
+                  long floorEpoch = view.retention().floorEpoch();
+                  if (grant.equals(refusedGrant)) {
+                    grant = new LeaseGrant(grant.id(), floorEpoch, floorEpoch, grant.purpose());
+                  }
+                  return session.commitLatestOperation(
+                      this::createOperation, DecisionSession.LOG_TIMEOUT);
                 });
   }
 

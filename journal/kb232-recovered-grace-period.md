@@ -1,0 +1,14 @@
+# KB232: a recovered catalog log shortened the grace period
+
+**Found by** reading the catalog's state machine, and shown in the simulator only.
+
+**How it showed.** After the catalog logs were lost, a released cut expired in 60 s instead of up to an hour.
+
+**Cause.** The stores have only the leased epochs. `RecoverRetention` gave each a lease that waits 60 s for its owner, and a released hold has none.
+
+**Fix.** Each leased cut that is not held, and could expire within a grace period, also gets a new grace period.
+
+**Test.** `ProtectionExpiryTest.gracePeriodSurvivesTheLossOfAllCatalogLogs`.
+
+**Cost.** After such a recovery, an old cut that a restore or a lagging follower had leased stays for up to an hour. A catalog member of protocol 3 applies the
+command without the grace period; that mix was not tested.
