@@ -29,3 +29,7 @@ runs ended in a further round, when a wait did not confirm a token after a resee
 recorded; a write in a gap is documented as unproven. After a start has deleted replaced blobs, the agent logs intact objects as damaged
 until it reseeds, which took 9 s. The change of `TrimmerTest` is as strict: the case above the limit is unchanged, and the other one
 asserted the bug.
+
+**A later discard of the log.** Such a start deletes only versions that a synced record has replaced, so it loses no current object. If the server ends before its next
+flush and that record is then damaged, `--discard-log-from` cannot bring the earlier version back. Its reads fail, and the object can be written again
+(`FullDiskTest.objectWhoseOverwriteIsDiscardedFailsItsReadsAndCanBeReplaced`). Flushing first would need the space that the deletion frees.

@@ -15,6 +15,11 @@ of a session count as expired, so only resent writes fail, with an unknown outco
 
 **Cost.** The file of a large object whose reference is unreadable is never deleted.
 
-**Still open.** RocksDB takes no writes after a compaction has met a damaged table (`DamagedTableTest`). Dropping the block would bring back overwritten values, so
-the repair needs the keys from the backup. A start also fails if the checkpoint, a prepare or a partition's last message is unreadable
-(`queueStartsWithADamagedLastMessage`), because serving without them could give wrong answers.
+**Compactions.** RocksDB takes no write after a compaction has met damage, and each restart repeated that compaction. The failed write now leaves `state/damaged`. With that
+marker, RocksDB's own compactions are off, and `DamagedStoreCompactor` merges only the tables of the present run. Dropping the damaged block would bring back overwritten
+values. Turning off `paranoid_checks` would also hide failed flushes. The cost is that the tables of earlier runs free no space. Test: `DamagedTableTest.reopenedStoreTakesWritesBesideADamagedTable`.
+
+**A partition's last message** gives its next offset. If it is unreadable, only that partition now fails its requests (`queueStartsWithADamagedLastMessage`).
+
+**Still open.** The server exits once, at the first failed compaction (`DamagedTableTest`). A start fails if the checkpoint or a prepare is unreadable, also after `--discard-log-from`
+has truncated the log as requested. A committed prepare that becomes unreadable keeps its rows locked. Serving without either could give wrong answers.

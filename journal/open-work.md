@@ -31,8 +31,7 @@ None of these is reproduced on a quiet machine.
 - **Replacements:** if one is abandoned after the new instance reached a single standby, which then fails, the other two may stay separated. Status names no ignored peer.
 - **Expiry:** `LostHolds` may trust outdated repair results on a full disk. The content of a restored
   delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
-- **Transfers:** a paused driver with over 8 MiB of unread replies may keep its lease. An unreadable prepare over 64 KiB may stay locked. `--discard-log-from` may truncate
-  and still fail if `state/` is damaged too. A spare of the previous release may take over a log that has dependencies.
+- **Transfers:** a spare of the previous release may take over a log that has dependencies.
 - **Messages:** after two disk losses during a promotion, `wait` and `restore` say that only one standby answers. A drill of a flagged cut prints its restore as passed, and then as failed.
 - **Flags:** a restarted catalog node lacks other groups' claims for up to 1 s. A copy with its original's host name, address and directory is dated like a
   rollback. Cuts with streams under other names may stay unflagged if the source has already diverged. `drill` may miss a break that is reported while it runs.
@@ -43,9 +42,8 @@ None of these is reproduced on a quiet machine.
 - **Standbys:** `LossDetector` intersects cuts, so
   three differently damaged copies show as lost until one is repaired. Nobody has crossed epoch 65,536
   on real processes.
-- **Sources and clients:** `fingerprints/` may be stale after `--discard-log-from`. `SessionOutcomes` never shrinks. `ProofRefresher` can end
-  silently. A start on a full disk deletes blobs that only the unflushed log replaces, which a later `--discard-log-from` could make live again.
-  One such start failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
+- **Sources and clients:** `SessionOutcomes` never shrinks. `ProofRefresher` can end
+  silently. One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps falsely. Pending waits may fill `StandbyPoller`'s 64 requests, and delay a saved token.
   A server that crashes after each handshake may keep the outage timeout from firing. Cancelling `ObjectStoreClient.get` may not end its download.
 - **Others:** a warm copy stores no backup id. `--from-timeline` on standbys with only part of that timeline.

@@ -4,7 +4,6 @@ import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.storage.DamagedLogException;
 import io.crosscut.platform.storage.DataDirectory;
-import io.crosscut.platform.storage.LogTruncation;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.log.ControlBlockDirectory;
@@ -51,7 +50,7 @@ public final class DamagedLogStart {
       try (Closeable _ =
           DataDirectory.lock(
               disk, directory, config.getIdentity(config.getSource(name, StandinConfig.class)))) {
-        LogTruncation.truncateLog(disk, CommitLog.getLogDirectory(directory), position);
+        CommitLog.discardLog(disk, directory, position);
       }
       LOGGER.error(
           "'{}' has discarded its log from position {}; run 'crosscut reseed' for it",

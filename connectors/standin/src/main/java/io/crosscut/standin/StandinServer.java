@@ -123,6 +123,7 @@ public final class StandinServer implements Closeable {
     startTask("standin-pacer", PACER_INTERVAL_MS, pacer::updateRate);
     startTask(
         "standin-collector", COLLECTOR_INTERVAL_MS, new ValueFileCollector(store)::updateOption);
+    startTask("standin-compactor", COLLECTOR_INTERVAL_MS, store::compactIfDamaged);
     trimmer = new Trimmer(clock, disk, directory, log, new TrimmableStore(store));
     startTask("standin-trimmer", TRIM_INTERVAL_MS, this::trimBacklog);
     ClientEvidence evidence = new ClientEvidence(config, name, clock, disk, log);

@@ -98,6 +98,29 @@ final class BlockedRequestsTest {
   @ValueSource(booleans = {false, true})
   void leaseEndsWhenItsDriverIsSilentOrDisconnected(boolean disconnects) throws Exception {
     cluster.startServers("db-0");
+    RawClient driver = prepareWithLease();
+    if (disconnects) {
+      driver.close();
+    }
+
+    assertThat(client.getDatabase().get(0, "key").get()).isEmpty();
+  }
+
+  @Test
+  void leaseEndsWhenItsDriverReadsNoReplies() throws Exception {
+    cluster.startServers("db-0");
+    client.getDatabase().put(0, "large", new byte[1 << 20]).get();
+    RawClient driver = prepareWithLease();
+    // The pauses let the backlog of replies stop the reception of the later requests.
+    for (int sequence = 2; sequence < 100; sequence++) {
+      driver.writeRequest(sequence, Operation.GET_ROW, "db/0", fields -> fields.writeKey("large"));
+      Thread.sleep(10);
+    }
+
+    assertThat(client.getDatabase().get(0, "key").get()).isEmpty();
+  }
+
+  private RawClient prepareWithLease() throws IOException {
     RawClient driver = cluster.connectRawClient("db-0", 1);
     Reply reply =
         driver.sendRequest(
@@ -112,11 +135,7 @@ final class BlockedRequestsTest {
                         List.of("key"), key -> arguments.writeKey(key).writeValue(new byte[1]))
                     .writeInt(Integer.MAX_VALUE));
     assertThat(reply.failure()).isNull();
-    if (disconnects) {
-      driver.close();
-    }
-
-    assertThat(client.getDatabase().get(0, "key").get()).isEmpty();
+    return driver;
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.RecordLog;
 import io.crosscut.standin.log.Checkpoint;
@@ -12,6 +11,7 @@ import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.log.MappedControlBlockDirectory;
 import io.crosscut.standin.store.StateStore;
 import io.crosscut.standinclient.DatabaseClient;
+import io.crosscut.standinclient.QueueClient;
 import io.crosscut.standinclient.Row;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.StandinException.Code;
@@ -86,15 +86,12 @@ final class DamagedDirectoryRestartTest {
   }
 
   @Test
-  @KnownBug(
-      ids = "KB136",
-      failure = "restart with a damaged last message.*cannot read the state store")
   void queueStartsWithADamagedLastMessage() throws Exception {
     cluster
         .startServers("queue")
         .createClient()
         .getQueue()
-        .publish(TestCluster.TOPIC, "key", TestCluster.createRandomBytes(20_000))
+        .publish(TestCluster.TOPIC, 0, "key", TestCluster.createRandomBytes(20_000))
         .get();
     cluster.stopServer("queue");
     flipBit(findStateFile("queue", ".blob"), 10_000);
@@ -102,6 +99,15 @@ final class DamagedDirectoryRestartTest {
     assertThat(catchThrowable(() -> cluster.startServers("queue")))
         .as("failure of the restart with a damaged last message")
         .isNull();
+    QueueClient queue = cluster.createClient().getQueue();
+    TestCluster.assertFailsWith(
+        queue.publish(TestCluster.TOPIC, 0, "key", new byte[1]), Code.STORAGE_FAILURE);
+    queue.publish(TestCluster.TOPIC, 1, "key", new byte[1]).get();
+
+    cluster.stopServer("queue");
+    flipBit(findStateFile("queue", ".blob"), 10_000);
+    queue = cluster.startServers("queue").createClient().getQueue();
+    assertThat(queue.publish(TestCluster.TOPIC, 0, "key", new byte[1]).get().offset()).isOne();
   }
 
   @Test

@@ -9,16 +9,21 @@ import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.ForwardingDisk;
 import io.crosscut.platform.ForwardingDisk.ForwardingFile;
+import io.crosscut.platform.storage.RecordLog;
 import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.standin.backlog.FullDiskRecovery;
+import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.store.BlobFiles;
 import io.crosscut.standin.store.StateStore;
 import io.crosscut.standinclient.StandinClient;
+import io.crosscut.standinclient.StandinException.Code;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -84,6 +89,26 @@ class FullDiskTest {
     }
     assertServesOnFullDisk(OBJECT_BYTES);
     assertThat(listBlobNames()).hasSize(1);
+  }
+
+  /** The first start ends before a flush, and the log is then damaged in the overwrite. */
+  @Test
+  void objectWhoseOverwriteIsDiscardedFailsItsReadsAndCanBeReplaced() throws Exception {
+    writeVersions(2, OBJECT_BYTES);
+    cluster.disk.deleteRecursively(dataDirectory.resolve("state"));
+    StateStore.open(dataDirectory, true).close();
+    FullDiskRecovery.freeSpace(new FullDisk(), dataDirectory, new MemoryControlBlocks(), NAME);
+    List<Long> positions = new ArrayList<>();
+    RecordLog.scanEntries(
+        cluster.disk,
+        CommitLog.getLogDirectory(dataDirectory),
+        entry -> positions.add(entry.position()));
+    CommitLog.discardLog(cluster.disk, dataDirectory, positions.getLast());
+
+    StandinClient client = cluster.startServers(NAME).createClient();
+    TestCluster.assertFailsWith(client.getObjectStore().get("report"), Code.DOWNLOAD_LOST);
+    client.getObjectStore().put("report", new byte[1]).join();
+    assertThat(client.getObjectStore().get("report").join().orElseThrow()).hasSize(1);
   }
 
   /** Writes one object {@code versionCount} times, and stops the server. */

@@ -56,6 +56,8 @@ public final class FrameChannel implements Closeable {
   private final AtomicLong receivedBytes = new AtomicLong();
   private volatile long lastReceiveNanos = System.nanoTime();
 
+  private volatile long lastWriteNanos = System.nanoTime();
+
   private final Object writeLock = new Object();
 
   // Guarded by writeLock.
@@ -152,6 +154,9 @@ public final class FrameChannel implements Closeable {
     } catch (IOException | CancelledKeyException e) {
       closeWithCause(e);
     }
+    if (writtenBytes > 0) {
+      lastWriteNanos = System.nanoTime();
+    }
     synchronized (this) {
       unwrittenBytes.addAndGet(-writtenBytes);
       notifyAll();
@@ -173,6 +178,11 @@ public final class FrameChannel implements Closeable {
   /** Returns the {@link System#nanoTime} of the last received byte. */
   public long getLastReceiveNanos() {
     return lastReceiveNanos;
+  }
+
+  /** Returns the {@link System#nanoTime} at which the socket last accepted a byte. */
+  public long getLastWriteNanos() {
+    return lastWriteNanos;
   }
 
   /** Returns whether only a part of a frame has arrived. */

@@ -1,12 +1,20 @@
 package io.crosscut.standin.log;
 
+import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.platform.storage.MirroredFile;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
+import io.crosscut.protocol.marker.MarkerJournal;
+import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,9 +42,35 @@ record Admission(int streamCount, long epoch, boolean agentReadsDependencies) {
         return stored.get();
       }
     } catch (CorruptDataException e) {
-      LOGGER.warn("{}; the agent must admit the streams again", e.getMessage());
+      LOGGER.warn("{}; the streams must be admitted again", e.getMessage());
     }
     return new Admission(0, 0);
+  }
+
+  /**
+   * Returns the stream count of the agent's last marker, or 0 unless that marker is of this log and
+   * timeline. A committed topology has those streams, and {@code open_epoch} is above the marker.
+   * Only an agent that reads dependencies stores a timeline in its identity.
+   */
+  static int countJournaledStreams(Disk disk, ClusterConfig config, StandinConfig standin) {
+    AgentConfig agent = config.findAgentOf(standin.name()).orElse(null);
+    AtomicReference<Marker> lastMarker = new AtomicReference<>();
+    try {
+      if (agent == null
+          || !DataDirectory.readIdentity(disk, agent.dataDirectory())
+              .equals(Optional.of(config.getIdentity(agent)))
+          || !MarkerJournal.scanEntries(
+              disk, agent.dataDirectory(), entry -> lastMarker.set(entry.marker()))) {
+        return 0;
+      }
+      Marker marker = lastMarker.get();
+      return marker != null && DirectoryOrigin.hasMarker(disk, standin.dataDirectory(), marker)
+          ? marker.positions().size()
+          : 0;
+    } catch (IOException | UncheckedIOException e) {
+      LOGGER.warn("{} cannot read its agent's directory: {}", standin.name(), e.getMessage());
+      return 0;
+    }
   }
 
   void write(Disk disk, Path dataDirectory) throws IOException {

@@ -13,6 +13,7 @@ import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.platform.storage.ClosedLog;
 import io.crosscut.platform.storage.LogReader;
+import io.crosscut.platform.storage.LogTruncation;
 import io.crosscut.platform.storage.MirroredFile;
 import io.crosscut.platform.storage.RecordLog;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -69,6 +70,10 @@ public final class CommitLog implements Closeable {
   private final ByteWriter openBlock = new ByteWriter();
   private final List<LogReader.Entry> unpublishedBlocks = new ArrayList<>();
   private final BlockDependencies blockDependencies = new BlockDependencies();
+
+  /** See {@link Admission#countJournaledStreams}; 0 unless a log with records has no admission. */
+  private final int journaledStreamCount;
+
   private HybridTimestamp lastTimestamp;
   private boolean isWriting;
   private boolean isTrimPositionImplicit;
@@ -118,6 +123,10 @@ public final class CommitLog implements Closeable {
     try (LogReader reader = new LogReader(disk, getLogDirectory(dataDirectory))) {
       history = recoverHistory(checkpoint);
       archive = new FingerprintArchive(disk, dataDirectory, history.trimPosition());
+      journaledStreamCount =
+          admission.streamCount() == 0 && log.getEndPosition() > 0
+              ? Admission.countJournaledStreams(disk, config, standin)
+              : 0;
       log.reuseSegments();
       control =
           new ControlBlockRecovery(
@@ -195,6 +204,15 @@ public final class CommitLog implements Closeable {
         segmentBytes,
         checkpoint.position(),
         entry -> visitBlock(entry, visitor));
+  }
+
+  /** Removes the blocks after {@code position} from a stopped service's log. */
+  public static void discardLog(Disk disk, Path dataDirectory, long position) throws IOException {
+    LogHistory history = LogHistory.readIfIntact(disk, dataDirectory).orElse(LogHistory.EMPTY);
+    // First, because only a damaged log makes a start after a crash repeat this call.
+    new FingerprintArchive(disk, dataDirectory, history.trimPosition())
+        .discardFingerprints(position);
+    LogTruncation.truncateLog(disk, getLogDirectory(dataDirectory), position);
   }
 
   /** Acts like {@link #replayLog}, and changes no file. */
@@ -455,11 +473,15 @@ public final class CommitLog implements Closeable {
    */
   public void serveStreams(int streamCount, boolean hasAgent) throws IOException {
     long servedCount =
-        hasAgent ? Math.min(streamCount, control.load(Field.ADMITTED_STREAM_COUNT)) : streamCount;
+        hasAgent && streamCount > journaledStreamCount
+            ? Math.min(streamCount, control.load(Field.ADMITTED_STREAM_COUNT))
+            : streamCount;
     // The agent installs the key before it admits a stream.
     epochKeys.persistKey();
     boolean agentReadsDependencies =
-        admission.agentReadsDependencies() || control.load(Field.AGENT_READS_DEPENDENCIES) != 0;
+        admission.agentReadsDependencies()
+            || journaledStreamCount > 0
+            || control.load(Field.AGENT_READS_DEPENDENCIES) != 0;
     boolean mayHaveLostData =
         hasAgent
             && admission.streamCount() == 0

@@ -93,6 +93,30 @@ final class FingerprintArchive {
     }
   }
 
+  /**
+   * Removes the fingerprints after {@code endPosition}, before any call of {@link
+   * #storeFingerprints}. A file that starts after the trim position is deleted, because it would
+   * hide the file that the next run starts there.
+   */
+  void discardFingerprints(long endPosition) throws IOException {
+    for (long firstPosition : listFirstPositions().reversed()) {
+      CommitIndex index = readIndex(firstPosition).orElse(CommitIndex.NONE);
+      long[] keptPositions =
+          Arrays.stream(index.positions()).filter(position -> position <= endPosition).toArray();
+      if (firstPosition > storedPosition) {
+        disk.delete(getPath(firstPosition));
+        disk.syncDirectory(directory);
+      } else if (keptPositions.length < index.positions().length) {
+        AtomicFiles.writeValue(
+            disk,
+            getPath(firstPosition),
+            FORMAT,
+            new CommitIndex(
+                keptPositions, Arrays.copyOf(index.fingerprints(), keptPositions.length)));
+      }
+    }
+  }
+
   /** Returns the stored fingerprints around {@code position}, if there are any. */
   Optional<CommitIndex> findIndex(long position) throws IOException {
     return readIndex(listFirstPositions().floor(position)).filter(index -> index.covers(position));

@@ -77,12 +77,17 @@ final class RequestReceiver implements Closeable {
   }
 
   /**
-   * Returns false if the connection is closed, or if nothing arrives although it is being read. Any
-   * thread may call it.
+   * Returns false if the connection is closed, or if nothing arrives although it is being read.
+   * While it is not read, the client must take its replies instead. Any thread may call it.
    */
   boolean isClientActive() {
+    long nowNanos = System.nanoTime();
+    boolean takesReplies =
+        socket.getUnwrittenBytes() == 0
+            || nowNanos - socket.getLastWriteNanos() < MAX_SILENCE_NANOS;
     return !socket.isClosed()
-        && (!isReceiving || System.nanoTime() - socket.getLastReceiveNanos() < MAX_SILENCE_NANOS);
+        && ((!isReceiving && takesReplies)
+            || nowNanos - socket.getLastReceiveNanos() < MAX_SILENCE_NANOS);
   }
 
   private void awaitEnd(Future<Void> reception)

@@ -7,6 +7,7 @@ import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.store.StateStore;
 import io.crosscut.standin.store.StoredValue;
 import io.crosscut.standinclient.ServiceDirectory;
+import io.crosscut.standinclient.StandinException;
 import io.crosscut.standinclient.wire.FrameReader;
 import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Limits;
@@ -14,14 +15,20 @@ import io.crosscut.standinclient.wire.Request;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The partitions of a queue server. */
 public final class QueueService implements Service {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueueService.class);
+
   /** Bounds both the memory of a partition and how long a message outlives its retention. */
   private static final int AGE_SAMPLES_PER_RETENTION = 32;
 
@@ -33,6 +40,10 @@ public final class QueueService implements Service {
   private final OptionalLong retentionNanos;
   private final List<QueuePartition> partitions = new CopyOnWriteArrayList<>();
   private final BitSet changedPartitions = new BitSet();
+
+  /** The partitions whose offsets were unreadable. Only the constructor changes it. */
+  private final Map<Integer, String> errorsByStreamIndex = new HashMap<>();
+
   private long nextExpiryNanos;
 
   public QueueService(StandinConfig standin, StateStore store, Clock clock) throws IOException {
@@ -43,8 +54,29 @@ public final class QueueService implements Service {
         retentionS == null ? OptionalLong.empty() : OptionalLong.of((long) (retentionS * 1e9));
     nextExpiryNanos = clock.getMonotonicNanos();
     for (int streamIndex = 0; streamIndex < standin.streams().size(); streamIndex++) {
-      partitions.add(
-          new QueuePartition(store.readStartOffset(streamIndex), store.readEndOffset(streamIndex)));
+      partitions.add(readPartition(streamIndex));
+    }
+  }
+
+  private QueuePartition readPartition(int streamIndex) {
+    try {
+      return new QueuePartition(
+          store.readStartOffset(streamIndex), store.readEndOffset(streamIndex));
+    } catch (IOException e) {
+      String error = e.getMessage() + "; repair that file and restart the server, or fail over";
+      LOGGER.error(
+          "the partition with stream index {} fails every request: {}", streamIndex, error);
+      errorsByStreamIndex.put(streamIndex, error);
+      return new QueuePartition(0, 0);
+    }
+  }
+
+  private void requireKnownOffsets(int streamIndex, Request request) {
+    if (!errorsByStreamIndex.isEmpty() && errorsByStreamIndex.containsKey(streamIndex)) {
+      throw new StandinException(
+          StandinException.Code.STORAGE_FAILURE,
+          "the offsets of %s are unknown: %s"
+              .formatted(request.stream(), errorsByStreamIndex.get(streamIndex)));
     }
   }
 
@@ -58,6 +90,7 @@ public final class QueueService implements Service {
   @Override
   public long executeWrite(
       int streamIndex, Request request, BooleanSupplier isClientActive, MutationWriter mutations) {
+    requireKnownOffsets(streamIndex, request);
     FrameReader arguments = request.arguments();
     QueuePartition partition = partitions.get(streamIndex);
     return switch (request.operation()) {
@@ -88,6 +121,7 @@ public final class QueueService implements Service {
 
   @Override
   public Read prepareRead(int streamIndex, Request request) {
+    requireKnownOffsets(streamIndex, request);
     FrameReader arguments = request.arguments();
     return switch (request.operation()) {
       case CONSUME -> {

@@ -45,10 +45,16 @@ final class RocksDatabase implements Closeable {
       new RateLimiter(WritePacer.MAX_BYTES_PER_S, RATE_PERIOD_MICROS);
   private final Options options = createOptions();
   private final RocksDB database;
+  private final Path dataDirectory;
 
   private RocksDatabase(
-      Path directory, boolean createsIfAbsent, boolean isReadOnly, Consumer<Options> optionsEditor)
+      Path dataDirectory,
+      boolean createsIfAbsent,
+      boolean isReadOnly,
+      Consumer<Options> optionsEditor)
       throws RocksDBException {
+    this.dataDirectory = dataDirectory;
+    Path directory = dataDirectory.resolve(DIRECTORY_NAME);
     options
         .setCreateIfMissing(createsIfAbsent)
         // The commit log replaces what a crash or an unflushed close loses.
@@ -116,10 +122,23 @@ final class RocksDatabase implements Closeable {
     loadLibrary(dataDirectory);
     Path directory = dataDirectory.resolve(DIRECTORY_NAME);
     try {
-      return new RocksDatabase(directory, createsIfAbsent, isReadOnly, optionsEditor);
+      return new RocksDatabase(dataDirectory, createsIfAbsent, isReadOnly, optionsEditor);
     } catch (RocksDBException e) {
       throw new IOException("cannot open the state store " + directory + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Runs a write or a flush, which also returns the error of an earlier compaction. */
+  void runWrite(StateWriter.RocksAction action) throws IOException {
+    StateWriter.runAction(
+        () -> {
+          try {
+            action.run();
+          } catch (RocksDBException e) {
+            DamagedStoreCompactor.recordFailure(dataDirectory, e);
+            throw e;
+          }
+        });
   }
 
   RateLimiter getRateLimiter() {

@@ -43,6 +43,7 @@ public final class StateStore implements Closeable {
   private final RocksDatabase database;
   private final TrimmedRanges trimmedRanges = new TrimmedRanges();
   private final StateWriter writer;
+  private @Nullable DamagedStoreCompactor compactor;
 
   StateStore(RocksDatabase database) {
     this.database = database;
@@ -50,7 +51,7 @@ public final class StateStore implements Closeable {
   }
 
   StateWriter createWriter() {
-    return new StateWriter(database.getHandle(), trimmedRanges);
+    return new StateWriter(database, trimmedRanges);
   }
 
   TrimmedRanges getTrimmedRanges() {
@@ -59,8 +60,24 @@ public final class StateStore implements Closeable {
 
   /** Opens the store of a data directory that the caller has locked. */
   public static StateStore open(Path dataDirectory, boolean createsIfAbsent) throws IOException {
-    return CompletionMarker.requireMarker(
-        dataDirectory, new StateStore(RocksDatabase.open(dataDirectory, createsIfAbsent, _ -> {})));
+    boolean isDamaged = DamagedStoreCompactor.isDamaged(dataDirectory);
+    StateStore store =
+        new StateStore(
+            RocksDatabase.open(
+                dataDirectory,
+                createsIfAbsent,
+                options -> options.setDisableAutoCompactions(isDamaged)));
+    if (isDamaged) {
+      store.compactor = new DamagedStoreCompactor(dataDirectory, store.getHandle());
+    }
+    return CompletionMarker.requireMarker(dataDirectory, store);
+  }
+
+  /** Runs the {@link DamagedStoreCompactor}. One thread calls it, concurrently with commits. */
+  public void compactIfDamaged() throws IOException {
+    if (compactor != null) {
+      StateWriter.runAction(compactor::compactTables);
+    }
   }
 
   /** Opens the last flush of a locked data directory, without writing to it. */

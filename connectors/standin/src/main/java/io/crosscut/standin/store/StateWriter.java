@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -26,7 +25,7 @@ public final class StateWriter implements Closeable {
 
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
-  private final RocksDB database;
+  private final RocksDatabase database;
   private final TrimmedRanges trimmedRanges;
   private final List<Trim> trims = new ArrayList<>();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
@@ -34,7 +33,7 @@ public final class StateWriter implements Closeable {
   private final PairEncoder encoder = new PairEncoder(new BatchSink());
   private long batchBytes;
 
-  StateWriter(RocksDB database, TrimmedRanges trimmedRanges) {
+  StateWriter(RocksDatabase database, TrimmedRanges trimmedRanges) {
     this.database = database;
     this.trimmedRanges = trimmedRanges;
   }
@@ -87,7 +86,7 @@ public final class StateWriter implements Closeable {
         runAction(() -> trimmedRanges.addDeletion(batch, trim.streamIndex(), trim.startOffset()));
       }
       trims.clear();
-      runAction(() -> database.write(writeOptions, batch));
+      database.runWrite(() -> database.getHandle().write(writeOptions, batch));
       batch.clear();
       batchBytes = 0;
     }
@@ -97,7 +96,7 @@ public final class StateWriter implements Closeable {
   public void flushStore() throws IOException {
     writeBatch();
     try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-      runAction(() -> database.flush(options));
+      database.runWrite(() -> database.getHandle().flush(options));
     }
   }
 

@@ -9,15 +9,50 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(180)
 final class DamagedTableTest {
+  private static final byte[] DAMAGED_KEY = StoreKeys.createKey(1, StoreKeys.MAP_ENTRY);
+  private static final byte[] DELETED_KEY = StoreKeys.createKey(2, StoreKeys.MAP_ENTRY);
+
   @Test
   @KnownBug(
       ids = "KB136",
       failure = "write after the compaction of a damaged table.*cannot write the state store")
   void storeTakesWritesAfterACompactionFindsDamage(@TempDir Path directory) throws IOException {
+    assertThat(writeAfterFailedCompaction(directory))
+        .as("failure of a write after the compaction of a damaged table")
+        .isNull();
+  }
+
+  /** RocksDB compacts at 24 tables, and stops writes at 200. */
+  @Test
+  void reopenedStoreTakesWritesBesideADamagedTable(@TempDir Path directory) throws IOException {
+    var _ = writeAfterFailedCompaction(directory);
+
+    try (StateStore store = StateStore.open(directory, false)) {
+      store.getWriter().deleteRawRange(DELETED_KEY, StoreKeys.createKey(3, StoreKeys.MAP_ENTRY));
+      for (int index = 0; index < 220; index++) {
+        store.getWriter().putLongs(StoreKeys.createSequenceKey(0, index), index);
+        writeTable(store);
+        store.compactIfDamaged();
+      }
+      for (int index = 0; index < 220; index++) {
+        assertThat(store.readLong(StoreKeys.createSequenceKey(0, index))).isEqualTo(index);
+      }
+      assertThat(store.getHandle().getLiveFilesMetaData()).hasSizeLessThan(30);
+      assertThat(catchThrowable(() -> store.findRawValue(DAMAGED_KEY)))
+          .hasMessageContaining("checksum");
+      assertThat(store.findRawValue(DELETED_KEY)).isNull();
+    }
+  }
+
+  /** Returns the failure of the write, or null. */
+  private static Throwable writeAfterFailedCompaction(Path directory) throws IOException {
     try (StateStore store = StateStore.open(directory, true)) {
+      store.getWriter().putLongs(DAMAGED_KEY, 1);
       writeTable(store);
     }
     try (Stream<Path> files = Files.list(directory.resolve(RocksDatabase.DIRECTORY_NAME))) {
@@ -28,12 +63,11 @@ final class DamagedTableTest {
     }
 
     try (StateStore store = StateStore.open(directory, false)) {
+      store.getWriter().putLongs(DELETED_KEY, 1);
       writeTable(store);
       assertThat(catchThrowable(store.getHandle()::compactRange)).hasMessageContaining("checksum");
 
-      assertThat(catchThrowable(() -> writeTable(store)))
-          .as("failure of a write after the compaction of a damaged table")
-          .isNull();
+      return catchThrowable(() -> writeTable(store));
     }
   }
 

@@ -69,7 +69,8 @@ final class WriteAvailabilityScenarioTest extends PaymentScenario {
 
   @Test
   @KnownBug(ids = "KB34", failure = "the service accepts a write without its admission files")
-  void serviceWithIntactDataTakesWritesWithoutItsAdmissionFilesAndItsAgent() throws IOException {
+  void serviceWithIntactDataTakesWritesWithoutItsAdmissionFilesAndItsAgentDirectory()
+      throws IOException {
     databaseHost.losePower();
     startService();
     assertThat(tryWriteRow()).as("the service accepts a write after a reboot").isTrue();
@@ -78,6 +79,7 @@ final class WriteAvailabilityScenarioTest extends PaymentScenario {
     Disk disk = databaseHost.getDisk().openDirectly();
     disk.delete(getDatabaseDirectory().resolve("admission"));
     disk.delete(getDatabaseDirectory().resolve("admission.copy"));
+    disk.deleteRecursively(region.config.getAgent(databaseAgent.name).dataDirectory());
     startService();
 
     assertThat(tryWriteRow())
