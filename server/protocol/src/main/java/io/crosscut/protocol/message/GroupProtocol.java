@@ -28,13 +28,17 @@ public sealed interface GroupProtocol extends ProtocolMessage {
    * @param requested it would free enough of a node's disk
    * @param urgent such a node is also short of space
    * @param gainBytes the bytes that it would free, less those that compaction would rewrite
+   * @param full a node with {@code requested} stores no new data
    */
-  record ExpiryVote(boolean requested, boolean urgent, long gainBytes) {
-    public static final ExpiryVote NONE = new ExpiryVote(false, false, 0);
+  record ExpiryVote(boolean requested, boolean urgent, long gainBytes, boolean full) {
+    public static final ExpiryVote NONE = new ExpiryVote(false, false, 0, false);
 
     public ExpiryVote add(ExpiryVote other) {
       return new ExpiryVote(
-          requested || other.requested, urgent || other.urgent, gainBytes + other.gainBytes);
+          requested || other.requested,
+          urgent || other.urgent,
+          gainBytes + other.gainBytes,
+          full || other.full);
     }
   }
 

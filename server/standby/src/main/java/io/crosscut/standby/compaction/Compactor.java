@@ -108,6 +108,11 @@ public final class Compactor {
     return budget.isShortOfSpace();
   }
 
+  /** See {@link DiskBudget#isFull}. */
+  public boolean isFull() {
+    return budget.isFull();
+  }
+
   /** Returns the time to allow for reading {@code byteCount} bytes before the floor moves. */
   public long computeCheckNanos(long byteCount) {
     return budget.isAlmostFull()
@@ -115,7 +120,7 @@ public final class Compactor {
         : (long) (1e9 * byteCount / (CHECK_SPEED_FACTOR * pacer.getBytesPerSecond()));
   }
 
-  /** Sets the bases of held cuts for which no data is to be retained. */
+  /** Sets the bases for which no data is to be retained. */
   public void setLostBases(Set<SequenceId> bases) {
     lostBases = bases;
   }

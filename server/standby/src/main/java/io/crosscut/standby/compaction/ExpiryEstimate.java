@@ -19,7 +19,8 @@ public record ExpiryEstimate(long expiredBytes, long rewrittenBytes) {
     return new ExpiryVote(
         requested,
         requested && compactor.isShortOfSpace(),
-        estimateFloor(writer, floorEpoch).getGainBytes());
+        estimateFloor(writer, floorEpoch).getGainBytes(),
+        requested && compactor.isFull());
   }
 
   static ExpiryEstimate estimateFloor(StoreWriter writer, long floorEpoch) {
