@@ -211,7 +211,8 @@ final class ReportService {
         durableState.getState().recoveredAfterFence(),
         durableState.getState().findAnnouncedEpoch(),
         backupIdFile.getBackupId(),
-        catalog.hasWithdrawnSeal());
+        catalog.hasWithdrawnSeal(),
+        detailed ? catalog.getFollowerEpochs() : Map.of());
   }
 
   private Map<String, Long> getPeerConnectionAgesNanos() {

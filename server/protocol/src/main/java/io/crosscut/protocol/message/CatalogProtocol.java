@@ -162,6 +162,7 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    *     persisted; null before protocol 4
    * @param backupId 0 before protocol 4, and until the node's directory is bound to a backup
    * @param hasWithdrawnSeal a switchover was cancelled, and no later cut shows that the agents work
+   * @param followerEpochs by host and directory, the last cut that each recent follower has leased
    */
   record NodeReport(
       boolean recovering,
@@ -181,7 +182,8 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
       boolean recoveredAfterFence,
       @Nullable Long announcedEpoch,
       long backupId,
-      boolean hasWithdrawnSeal)
+      boolean hasWithdrawnSeal,
+      Map<String, Long> followerEpochs)
       implements Answer {
     /** Creates a report without an obstacle. */
     public NodeReport(
@@ -215,7 +217,8 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
           false,
           null,
           0,
-          false);
+          false,
+          Map.of());
     }
   }
 

@@ -184,6 +184,8 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
    * @param sendingEpoch the oldest delta that is not completely sent
    * @param unopenedEpoch the last epoch that the source showed before it was opened, or 0
    * @param sentBytes the payload of all frames that this process has sent, retransmissions included
+   * @param isServiceUnresponsive the service is down or hangs, which delays no cut
+   * @param isSpareMissing this process has had a spare or was one, and now has none
    */
   record AgentReport(
       AgentState state,
@@ -195,6 +197,51 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
       long sentBytes,
       @Nullable SeedProgress seeding,
       List<Long> sealRequestIds,
-      List<RefusedCopy> refusedCopies)
-      implements ShippingProtocol {}
+      List<RefusedCopy> refusedCopies,
+      boolean isServiceUnresponsive,
+      boolean isSpareMissing)
+      implements ShippingProtocol {
+    /** Creates a report without a failed process. */
+    public AgentReport(
+        AgentState state,
+        String detail,
+        long markerEpoch,
+        long sendingEpoch,
+        long unopenedEpoch,
+        long roundTripNanos,
+        long sentBytes,
+        @Nullable SeedProgress seeding,
+        List<Long> sealRequestIds,
+        List<RefusedCopy> refusedCopies) {
+      this(
+          state,
+          detail,
+          markerEpoch,
+          sendingEpoch,
+          unopenedEpoch,
+          roundTripNanos,
+          sentBytes,
+          seeding,
+          sealRequestIds,
+          refusedCopies,
+          /* isServiceUnresponsive= */ false,
+          /* isSpareMissing= */ false);
+    }
+
+    public AgentReport withFailedProcesses(boolean serviceUnresponsive, boolean spareMissing) {
+      return new AgentReport(
+          state,
+          detail,
+          markerEpoch,
+          sendingEpoch,
+          unopenedEpoch,
+          roundTripNanos,
+          sentBytes,
+          seeding,
+          sealRequestIds,
+          refusedCopies,
+          serviceUnresponsive,
+          spareMissing);
+    }
+  }
 }

@@ -13,6 +13,7 @@ import io.crosscut.platform.Platform;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.message.DecisionProtocol.LeaseGrant;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.session.Acceptor;
@@ -77,6 +78,10 @@ final class CatalogMember {
 
   CatalogProposer getProposer() {
     return proposer;
+  }
+
+  List<LeaseGrant> listLeases() {
+    return appliedState.createView().leases();
   }
 
   List<Promotion> getPromotions() {

@@ -28,6 +28,7 @@ import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.session.Acceptor;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -48,6 +49,7 @@ public final class CatalogService {
   private final FenceController fenceController;
   private final Optional<CatalogMember> member;
   private final LeaseForwarder leaseForwarder;
+  private final FollowerTracker followers = new FollowerTracker();
 
   /**
    * Recovers the log under the node's data directory, which the caller has locked. A full {@code
@@ -75,6 +77,10 @@ public final class CatalogService {
             () -> {
               member.ifPresent(log -> log.getProposer().proposeNextCommand());
               fenceController.removeUnusedSeal();
+              member.ifPresent(
+                  log ->
+                      followers.updateLeases(
+                          log.listLeases(), platform.clock().getMonotonicNanos()));
             });
   }
 
@@ -100,6 +106,17 @@ public final class CatalogService {
             fenceController.findSealedTimeline().stream())
         .distinct()
         .toList();
+  }
+
+  /** Returns {@link FollowerTracker#getEpochs} without the copies that were promoted since. */
+  public Map<String, Long> getFollowerEpochs() {
+    Map<String, Long> epochs = followers.getEpochs();
+    for (Promotion promotion : member.map(CatalogMember::getPromotions).orElse(List.of())) {
+      if (epochs.getOrDefault(promotion.location(), 0L) <= promotion.finalWatermark().epoch()) {
+        epochs.remove(promotion.location());
+      }
+    }
+    return epochs;
   }
 
   /** See {@link FenceController#hasWithdrawnSeal}. */
