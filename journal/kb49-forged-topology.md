@@ -19,5 +19,10 @@ a million epochs that one node alone reports reseeds the sources: agents used to
 **Cost.** If all coordinator disks are lost while only one agent has another source's change, that change is dropped. It has had no effect; an agent
 repeats its request, and an operator the `topology apply`.
 
+**Filling the topology.** An agent could add generations or breaks until the topology was full, and no source could then be seeded, even after its key was revoked.
+A source's generations and breaks may now take only about as much space as they leave free, and the seeding that an operator requests is exempt (`TopologyQuotaTest`).
+So a source needs an operator for each seeding after about 35,000 on one timeline.
+
 **What remains trusted.** While coordinators restart, an agent can append streams, generations or a move to its own source. Before a second node has
-a timeline's first topology, one agent's copy defines the configured sources.
+a timeline's first topology, one agent's copy defines the configured sources (an expected failure in `ForgedTopologyTest`). Rebuilding them from the
+configuration has not been tried; an omitted source would still look like a later edit of the file. No protocol can save a cut while an agent withholds its source.

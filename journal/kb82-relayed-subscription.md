@@ -13,4 +13,11 @@ direct connection is back. Nodes of protocol 3 skip its messages.
 **Cost.** Cuts pause until the dialer has given up the direct connection, and each relayed epoch crosses the link twice. While it relays, a standby is
 trusted with that agent's epochs. It cannot request a topology change, so seeding and the report of a break wait for the direct connection.
 
-**Open:** status does not know that a `follow` process should exist, so it does not show a frozen one.
+## A frozen follower
+
+Status did not know that a follower existed. Its lease now names its host and directory, and `FollowerTracker` keeps the last leased cut, for a day after the lease has lapsed.
+Status and the dashboard warn once that cut is 5 s behind. The state does not change: a follower is optional, and one that was killed on purpose looks like a frozen one.
+
+**Tests:** `RestoredServicesTest.statusShowsAStoppedFollower`, which was an expected failure, and `FollowerTrackerTest`.
+
+**Limits.** A restart of all catalog standbys forgets a lapsed follower. A follower of an earlier release is not shown.

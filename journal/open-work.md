@@ -32,7 +32,6 @@ None of these is reproduced on a quiet machine.
 - **Expiry:** `LostHolds` may trust outdated repair results on a full disk. The content of a restored
   delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
 - **Transfers:** a spare of the previous release may take over a log that has dependencies.
-- **Messages:** after two disk losses during a promotion, `wait` and `restore` say that only one standby answers. A drill of a flagged cut prints its restore as passed, and then as failed.
 - **Flags:** a restarted catalog node lacks other groups' claims for up to 1 s. A copy with its original's host name, address and directory is dated like a
   rollback. Cuts with streams under other names may stay unflagged if the source has already diverged. `drill` may miss a break that is reported while it runs.
 - **Failover:** if a timeline moves from the old standbys to new ones, `promote` on the old ones returns their last cut without a warning. The promoted file

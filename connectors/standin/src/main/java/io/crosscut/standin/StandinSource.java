@@ -19,6 +19,7 @@ import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.Sealing;
+import io.crosscut.connector.source.ServiceHeartbeat;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceDamagedException;
@@ -59,6 +60,7 @@ public final class StandinSource
         TopologyBinding,
         MarkerProgressStore,
         Sealing,
+        ServiceHeartbeat,
         BlobAccess,
         UploadListing,
         LossEvidence {
@@ -80,7 +82,7 @@ public final class StandinSource
   private StandinConfig standin;
 
   private BlobFiles blobs;
-  private @Nullable ControlBlock controlBlock;
+  private volatile @Nullable ControlBlock controlBlock;
   private @Nullable PublishedLog log;
   private @Nullable TopologyCheck topologyCheck;
 
@@ -247,6 +249,13 @@ public final class StandinSource
   @Override
   public int comparePositions(Position left, Position right) {
     return Long.compare(LogPosition.decode(left).offset(), LogPosition.decode(right).offset());
+  }
+
+  @Override
+  public long getHeartbeatAgeNanos() {
+    ControlBlock block = controlBlock;
+    long heartbeatNanos = block == null ? 0 : block.load(ControlBlock.Field.HEARTBEAT_NANOS);
+    return heartbeatNanos == 0 ? 0 : clock.getMonotonicNanos() - heartbeatNanos;
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.crosscut.protocol.topology.TopologyChange;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
 import io.crosscut.protocol.topology.TopologyChange.SourceChange;
+import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,6 +35,9 @@ final class ChangeQueue {
 
   /** Keeps one agent from filling the topology, after which no other source could change. */
   private static final int MAX_BREAK_DETAIL_CHARACTERS = 128 << 10;
+
+  /** An estimate of the size of a generation, or of a break without its detail. */
+  private static final int EVENT_BYTES = 32;
 
   /** Leaves room for the rest of a command. */
   private static final int MAX_TOPOLOGY_BYTES = GroupMember.MAX_COMMAND_BYTES - (256 << 10);
@@ -98,8 +102,14 @@ final class ChangeQueue {
     if (request.change instanceof SourceChange change) {
       checkBreaks(topology, changed, change.source());
     }
-    checkSize("the topology", changed.listCurrentSources(), MAX_TIMELINE_BYTES);
-    checkSize("the topology of all timelines", changed.sources(), MAX_TOPOLOGY_BYTES);
+    long freeBytes =
+        Math.min(
+            checkSize("the topology", changed.listCurrentSources(), MAX_TIMELINE_BYTES),
+            checkSize("the topology of all timelines", changed.sources(), MAX_TOPOLOGY_BYTES));
+    if (request.change instanceof StartGeneration || request.change instanceof ReportCopy) {
+      String source = ((SourceChange) request.change).source();
+      checkEventQuota(getSource(topology, source), getSource(changed, source), freeBytes);
+    }
     Set<String> knownAgents =
         topology.listCurrentSources().stream()
             .map(SourceHistory::agent)
@@ -131,13 +141,40 @@ final class ChangeQueue {
     }
   }
 
+  /**
+   * The generations and breaks of one source may take only as much space as they leave free. The
+   * generation that an operator has requested is exempt, so that the source stays recoverable.
+   */
+  private static void checkEventQuota(
+      SourceHistory previous, SourceHistory changed, long freeBytes) {
+    boolean isRequested =
+        previous.state() == SourceHistory.State.RESEED_REQUESTED
+            && changed.generations().size() > previous.generations().size();
+    if (!isRequested
+        && countEvents(changed) > Math.max(countEvents(previous), freeBytes / EVENT_BYTES)) {
+      throw new UsageException(
+          ("source '%s' has too many generations and breaks (%d) for the topology; run 'crosscut"
+                  + " reseed --source %1$s', or start a new backup")
+              .formatted(changed.getName(), countEvents(previous)));
+    }
+  }
+
+  private static int countEvents(SourceHistory source) {
+    return source.generations().size() + source.breaks().size();
+  }
+
+  private SourceHistory getSource(Topology topology, String source) {
+    return topology.findSource(config.getTimeline(), source).orElseThrow();
+  }
+
   private long countDetailCharacters(Topology topology, String source) {
-    return topology.findSource(config.getTimeline(), source).orElseThrow().breaks().stream()
+    return getSource(topology, source).breaks().stream()
         .mapToLong(historyBreak -> historyBreak.detail().length())
         .sum();
   }
 
-  private void checkSize(String description, List<SourceHistory> sources, int maxBytes) {
+  /** Returns the bytes that are left. */
+  private long checkSize(String description, List<SourceHistory> sources, int maxBytes) {
     long byteCount = 0;
     for (SourceHistory source : sources) {
       byteCount +=
@@ -153,5 +190,6 @@ final class ChangeQueue {
               + maxBytes
               + "; use fewer streams, or start a new backup");
     }
+    return maxBytes - byteCount;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
@@ -102,6 +103,21 @@ final class ForgedTopologyTest {
     assertThat(cluster.standbys.values())
         .extracting(standby -> standby.topology.sources())
         .containsOnly(committed.sources());
+  }
+
+  @Test
+  @KnownBug(ids = "KB49", failure = "breaks in the first topology")
+  void agentCannotChangeAnotherSourceInTheFirstTopology() {
+    CoordinatorCluster cluster = new CoordinatorCluster(1, 100);
+    cluster.gapsAllowed = true;
+    Topology forged =
+        Topology.fromConfig(cluster.config)
+            .applyChange(new ReportBreak("source-1", 1, 1, 1, "forged"), 1, 2);
+    sendAsAgent(cluster, List.of(new WriterStatus(true), new TopologyUpdate(forged)));
+    cluster.runUntilEpochsOpen(30);
+    assertThat(cluster.agents.get("agent-1").topology.sources())
+        .as("breaks in the first topology")
+        .allMatch(source -> source.breaks().isEmpty());
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crosscut.admin.ClusterStatus;
+import io.crosscut.admin.ClusterStatus.FailedProcess;
 import io.crosscut.admin.ClusterStatus.NodeStatus;
 import io.crosscut.admin.ClusterStatus.PromotionStatus;
 import io.crosscut.admin.ClusterStatus.SourceStatus;
@@ -80,7 +81,9 @@ record Notice(Severity severity, String label, String text) {
     if (status.newerCutsMayExist()) {
       notices.add(
           new Notice(
-              Severity.WARNING, "Warning", "only one standby answered, so newer cuts may exist"));
+              Severity.WARNING,
+              "Warning",
+              "only one standby answered, or the others are recovering, so newer cuts may exist"));
     }
     Map<String, List<String>> namesByState = new TreeMap<>();
     for (NodeStatus node : status.nodes()) {
@@ -92,6 +95,7 @@ record Notice(Severity severity, String label, String text) {
         (state, names) ->
             notices.add(
                 new Notice(Severity.WARNING, "Nodes", Units.formatList(names) + ": " + state)));
+    notices.addAll(listProcessNotices(status));
     if (!status.unopenedEpochs().isEmpty()) {
       notices.add(
           new Notice(
@@ -151,6 +155,38 @@ record Notice(Severity severity, String label, String text) {
                           + source.targetGroup())));
     }
     return notices;
+  }
+
+  private static List<Notice> listProcessNotices(ClusterStatus status) {
+    Map<FailedProcess.Kind, List<FailedProcess>> processesByKind =
+        status.failedProcesses().stream()
+            .collect(Collectors.groupingBy(FailedProcess::kind, TreeMap::new, Collectors.toList()));
+    List<Notice> notices = new ArrayList<>();
+    processesByKind.forEach(
+        (kind, processes) ->
+            notices.add(
+                new Notice(
+                    Severity.WARNING,
+                    "Nodes",
+                    formatItems(processes, FailedProcess::name) + ": " + describeFailure(kind))));
+    if (!status.laggingFollowers().isEmpty()) {
+      notices.add(
+          new Notice(
+              Severity.WARNING,
+              "Follower",
+              formatItems(
+                      status.laggingFollowers(),
+                      follower -> follower.location() + " last reported cut " + follower.epoch())
+                  + "; a promotion there takes longer, so check that 'crosscut follow' runs"));
+    }
+    return notices;
+  }
+
+  private static String describeFailure(FailedProcess.Kind kind) {
+    return switch (kind) {
+      case SERVICE -> "the service is down or hangs";
+      case SPARE -> "the spare is down or hangs; start it, or restart the agent to run without one";
+    };
   }
 
   private static Notice describeCopy(String source, RefusedCopy copy) {

@@ -269,6 +269,7 @@ class LifeCycleTest extends ClusterTestBase {
     Result refusal = runCommand("drill", "--scratch", directory, "--max-age", "3m");
     assertThat(refusal.exitCode()).as("exit code of a drill of a flagged cut").isEqualTo(1);
     assertThat(refusal.output()).contains("--accept-flagged", "The last closed cut is");
+    assertThat(refusal.errorOutput()).containsOnlyOnce("Check restore: ");
     JsonNode report =
         runCommand("drill", "--scratch", directory, "--max-age", "3m", "--accept-flagged")
             .parseJson();

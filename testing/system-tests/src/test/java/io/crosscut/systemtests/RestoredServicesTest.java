@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crosscut.admin.process.ClusterReadiness;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.platform.system.SystemDisk;
@@ -15,7 +14,6 @@ import io.crosscut.standin.StandinConfig;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.systemtests.CrosscutProcess.Result;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -74,7 +72,6 @@ class RestoredServicesTest extends OperatorTestBase {
   }
 
   @Test
-  @KnownBug(ids = "KB82", failure = "status while the follower is stopped")
   void statusShowsAStoppedFollower() throws Exception {
     startCluster();
     CrosscutProcess follower =
@@ -87,11 +84,17 @@ class RestoredServicesTest extends OperatorTestBase {
             directory.resolve("warm"));
     waitUntil("the follower reports a cut", () -> follower.readOutput().contains("epoch"));
 
+    waitUntil(
+        "the follower has a lease",
+        () -> !runCommand("cuts", "list").parseJson().required("leases").isEmpty());
     String processId = String.valueOf(follower.getHandle().pid());
     assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + processId).start().waitFor())
         .isZero();
     try {
-      Thread.sleep(Duration.ofSeconds(10));
+      long epoch = runCommand("status").parseJson().required("saved_epoch").asLong();
+      waitUntil(
+          "the cuts of 10 s are saved",
+          () -> runCommand("status").parseJson().required("saved_epoch").asLong() >= epoch + 100);
       assertThat(runCommand("status").output())
           .as("status while the follower is stopped")
           .contains(directory.resolve("warm").toString());

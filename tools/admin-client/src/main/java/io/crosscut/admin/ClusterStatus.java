@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param estimatedAgeMs the age by wall clocks, if nothing proves one and {@code ageMs} is null
  * @param ageEvidence which of the two ages is present
  * @param newerCutsMayExist true if only one standby answered
+ * @param failedProcesses those whose failure delays no cut
  * @param promotion present exactly in the state {@code promoted}
  */
 public record ClusterStatus(
@@ -46,7 +47,28 @@ public record ClusterStatus(
     List<GroupStatus> groups,
     LinkUse link,
     RestorableRange restorable,
-    RetentionStatus retention) {
+    RetentionStatus retention,
+    List<FailedProcess> failedProcesses,
+    List<LaggingFollower> laggingFollowers) {
+  /** The JSON of an earlier release lacks the last two fields. */
+  public ClusterStatus {
+    failedProcesses = Objects.requireNonNullElse(failedProcesses, List.of());
+    laggingFollowers = Objects.requireNonNullElse(laggingFollowers, List.of());
+  }
+
+  /** The service of the source {@code name}, or the spare of the agent {@code name}. */
+  public record FailedProcess(Kind kind, String name) {
+    /** The processes that only an agent reports. */
+    public enum Kind {
+      @JsonProperty("service")
+      SERVICE,
+      @JsonProperty("spare")
+      SPARE
+    }
+  }
+
+  /** The warm copy at {@code location}, a host and directory, has last leased cut {@code epoch}. */
+  public record LaggingFollower(String location, long epoch) {}
 
   /** The summary of a status, from best to worst. */
   public enum State {

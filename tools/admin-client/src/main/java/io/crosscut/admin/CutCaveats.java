@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  */
 public record CutCaveats(boolean flagged, List<HistoryBreak> breaks, boolean newerCutsMayExist) {
   public static final String NEWER_CUTS_WARNING =
-      "only one standby answered, so newer cuts may exist";
+      "only one standby answered, or the others are recovering, so newer cuts may exist";
 
   public static CutCaveats create(List<HistoryBreak> breaks, boolean newerCutsMayExist) {
     return new CutCaveats(!breaks.isEmpty(), breaks, newerCutsMayExist);

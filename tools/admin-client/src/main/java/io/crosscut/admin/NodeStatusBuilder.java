@@ -1,5 +1,6 @@
 package io.crosscut.admin;
 
+import io.crosscut.admin.ClusterStatus.LaggingFollower;
 import io.crosscut.admin.ClusterStatus.NodeStatus;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
 /** Derives the state of each node from the standbys' reports. */
@@ -113,6 +115,21 @@ final class NodeStatusBuilder {
       }
     }
     return nodes;
+  }
+
+  /** A node that has missed a renewal reports an older epoch, so the greatest one counts. */
+  List<LaggingFollower> listLaggingFollowers() {
+    Map<String, Long> epochs = new TreeMap<>();
+    for (NodeReport report : reportsByNode.values()) {
+      report
+          .followerEpochs()
+          .forEach((location, epoch) -> epochs.merge(location, epoch, Math::max));
+    }
+    return epochs.entrySet().stream()
+        .filter(
+            entry -> NodeStatus.isLagging(entry.getValue(), savedEpochs, config.getEpochInterval()))
+        .map(entry -> new LaggingFollower(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   /** A coordinator whose disk hangs keeps reporting its last role, term and epoch. */

@@ -23,7 +23,9 @@ public record SavedHistory(
   public static SavedHistory readFrom(CatalogClient catalog, WatermarkReader.Reading reading)
       throws IOException {
     if (!reading.confirmed()) {
-      throw new IOException("only one standby answers, and a cut counts only if two confirm it");
+      throw new IOException(
+          "only one standby answers, or the others are recovering, and a cut counts only if two"
+              + " confirm it");
     }
     // Read second: two nodes have a cut's topology before any watermark contains that cut.
     return create(reading, catalog.getTopology(reading));

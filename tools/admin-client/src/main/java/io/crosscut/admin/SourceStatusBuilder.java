@@ -2,6 +2,7 @@ package io.crosscut.admin;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.crosscut.admin.ClusterStatus.FailedProcess;
 import io.crosscut.admin.ClusterStatus.SourceStatus;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CatalogProtocol.SourceReport;
@@ -119,6 +120,17 @@ final class SourceStatusBuilder {
             + source
             + " is unreachable: it or its host is down, paused, partitioned or delayed"
         : describeAgent(source, agent, nextEpoch);
+  }
+
+  List<FailedProcess> listFailedProcesses() {
+    List<FailedProcess> processes = new ArrayList<>();
+    if (agent != null && agent.isServiceUnresponsive()) {
+      processes.add(new FailedProcess(FailedProcess.Kind.SERVICE, history.getName()));
+    }
+    if (agent != null && agent.isSpareMissing()) {
+      processes.add(new FailedProcess(FailedProcess.Kind.SPARE, history.agent()));
+    }
+    return processes;
   }
 
   Optional<String> findRefusal() {

@@ -4,6 +4,7 @@ import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
 
 import io.crosscut.admin.ClusterStatus.AgeEvidence;
 import io.crosscut.admin.ClusterStatus.BlockingStream;
+import io.crosscut.admin.ClusterStatus.FailedProcess;
 import io.crosscut.admin.ClusterStatus.GroupStatus;
 import io.crosscut.admin.ClusterStatus.LinkUse;
 import io.crosscut.admin.ClusterStatus.LostRange;
@@ -103,6 +104,11 @@ final class StatusBuilder {
     List<SourceStatus> sources =
         listSources(ageMs == null ? estimatedAgeMs : ageMs, reasonsBySource.keySet());
     List<NodeStatus> nodes = nodeBuilder.listNodes(sourcesByName);
+    List<FailedProcess> failedProcesses =
+        sourcesByName.values().stream()
+            .filter(_ -> promotion == null)
+            .flatMap(source -> source.listFailedProcesses().stream())
+            .toList();
     return new ClusterStatus(
         savedEpoch,
         ageMs,
@@ -110,7 +116,7 @@ final class StatusBuilder {
         ageMs != null
             ? AgeEvidence.MONOTONIC
             : estimatedAgeMs != null ? AgeEvidence.WALL_CLOCK : AgeEvidence.NONE,
-        promotion == null ? computeState(ageMs, sources, nodes) : State.PROMOTED,
+        promotion == null ? computeState(ageMs, sources, nodes, failedProcesses) : State.PROMOTED,
         !reading.confirmed(),
         listBlockingStreams(sources, reasonsBySource),
         listSeedingSources(),
@@ -121,7 +127,9 @@ final class StatusBuilder {
         listGroups(),
         summarizeLink(sources),
         summarizeRestorableCuts(),
-        RetentionStatus.create(reading.getRetention().getPolicy(), config.getRetention()));
+        RetentionStatus.create(reading.getRetention().getPolicy(), config.getRetention()),
+        failedProcesses,
+        nodeBuilder.listLaggingFollowers());
   }
 
   /** Rounds up to 0.1 ms, so that the result is still an upper bound. */
@@ -138,7 +146,10 @@ final class StatusBuilder {
   }
 
   private State computeState(
-      @Nullable Double ageMs, List<SourceStatus> sources, List<NodeStatus> nodes) {
+      @Nullable Double ageMs,
+      List<SourceStatus> sources,
+      List<NodeStatus> nodes,
+      List<FailedProcess> failedProcesses) {
     if (sources.stream().anyMatch(SourceStatus::diverged)) {
       return State.DIVERGED;
     }
@@ -151,6 +162,7 @@ final class StatusBuilder {
     return reading.confirmed()
             && reading.getLostCuts().equals(LostCuts.NONE)
             && nodes.stream().allMatch(NodeStatus::isWorking)
+            && failedProcesses.isEmpty()
             && sources.stream().allMatch(source -> source.refusedCopies().isEmpty())
         ? State.HEALTHY
         : State.DEGRADED;

@@ -145,7 +145,9 @@ final class CutsListCommand extends ClusterCommand implements Callable<Integer> 
 
   private static String formatListing(Listing listing) {
     String caveat =
-        listing.newerCutsMayExist() ? " Only one standby answered, so newer cuts may exist." : "";
+        listing.newerCutsMayExist()
+            ? " Only one standby answered, or the others are recovering, so newer cuts may exist."
+            : "";
     String lost =
         formatRanges("Lost, because no reachable standby has an intact copy", listing.lost());
     if (listing.cuts().isEmpty()) {

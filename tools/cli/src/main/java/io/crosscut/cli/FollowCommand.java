@@ -4,8 +4,10 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.CutCaveats;
 import io.crosscut.admin.DeltaClient;
+import io.crosscut.platform.OutputPaths;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigWatcher;
+import io.crosscut.protocol.message.FollowerLeases;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.restore.BackgroundLease;
 import io.crosscut.restore.Follower;
@@ -65,7 +67,7 @@ final class FollowCommand extends ClusterCommand implements Callable<Integer> {
             new BackgroundLease(
                 config,
                 deltas,
-                "follow",
+                FollowerLeases.formatPurpose(OutputPaths.describeLocation(outputDirectory)),
                 () -> catalog.readWatermark().watermark().epoch(),
                 reportOption::printWarning);
         RestoreDirectory directory =

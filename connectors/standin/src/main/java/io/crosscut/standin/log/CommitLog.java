@@ -428,6 +428,10 @@ public final class CommitLog implements Closeable {
                     .equals(OptionalLong.of(proof.fingerprint())));
   }
 
+  public void recordHeartbeat() {
+    control.store(Field.HEARTBEAT_NANOS, clock.getMonotonicNanos());
+  }
+
   ControlBlock getControlBlock() {
     return control;
   }

@@ -72,7 +72,9 @@ public interface ControlBlock {
      */
     CONFIRMED_TIMELINE,
     /** 1 once an agent runs that can read the dependencies in a {@link LogBlock}. */
-    AGENT_READS_DEPENDENCIES
+    AGENT_READS_DEPENDENCIES,
+    /** The monotonic time of the commit thread's last heartbeat; 0 from an earlier release. */
+    HEARTBEAT_NANOS
   }
 
   long load(Field field);

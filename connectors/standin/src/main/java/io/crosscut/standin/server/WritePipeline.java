@@ -71,6 +71,7 @@ public final class WritePipeline implements Closeable {
               config, name, clock, disk, controlBlocks, store.readCheckpoint(), new Replayer());
     }
     log = recovered;
+    log.recordHeartbeat();
     checkpointPosition = store.readCheckpoint().position();
     if (applier.getAppliedPosition() > log.getCheckpoint().position()) {
       log.close();
@@ -166,6 +167,7 @@ public final class WritePipeline implements Closeable {
 
   /** Lets the service append its own records unless it is sealed. No write may be uncommitted. */
   void runMaintenance(Service service) throws IOException {
+    log.recordHeartbeat();
     storeCheckpoint();
     if (log.tryBeginWrites()) {
       service.runMaintenance(this::appendServerRecord);

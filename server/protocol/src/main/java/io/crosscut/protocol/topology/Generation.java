@@ -10,7 +10,9 @@ public record Generation(long firstEpoch, Cause cause, long snapshotId) {
   public enum Cause {
     /** The source joined the backup. The base is empty, and is not stored. */
     ADDED,
-    /** The source had data before its first marker. */
+    /**
+     * The source had data before the first marker in its agent's journal, which may have been lost.
+     */
     EXISTING_DATA,
     /** The source discarded log that two standbys did not have. */
     BACKLOG_DROPPED,

@@ -55,6 +55,8 @@ class StatusLogTest {
         List.of(),
         null,
         null,
-        null);
+        null,
+        List.of(),
+        List.of());
   }
 }

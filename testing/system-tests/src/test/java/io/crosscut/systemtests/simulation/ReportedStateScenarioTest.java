@@ -3,7 +3,6 @@ package io.crosscut.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.WatermarkReader.Reading;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.topology.Generation;
 import java.time.Duration;
 import java.util.List;
@@ -50,7 +49,6 @@ final class ReportedStateScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB30", failure = "causes after the loss of an agent's directory")
   void lostAgentDirectoryIsNotReportedAsAnotherFault() {
     startSystem(SystemParameters.DEFAULT, ClusterLayout.ONE_GROUP, 5);
     operator.reseedSource(getSource(0));

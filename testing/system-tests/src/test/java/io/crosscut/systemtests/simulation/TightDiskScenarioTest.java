@@ -4,6 +4,7 @@ import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.simulation.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -64,6 +65,24 @@ final class TightDiskScenarioTest extends Scenario {
   /** A standby is full at 2.6 MB, and the same 1.5 MB are briefly in deltas and in a base. */
   @Test
   void storesNewDataUntilItHasDeletedTheDeltasOfALargerBase() {
+    runUntilALargerBaseIsBuilt();
+    assertNeverFull(FAULT_DURATION);
+  }
+
+  @Test
+  @KnownBug(ids = "KB30", failure = "full at")
+  void storesNewDataAfterARestartBesideTheDeltasOfALargerBase() {
+    runUntilALargerBaseIsBuilt();
+    for (int durationMs = 100; durationMs < 3000; durationMs += 50) {
+      system.listNodes().stream()
+          .filter(node -> STANDBYS.contains(node.name))
+          .forEach(node -> node.getProcess().kill());
+      system.listNodes().forEach(SimulatedNode::startIfStopped);
+      var _ = sampleLossWindowsWhileNotFull(Duration.ofMillis(durationMs));
+    }
+  }
+
+  private void runUntilALargerBaseIsBuilt() {
     startSystem(0, 0, 1, 3_500_000L, 2.0);
     simulation.runFor(Duration.ofSeconds(1));
     IntStream.range(0, KEY_COUNT).forEach(this::submitWrite);
@@ -76,8 +95,6 @@ final class TightDiskScenarioTest extends Scenario {
             system.getLatestReading().reports().stream()
                 .anyMatch(report -> report.storage().usedBytes() > 2_700_000),
         TIMEOUT);
-
-    assertNeverFull(FAULT_DURATION);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -65,7 +66,11 @@ public final class ClusterReadiness {
                             + " (log: "
                             + cluster.getLogFile(node)
                             + ")")
-                .or(() -> catalog == null ? Optional.empty() : findBackupProblem(cluster, catalog));
+                .or(
+                    () ->
+                        catalog == null
+                            ? Optional.empty()
+                            : findBackupProblem(cluster, catalog, nodes));
         cluster.restartReplacedAgents();
         List<LocalNode> crashedNodes = cluster.listCrashedNodes();
         if (!crashedNodes.isEmpty()) {
@@ -79,12 +84,14 @@ public final class ClusterReadiness {
     }
   }
 
-  private static Optional<String> findBackupProblem(NodeSupervisor cluster, CatalogClient catalog) {
+  private static Optional<String> findBackupProblem(
+      NodeSupervisor cluster, CatalogClient catalog, List<LocalNode> nodes) {
     try {
       ClusterStatus status = catalog.getStatus();
       // After a promotion, an inherited standby may be down, and seeding takes as long as a
       // restore.
       if (status.state() == ClusterStatus.State.HEALTHY
+          || lacksOnlyOtherProcesses(status, nodes)
           || (cluster.listNodes(Role.STANDBY).isEmpty()
               && (status.state() == ClusterStatus.State.DEGRADED || !status.seeding().isEmpty()))) {
         return Optional.empty();
@@ -94,6 +101,8 @@ public final class ClusterReadiness {
               + status.state()
               + " with nodes "
               + status.nodes().stream().map(node -> node.name() + ": " + node.state()).toList()
+              + ", failed processes "
+              + status.failedProcesses()
               + " and blocking reasons "
               + status.blockingStreams().stream()
                   .map(ClusterStatus.BlockingStream::reason)
@@ -102,6 +111,24 @@ public final class ClusterReadiness {
     } catch (IOException e) {
       return Optional.of(String.valueOf(e.getMessage()));
     }
+  }
+
+  /**
+   * Returns whether only services and spares outside {@code nodes} make {@code status} degraded.
+   */
+  private static boolean lacksOnlyOtherProcesses(ClusterStatus status, List<LocalNode> nodes) {
+    List<String> startedNames = nodes.stream().map(LocalNode::name).toList();
+    return status.state().isFresh()
+        && !status.newerCutsMayExist()
+        && status.restorable().lost().isEmpty()
+        && status.nodes().stream().allMatch(ClusterStatus.NodeStatus::isWorking)
+        && status.sources().stream().allMatch(source -> source.refusedCopies().isEmpty())
+        && !status.failedProcesses().isEmpty()
+        && status.failedProcesses().stream()
+            .allMatch(
+                process ->
+                    Collections.frequency(startedNames, process.name())
+                        < (process.kind() == ClusterStatus.FailedProcess.Kind.SPARE ? 2 : 1));
   }
 
   private static boolean isListening(Address address) {

@@ -50,6 +50,9 @@ public final class Drill {
 
   private @Nullable Double restoreTimeS;
 
+  /** The flags of the cut can still fail a restore that has passed. */
+  private boolean isRestoreProvisional;
+
   private Drill(
       ClusterConfig production,
       DrillOptions options,
@@ -99,6 +102,7 @@ public final class Drill {
     int timeline = catalog.getTopology().listSourcesAt(epoch).getFirst().timeline();
     progressListener.accept("Restoring cut " + epoch + " into " + scratch.getDirectory());
 
+    isRestoreProvisional = !plan.breaks().isEmpty();
     runCheck(Check.LOSS_WINDOW, () -> verifyAge(status));
     try (CopyInspection inspection = new CopyInspection(scratch.getDirectory())) {
       if (runCheck(Check.RESTORE, () -> restoreCopy(epoch, inspection))) {
@@ -138,7 +142,8 @@ public final class Drill {
   private void failRestoreOfRefusedCut(CatalogClient catalog, long epoch, List<HistoryBreak> breaks)
       throws IOException {
     CheckResult restore = requireNonNull(results.get(Check.RESTORE));
-    if (restore.result() == Result.PASSED && !breaks.isEmpty()) {
+    if (restore.result() == Result.PASSED && (isRestoreProvisional || !breaks.isEmpty())) {
+      isRestoreProvisional = false;
       runCheck(
           Check.RESTORE,
           () -> {
@@ -234,7 +239,9 @@ public final class Drill {
     }
     scratch.requireNotAborted();
     results.put(check, result);
-    progressListener.accept("Check " + result.name() + ": " + result.result());
+    if (check != Check.RESTORE || result.result() != Result.PASSED || !isRestoreProvisional) {
+      progressListener.accept("Check " + result.name() + ": " + result.result());
+    }
     return result.result() == Result.PASSED;
   }
 }
