@@ -12,5 +12,10 @@ snapshot; neither was built.
 
 **Test.** `CloneIsolationScenarioTest.idleCloneDoesNotReplaceAServingSourceWhoseAgentIsDown`. Scenarios with an intended takeover now create the file.
 
-**Cost and limits.** A replaced or renamed host needs an operator. A clone with the same host name and address sends the same messages as a rebooted
-source, so only a confirmation of every reboot would stop it. That case remains an expected failure.
+**Second fix.** A claim names the permanent MAC addresses of its host's network devices (`HostIdentity`). They are not on the disk, and a hypervisor gives a clone new ones.
+A process that shares none with the last writer needs the confirmation too. The DMI UUID was rejected, because only root can read it.
+`cloneOnAnotherMachineNeedsAConfirmationDespiteItsHostName` fails without it.
+
+**Cost and limits.** A replaced or renamed host needs an operator, and so does one whose network devices were all replaced. A clone with the same host name and service address,
+and the same MAC addresses or none, as in a container, remains an expected failure. Everything that it can read equals what a rebooted source reads, and its original sends
+nothing. So any protocol that resumes after a reboot without an operator accepts it.

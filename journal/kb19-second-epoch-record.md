@@ -14,6 +14,9 @@ not built, because one agent's lead has no bound.
 now requires the third standby.
 
 **Cost and limits.** No epoch opens meanwhile. `EpochRecordChecker` still allows a new record once every disk has lost the first, which no protocol
-can detect. Undetectable rollbacks of the coordinators and of the only accepting agent could still reopen an epoch; the earliest record then dates the
-cut. `CloneIsolationScenarioTest.rollbackOfTheWholeRegionReopensNoEpochOfAnIsolatedStandby` shows that, and is an expected failure. The reachable nodes see a
-power loss of the region, so only waiting for all standbys after each of those would prevent it.
+can detect.
+
+**Second fix.** Restarted followers sent their old log to an agent with an empty directory. The leader then took that agent for a witness, and did not wait.
+They now send it nothing until they have committed a new command (`emptyAgentThatReachesAFollowerFirstMakesTheLeaderWait`). After a rollback of the whole region, the
+rebooted agents [wait for their standbys](kb18-two-copies-one-epoch.md) (`rollbackOfTheWholeRegionReopensNoEpochOfAnIsolatedStandby`). While no standby is reachable, epochs still
+open, but their markers are not shipped. The limit is that of KB18; the earliest record then dates the cut.

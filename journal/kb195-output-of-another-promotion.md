@@ -15,6 +15,7 @@ refused afterwards; the agent then placed markers without the service, and the n
 id or none. `RestoredServicesTest.outputOfAnotherPromotionToTheSameTimelineIsRefused` shows it.
 
 **Open.** If an earlier build made the promotion whose file is in use, neither the file nor a directory names a promotion, so a moved one is accepted.
+The earlier build wrote no link between the two, and the right directory may have been moved and written to as well. So a later build that refuses one refuses both.
 The expected failure is `movedOutputOfAnotherPromotionIsRefused`.
 
 **Cost.** A promoted directory of an earlier build that was moved beside an outdated `crosscut.toml`, and never backed up, starts only once that file is removed. An earlier build cannot read a file with `restore_id`.

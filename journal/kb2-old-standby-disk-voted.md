@@ -28,9 +28,20 @@ which catches the mutant `rule-11-trust-unproven-disk`.
 **Cost.** A reboot while another standby of the group is down stops cuts, waits, holds and promotion until that one returns or an operator acts. So does the first start after an upgrade,
 or with a new `/dev/shm`. The request needs protocol 4.
 
-**Limit.** A snapshot that includes the host's memory restores the proof too. Only a peer that has seen the newer state exposes it.
-`MemorySnapshotScenarioTest` shows it, and is expected to fail. The two nodes then have the same state as after a pause of that host, in which the third
-saved nothing and failed. Waiting would stop the backup in that case too. Only wall clocks could show that the host has missed time; that has not been tried.
+**Snapshots with memory** restore the proof too. They also end every connection, and the node has then run for less time than a peer's clock shows. `PeerState` now
+carries that clock. At each new connection, `RollbackDetector` closes the gate if both of these hold:
+
+- The node had saved over 1 s of cuts without that peer, or the peer has seen it in a newer state.
+- It has missed over 1 s since their last contact, or its process has restarted since and the third node does not report.
+
+It then needs the third node or `recover`, also after a restart. Wall clocks were rejected, because nothing need correct them after a restore. The agents were rejected, because
+a failover has none. In `MemorySnapshotScenarioTest`, three cases fail without the fix, and a control promotes with a stale peer. No real virtual machine was restored.
+
+The cost: while one standby is down, a second is paused or restarted, and the third fails. The first one's return then no longer resumes the backup by itself.
+
+**Limit.** The peer has, within 1 s, exactly the cuts of the snapshot: it failed just then. That remains an expected failure. The two nodes then have the same bytes and messages as
+after all three processes were killed at that moment and two were restarted. Any protocol treats both alike, so closing it means that no restart ever recovers with one peer.
+A running node also answers readers until its first peer connects, and keeps its vote in the catalog log.
 
 **An independent test of the fix** found [KB196](kb196-stale-continuity-record.md) and [KB200](kb200-disk-loss-between-fence-and-commit.md). In five rounds with two groups, each group lost one standby, and the others were rebooted,
 killed or wiped. `recover` succeeded each time, the holds stayed, and the promotion had every row. An unprivileged user with umask 077 creates the record; the units themselves were read, not run.

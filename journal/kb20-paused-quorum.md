@@ -15,3 +15,6 @@ the standbys. Without a coordinator, status also waits 50 ms for the third stand
 **Cost and limits.** If the reader's wall clock is ahead, its first status waits for a later cut, and a stale age is too high by that skew. If the
 reader is paused too, no reachable clock has the missing time; that case remains an expected failure. Readings that coordinators extrapolate across
 pauses of two standbys can also mislead the reader.
+
+**Why a paused reader cannot be fixed.** Take a link outage, and the same outage in which the reader and every standby that it reaches stop, with their clocks, for any time. They
+have the same state, clock readings and messages in both, so they report the same age. Only "unknown" is right in both, and P4 requires an age in the first.

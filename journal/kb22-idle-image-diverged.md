@@ -11,5 +11,6 @@ its log.
 
 **Test.** `CloneIsolationScenarioTest.idleOlderImageReportsNoBreakWhileTheSourceIsDown`, which also promotes.
 
-**Cost and limits.** An old disk on a new host shows `diverged` only after the confirmation. With the same host name and address, an image equals a
-rollback, which must be reported; that case remains an expected failure.
+**Cost and limits.** An old disk on a new host shows `diverged` only after the confirmation. Other MAC addresses count as a new host
+(`olderImageOnAnotherMachineReportsNoBreakDespiteItsHostName`). An image that differs in nothing has the bytes and inputs of a rolled-back source, whose break
+any protocol must report; that case remains an expected failure.

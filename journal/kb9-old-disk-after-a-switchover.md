@@ -2,9 +2,15 @@
 
 **Found by** the project's own records, and shown by an independent test.
 
-**Why it stays open.** Compare two executions. In one, a source host reboots while the link is down. In the other, it returns with a copy of that same disk after a switchover,
-and the link is down too. The host has the same bytes and receives no message in both. P5 requires it to take writes in the first, so it does in the second.
+**No protocol that keeps P5 can fix it.** Let S be the state of a source host at a moment when it takes writes and no switchover has begun.
 
-Closing it means that every rebooted service waits for the backup, which turns a link outage into an outage of production. No write that it takes can be confirmed by `wait`, and `stranded` lists them.
+1. In one execution the host restarts from S, and reaches no backup node. P5 requires it to acknowledge a new client's write.
+2. In another, a switchover finishes first. The host then restarts from a copy of S, and reaches no backup node.
+
+The switchover cannot change the copy, so the host has the same bytes and inputs in both. The first outage can last as long as the second, so its clocks agree too.
+It therefore acknowledges the write in both. A lease, or a permission for each boot, refuses it in both, which turns a link outage into an outage of production. Only a fence
+outside the host and the backup helps: stop the old services, or remove their addresses.
+
+No write that it takes can be confirmed by `wait`, and `stranded` lists them. Its agent seals it on reaching a standby, [also a refused one](kb237-refused-clone-not-sealed.md).
 
 **Test.** `WriteAvailabilityScenarioTest.diskFromBeforeAFinishedSwitchoverTakesNoWriteBeforeItsAgentStarts`, which is expected to fail.

@@ -8,7 +8,7 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
 file `kbNNN-*.md` here. The next free id is KB230.
 
-No fix has been built for KB2 (memory snapshots), KB9, KB21, KB36, KB51, KB60, KB105, KB199 and KB224; most have a file here with the reason.
+No fix has been built for KB9, KB21, KB36, KB51, KB60, KB105, KB199 and KB224; most have a file here with the reason.
 
 ## Checks that are weaker than they should be
 
@@ -27,15 +27,14 @@ No fix has been built for KB2 (memory snapshots), KB9, KB21, KB36, KB51, KB60, K
 None of these is reproduced on a quiet machine.
 
 - **Seeds:** 7400135 fails at f0323db5, because a saved write is `UNPROVEN` outside the cases that `TokenChecker` excuses. It is not diagnosed.
-- **Coordinators:** whether an agent with an empty directory makes a restarted leader wait for all standbys depends on timing (3 of 5 runs), so the guard of KB19 may be skipped.
 - **Replacements:** if one is abandoned after the new instance reached a single standby, which then fails, the other two may stay separated. Status names no ignored peer.
 - **Expiry:** `LostHolds` may trust outdated repair results on a full disk. The content of a restored
   delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
 - **Transfers:** a spare of the previous release may take over a log that has dependencies.
-- **Flags:** a restarted catalog node lacks other groups' claims for up to 1 s. A copy with its original's host name, address and directory is dated like a
-  rollback. Cuts with streams under other names may stay unflagged if the source has already diverged. `drill` may miss a break that is reported while it runs.
+- **Flags:** a copy with its original's host name, address and directory is dated like a
+  rollback. Cuts with streams under other names may stay unflagged if the source has already diverged.
 - **Failover:** if a timeline moves from the old standbys to new ones, `promote` on the old ones returns their last cut without a warning. The promoted file
-  drops `link_address`. 256 leases may block `promote`. A follower may exit when its own backup moves to empty standbys. A refused clone is not sealed.
+  drops `link_address`. 256 leases may block `promote`. A follower may exit when its own backup moves to empty standbys.
   `recover` with one wiped and one lagging standby may leave nothing to promote. Most refusals before the fence leave `follow` stopped. `promote` with the file of a
   later timeline waits for its timeout, and then advises a repetition that cannot help (seen once).
 - **Standbys:** `LossDetector` intersects cuts, so

@@ -53,7 +53,7 @@ public final class Agent {
   private volatile boolean mayHoldLock;
 
   private Agent(
-      Platform platform, ClusterConfig config, AgentConfig self, String hostName, Source source) {
+      Platform platform, ClusterConfig config, AgentConfig self, HostIdentity host, Source source) {
     this.platform = platform;
     this.config = config;
     this.self = self;
@@ -66,20 +66,17 @@ public final class Agent {
         new AgentProcess(
             platform.random().nextLong(1, Long.MAX_VALUE),
             AgentProcess.formatLocation(
-                hostName,
+                host.hostName(),
                 config.getSource(self.source()).describeLocation(),
-                self.dataDirectory()));
+                self.dataDirectory()),
+            host.macAddresses());
     groups = new ReplicaGroups(platform, config, hello, process, progress);
   }
 
-  /**
-   * Starts an agent, as a spare if another process is running it. Call it on the event loop.
-   *
-   * @param hostName tells this host from its clones
-   */
+  /** Starts an agent, as a spare if another process is running it. Call it on the event loop. */
   public static Agent start(
-      Platform platform, ClusterConfig config, String name, String hostName, Source source) {
-    Agent agent = new Agent(platform, config, config.getAgent(name), hostName, source);
+      Platform platform, ClusterConfig config, String name, HostIdentity host, Source source) {
+    Agent agent = new Agent(platform, config, config.getAgent(name), host, source);
     agent.scheduleSpareReport();
     agent.awaitOwnership(true);
     return agent;

@@ -1,6 +1,7 @@
 package io.crosscut.agent;
 
 import java.nio.file.Path;
+import java.util.List;
 
 /** This process in the {@link WriterElection}. For the event loop. */
 final class AgentProcess {
@@ -11,10 +12,14 @@ final class AgentProcess {
   /** See {@link io.crosscut.protocol.message.WriterProtocol.Candidate#location}. */
   final String location;
 
+  /** See {@link HostIdentity#macAddresses}. */
+  final List<String> macAddresses;
+
   boolean elected;
 
-  AgentProcess(long id, String location) {
+  AgentProcess(long id, String location, List<String> macAddresses) {
     this.id = id;
+    this.macAddresses = macAddresses;
     this.location = location;
   }
 

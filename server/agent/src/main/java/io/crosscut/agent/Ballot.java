@@ -80,6 +80,11 @@ final class Ballot implements Dialer.Listener {
         && checkedVote.grantId() == vote.grantId();
   }
 
+  /** Returns whether the source was compared with this witness, whichever process has its vote. */
+  boolean isCompared() {
+    return isGranted() || (vote != null && isChecked());
+  }
+
   /** Returns whether this process has the vote, so that no other process has it. */
   boolean isHeld() {
     return vote != null && vote.grantId() != 0 && vote.round() == round;

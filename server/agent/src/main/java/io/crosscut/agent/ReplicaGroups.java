@@ -14,12 +14,15 @@ import io.crosscut.protocol.topology.Placement;
 import io.crosscut.protocol.topology.Placement.Assignment;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +58,10 @@ final class ReplicaGroups {
    * it.
    */
   void updateConfig(ClusterConfig config) {
-    standbysByGroup = StandbyConfig.indexByGroup(config.standbys());
+    // Sorted, so that an edit of the file keeps the order of a group's links.
+    standbysByGroup =
+        StandbyConfig.indexByGroup(
+            config.standbys().stream().sorted(Comparator.comparing(StandbyConfig::name)).toList());
     configuredGroup = config.getAgent(hello.name()).getGroup();
     var _ = getGroup(configuredGroup);
   }
@@ -72,7 +78,21 @@ final class ReplicaGroups {
 
   /** Returns the group that is responsible for new cuts. */
   ReplicaGroup getCurrentGroup() {
-    return getGroup(source == null ? configuredGroup : source.placement().getGroup());
+    return getGroup(getCurrentGroupNumber());
+  }
+
+  /** Returns the names of the current group's standbys whose links satisfy {@code condition}. */
+  List<String> listCurrentStandbys(Predicate<StandbyLink> condition) {
+    List<StandbyLink> links = getCurrentGroup().getLinks();
+    List<StandbyConfig> standbys = standbysByGroup.getOrDefault(getCurrentGroupNumber(), List.of());
+    return IntStream.range(0, standbys.size())
+        .filter(index -> condition.test(links.get(index)))
+        .mapToObj(index -> standbys.get(index).name())
+        .toList();
+  }
+
+  private int getCurrentGroupNumber() {
+    return source == null ? configuredGroup : source.placement().getGroup();
   }
 
   /** Returns the assignment that the last move has ended, unless a later cut is saved. */

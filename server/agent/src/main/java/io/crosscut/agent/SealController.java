@@ -47,10 +47,6 @@ final class SealController {
 
   /** Follows the standbys' requests, and returns their ids. Call it with each report. */
   List<Long> updateSeal(WriterElection election) {
-    if (election.isRefused()) {
-      unsealAllowed = false;
-      return List.of();
-    }
     if (!timelineSealed
         && groups.listConnectedGroups().stream()
             .flatMap(group -> group.getLinks().stream())
@@ -62,6 +58,14 @@ final class SealController {
                 + " returned with an old disk, run 'crosscut stranded'",
             context.hello().timeline());
       }
+    }
+    if (election.isRefused()) {
+      unsealAllowed = false;
+      // A request can be cancelled, and this process could not unseal its source then.
+      if (timelineSealed && !sealed) {
+        submitSeal();
+      }
+      return List.of();
     }
     // Only the writer unseals, so that a second agent of the same service cannot undo its seal.
     boolean mayUnseal = !timelineSealed && election.mayUnseal() && isKnownUnrequested();

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.Hashes;
+import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.LastWriter;
+import io.crosscut.protocol.message.WriterProtocol.WriterHost;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,29 +19,46 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An operator's confirmation that this process replaces a writer at another service location (rule
- * 18). No message distinguishes a replacement host from a clone whose original still serves.
+ * An operator's confirmation that this process replaces a writer at another service location, or on
+ * another machine (rule 18). No message distinguishes a replacement host from a clone whose
+ * original still serves.
  *
  * <p>The confirmation is a file in the agent's data directory. Its name depends on both locations,
  * so it does not apply to a clone of that directory. See journal/kb17-clone-becomes-writer.md.
  */
 final class TakeoverConfirmation {
+  /** The two hosts of a takeover. */
+  private record Takeover(String formerLocation, String newLocation) {
+    String formatFileName() {
+      byte[] bytes = (formerLocation + "\n" + newLocation).getBytes(UTF_8);
+      return "takeover-" + HexFormat.of().toHexDigits(Hashes.computeHash(bytes, 0, bytes.length));
+    }
+
+    String describeRemedy() {
+      return ("the agent on %s waits, because the source's last writer was on %s; if that one"
+              + " serves production, start its agent and stop the waiting one; if it is"
+              + " replaced, stop its service and create the file '%s' in the waiting agent's"
+              + " directory")
+          .formatted(newLocation, formerLocation, formatFileName());
+    }
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(TakeoverConfirmation.class);
 
   private final Disk disk;
   private final SourceAccess access;
   private final Path dataDirectory;
-  private final String location;
+  private final AgentProcess process;
   private @Nullable LastWriter lastWriter;
   private @Nullable Path foundFile;
   private @Nullable Path loggedFile;
   private boolean isPolling;
 
-  TakeoverConfirmation(SourceContext context, String location) {
+  TakeoverConfirmation(SourceContext context, AgentProcess process) {
     disk = context.platform().disk();
     access = context.access();
     dataDirectory = context.config().getAgent(context.hello().name()).dataDirectory();
-    this.location = location;
+    this.process = process;
   }
 
   /** Takes the witnesses' {@code predecessors}, and polls for the file that the newest requires. */
@@ -54,17 +74,17 @@ final class TakeoverConfirmation {
                     .thenComparing(this::isOwnService))
             .orElse(null);
     if (!isPolling) {
-      findUnconfirmedLocation().ifPresent(this::pollFile);
+      findUnconfirmedTakeover().ifPresent(this::pollFile);
     }
   }
 
   boolean isPending() {
-    return findUnconfirmedLocation().isPresent();
+    return findUnconfirmedTakeover().isPresent();
   }
 
   /** Returns the cause and the remedy while {@link #isPending}. */
   Optional<String> findRemedy() {
-    return findUnconfirmedLocation().map(former -> describeRemedy(former, location));
+    return findUnconfirmedTakeover().map(Takeover::describeRemedy);
   }
 
   /** Records that {@code self} is the writer, and deletes the file, which confirms one takeover. */
@@ -86,45 +106,57 @@ final class TakeoverConfirmation {
     }
   }
 
-  static String describeRemedy(String formerLocation, String newLocation) {
-    return ("the agent on %s waits, because the source's last writer was on %s; if that one serves"
-            + " production, start its agent and stop the waiting one; if it is replaced, stop its"
-            + " service and create the file '%s' in the waiting agent's directory")
-        .formatted(newLocation, formerLocation, formatFileName(formerLocation, newLocation));
+  /** Returns the remedy if {@code competitor} needs a confirmation to replace this process. */
+  Optional<String> findRemedyOfCompetitor(Candidate competitor) {
+    return findTakeover(competitor.location(), competitor.host())
+        .map(reverse -> new Takeover(reverse.newLocation(), reverse.formerLocation()))
+        .map(Takeover::describeRemedy);
   }
 
-  private static String formatFileName(String formerLocation, String newLocation) {
-    byte[] bytes = (formerLocation + "\n" + newLocation).getBytes(UTF_8);
-    return "takeover-" + HexFormat.of().toHexDigits(Hashes.computeHash(bytes, 0, bytes.length));
-  }
-
-  private Path getFile(String formerLocation) {
-    return dataDirectory.resolve(formatFileName(formerLocation, location));
+  private Path getFile(Takeover takeover) {
+    return dataDirectory.resolve(takeover.formatFileName());
   }
 
   private boolean isOwnService(LastWriter writer) {
-    return AgentProcess.isSameService(writer.location(), location);
+    return findTakeover(writer.location(), writer.host()).isEmpty();
   }
 
-  private Optional<String> findUnconfirmedLocation() {
+  /** Returns empty if this process replaces one at {@code location} without a confirmation. */
+  private Optional<Takeover> findTakeover(String location, @Nullable WriterHost host) {
+    if (!AgentProcess.isSameService(location, process.location)) {
+      return Optional.of(new Takeover(location, process.location));
+    }
+    return host != null && host.isOtherMachine(process.macAddresses)
+        ? Optional.of(
+            new Takeover(
+                describeMachine(location, host.macAddresses()),
+                describeMachine(process.location, process.macAddresses)))
+        : Optional.empty();
+  }
+
+  private static String describeMachine(String location, List<String> macAddresses) {
+    return location + " with MAC address " + macAddresses.getFirst();
+  }
+
+  private Optional<Takeover> findUnconfirmedTakeover() {
     return Optional.ofNullable(lastWriter)
-        .filter(writer -> !isOwnService(writer))
-        .map(LastWriter::location)
-        .filter(former -> !getFile(former).equals(foundFile));
+        .flatMap(writer -> findTakeover(writer.location(), writer.host()))
+        .filter(takeover -> !getFile(takeover).equals(foundFile));
   }
 
-  private void pollFile(String formerLocation) {
-    Path file = getFile(formerLocation);
+  private void pollFile(Takeover takeover) {
+    Path file = getFile(takeover);
     isPolling = true;
     access.submitDespiteDivergence(
         () -> disk.exists(file),
         exists -> {
           isPolling = false;
           if (exists) {
-            LOGGER.warn("an operator has confirmed the takeover from {}", formerLocation);
+            LOGGER.warn(
+                "an operator has confirmed the takeover from {}", takeover.formerLocation());
             foundFile = file;
           } else if (!file.equals(loggedFile)) {
-            LOGGER.warn("{}", describeRemedy(formerLocation, location));
+            LOGGER.warn("{}", takeover.describeRemedy());
             loggedFile = file;
           }
         },

@@ -18,6 +18,7 @@ import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import io.crosscut.protocol.message.WriterProtocol.LastWriter;
 import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
+import io.crosscut.protocol.message.WriterProtocol.WriterHost;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange;
@@ -64,6 +65,7 @@ final class WriterElection {
   private final TakeoverConfirmation takeover;
   private final @Nullable Marker startMarker;
   private final WriterWitnesses witnesses;
+  private final long startedAtNanos;
   private @Nullable SourceHistory history;
   private @Nullable SourceInspection inspection;
   private Priority priority = Priority.CURRENT;
@@ -75,6 +77,9 @@ final class WriterElection {
    * Any one standby may have markers of an earlier writer for epochs that this process would end.
    */
   private boolean needsAllStandbys;
+
+  /** See {@link WriterWitnesses#listAwaitedStandbys}. */
+  private List<String> awaitedStandbys = List.of();
 
   /** The end of the log when it was found to lack a writer's tail. */
   private @Nullable Marker forkTail;
@@ -101,12 +106,13 @@ final class WriterElection {
     earlierLosses = new EarlierLossDetector(clock, groups);
     fork = new ForkDetector(clock, groups);
     withdrawal = new VoteWithdrawal(clock);
-    takeover = new TakeoverConfirmation(context, process.location);
+    takeover = new TakeoverConfirmation(context, process);
     copies = new CopyTracker(clock, context.source()::comparePositions);
     MarkerEntry lastEntry = context.journal().getLastEntry();
     startMarker = lastEntry == null ? null : lastEntry.marker();
-    uncontestedSinceNanos = clock.getMonotonicNanos();
-    votedSinceNanos = uncontestedSinceNanos;
+    startedAtNanos = clock.getMonotonicNanos();
+    uncontestedSinceNanos = startedAtNanos;
+    votedSinceNanos = startedAtNanos;
     witnesses = new WriterWitnesses(context, groups);
     context.platform().loop().scheduleRepeatedly(CLAIM_INTERVAL_NANOS, this::renewClaims);
   }
@@ -166,6 +172,15 @@ final class WriterElection {
                   + " directory")
               .formatted(process.location));
     }
+    if (!awaitedStandbys.isEmpty()
+        && !isContested()
+        && witnesses.hasStandbyQuorum()
+        && clock.getMonotonicNanos() - startedAtNanos >= GRACE_PERIOD_NANOS) {
+      return Optional.of(
+          ("the agent on %s has rebooted, and must compare its markers with %s; start that standby,"
+                  + " if necessary with an empty directory")
+              .formatted(process.location, awaitedStandbys.getFirst()));
+    }
     return process.elected || priority == Priority.CURRENT || !isContested()
         ? Optional.empty()
         : Optional.of(
@@ -179,10 +194,8 @@ final class WriterElection {
     return witnesses
         .listRunningCompetitors()
         .filter(other -> hasBeenWriter && other.priority() == Priority.REFUSED)
-        .map(Candidate::location)
-        .filter(location -> !AgentProcess.isSameService(location, process.location))
-        .findFirst()
-        .map(location -> TakeoverConfirmation.describeRemedy(process.location, location));
+        .flatMap(other -> takeover.findRemedyOfCompetitor(other).stream())
+        .findFirst();
   }
 
   /**
@@ -412,8 +425,15 @@ final class WriterElection {
     // An outdated process continues no generation.
     needsAllStandbys =
         !isOutdated && !process.elected && (needsAllStandbys || result.isJournalBehind());
+    awaitedStandbys =
+        isOutdated || hasBeenWriter || process.elected
+            ? List.of()
+            : witnesses.listAwaitedStandbys(clock.getBootId());
     updatePriority(
-        isOutdated, detectsRollback && (!needsAllStandbys || witnesses.hasAllStandbyVotes()));
+        isOutdated,
+        detectsRollback
+            && awaitedStandbys.isEmpty()
+            && (!needsAllStandbys || witnesses.hasAllStandbyVotes()));
     if (priority == Priority.WRITER) {
       createCandidate()
           .filter(self -> self.tail() != null)
@@ -515,12 +535,16 @@ final class WriterElection {
     boolean hasStandbyVotes = !isIneligible() && witnesses.hasStandbyQuorum();
     long coordinatorVoteCount = witnesses.countInformedCoordinatorVotes();
     boolean isCurrent = priority == Priority.CURRENT && !isIneligible();
-    if (isContested() || !(hasStandbyVotes || (isCurrent && coordinatorVoteCount >= QUORUM))) {
+    // The coordinators may have been rolled back too, and would reopen the epochs of such markers.
+    boolean awaitsStandby = hasStandbyVotes && !awaitedStandbys.isEmpty();
+    if (isContested()
+        || awaitsStandby
+        || !(hasStandbyVotes || (isCurrent && coordinatorVoteCount >= QUORUM))) {
       votedSinceNanos = nowNanos;
     }
     representsSource =
         process.elected
-            || (isCurrent && hasStandbyVotes)
+            || (isCurrent && hasStandbyVotes && !awaitsStandby)
             || nowNanos - votedSinceNanos >= GRACE_PERIOD_NANOS;
   }
 
@@ -573,6 +597,8 @@ final class WriterElection {
                 inspection.isPast(context.source(), forkTail),
                 ranConcurrentlyWithWriter,
                 unreportedBreak,
-                inspection.journalEnd()));
+                inspection.journalEnd(),
+                new WriterHost(
+                    clock.getBootId(), process.macAddresses, witnesses.listVotingStandbys())));
   }
 }

@@ -138,7 +138,7 @@ final class FakeCluster {
                             platform,
                             config,
                             AGENT.name(),
-                            "host",
+                            new HostIdentity("host", List.of()),
                             requireNonNullElse(decoratedSource, source)));
     runFor(Duration.ofSeconds(1));
   }

@@ -92,6 +92,7 @@ public final class GroupMember<S> implements Closeable {
   private StateMachineAdapter<S> stateMachineAdapter;
   private @Nullable RaftDriver raft;
   private boolean electedAfterRestart;
+  private volatile boolean isLogVerified;
   private MemberStatus publishedStatus = MemberStatus.INITIAL;
   private S publishedState;
 
@@ -182,6 +183,11 @@ public final class GroupMember<S> implements Closeable {
   }
 
   /** Closes the log. The platform's event loop must have stopped. */
+  /** Returns whether the group has committed a new command since this member started. */
+  public boolean isLogVerified() {
+    return isLogVerified;
+  }
+
   @Override
   public void close() throws IOException {
     try (continuity) {
@@ -194,7 +200,11 @@ public final class GroupMember<S> implements Closeable {
     gate = new RestartGate(storage, clock, config, requiredPeers);
     stateMachineAdapter =
         new StateMachineAdapter<>(
-            stateMachine, index -> gate.recordCommand(storage.getPosition(index)));
+            stateMachine,
+            index -> {
+              gate.recordCommand(storage.getPosition(index));
+              isLogVerified = gate.isVerified();
+            });
   }
 
   /** Continues like a new process on the same disk. */

@@ -79,6 +79,7 @@ final class AgentSubscriptions {
   private Topology reportedTopology = Topology.NONE;
   private long requestedIncarnation;
   private boolean requestingTopology;
+  private boolean isLogVerified;
 
   AgentSubscriptions(EventLoop loop, int timeline, Listener listener) {
     this.loop = loop;
@@ -92,7 +93,8 @@ final class AgentSubscriptions {
     return subscription;
   }
 
-  void publishState(CoordinatorState committed) {
+  void publishState(CoordinatorState committed, boolean isLogVerified) {
+    this.isLogVerified = isLogVerified;
     CoordinatorState previous = state;
     state = committed;
     if (!state.topology().equals(previous.topology())) {
@@ -362,8 +364,14 @@ final class AgentSubscriptions {
               .isPresent();
     }
 
+    /**
+     * An agent with an empty directory gets nothing from a log that may be old, because {@link
+     * IncarnationStart} must still see its {@code acceptedIncarnation} of 0.
+     */
     private Optional<SourceHistory> findAdmittedSource() {
-      return request == null || request.promisedIncarnation() != state.incarnation()
+      return request == null
+              || request.promisedIncarnation() != state.incarnation()
+              || (request.acceptedIncarnation() == 0 && !isLogVerified)
           ? Optional.empty()
           : Optional.ofNullable(admittedSourcesByAgent.get(agent));
     }

@@ -123,7 +123,7 @@ public final class Coordinator implements Closeable {
 
   private void handleChange(MemberStatus newStatus, CoordinatorState newState) {
     state = newState;
-    agents.publishState(state);
+    agents.publishState(state, member.isLogVerified());
     publishTopology();
     operators.publishTopology(
         newStatus.isLeader() && state.topology().timeline() == config.getTimeline()

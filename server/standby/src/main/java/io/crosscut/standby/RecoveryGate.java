@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,10 +27,16 @@ final class RecoveryGate {
   /** How long the second peer has to show that it is reachable. */
   private static final long SECOND_PEER_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
 
+  private static final long GROUP_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  /** The polls take twice the interval of a {@link LossDetector}'s unchanged reports. */
+  private static final int MAX_GROUP_POLL_COUNT = 40;
+
   private final EventLoop loop;
   private final StoreWriter writer;
   private final PeerAdmission admission;
   private final List<String> peerNames;
+  private final BooleanSupplier hasReportsOfOtherGroups;
   private final long recoveredWatermark;
 
   /** The {@code timeline} in the configuration of each peer that has sent its state. */
@@ -37,10 +44,16 @@ final class RecoveryGate {
 
   private boolean opening;
   private boolean open;
+  private boolean isRollbackSuspected;
   private final List<Runnable> waitingTasks = new ArrayList<>();
 
   RecoveryGate(
-      EventLoop loop, StoreWriter writer, PeerAdmission admission, List<String> peerNames) {
+      EventLoop loop,
+      StoreWriter writer,
+      PeerAdmission admission,
+      List<String> peerNames,
+      BooleanSupplier hasReportsOfOtherGroups) {
+    this.hasReportsOfOtherGroups = hasReportsOfOtherGroups;
     this.loop = loop;
     this.writer = writer;
     this.admission = admission;
@@ -65,11 +78,22 @@ final class RecoveryGate {
     }
   }
 
+  /** Closes the gate until both peers have reported again. See {@link RollbackDetector}. */
+  void restartRecovery() {
+    if (!writer.isDiskCurrent()) {
+      return;
+    }
+    isRollbackSuspected = true;
+    opening = false;
+    open = false;
+    comparedPeers.clear();
+  }
+
   /** Compares with {@code peer} and passes its state on to the writer. */
   void acceptPeerState(String name, int configuredTimeline, PeerState peer) {
     boolean firstContact = comparedPeers.isEmpty();
     comparedPeers.put(name, configuredTimeline);
-    if (firstContact && peer.recipientWatermark() > recoveredWatermark) {
+    if (firstContact && !isRollbackSuspected && peer.recipientWatermark() > recoveredWatermark) {
       LOGGER.warn(
           "this disk is old: it has watermark {}, but {} saw {} from it; waiting for both peers",
           recoveredWatermark,
@@ -84,8 +108,22 @@ final class RecoveryGate {
       }
       finishRecovery();
     } else if (firstContact && writer.isDiskCurrent()) {
-      loop.schedule(SECOND_PEER_TIMEOUT_NANOS, this::finishRecovery);
+      loop.schedule(SECOND_PEER_TIMEOUT_NANOS, this::handleSecondPeerTimeout);
     }
+  }
+
+  private void handleSecondPeerTimeout() {
+    if (!isRollbackSuspected) {
+      finishRecovery();
+      return;
+    }
+    LOGGER.warn(
+        "this node was paused, restarted or rolled back, and {} may have newer cuts; waiting for"
+            + " both peers",
+        listAwaitedPeers());
+    writer.setDiskCurrent(false);
+    // The batch keeps a restart from ending the wait.
+    writer.runWhenDurable(() -> {});
   }
 
   /**
@@ -149,13 +187,23 @@ final class RecoveryGate {
       return;
     }
     opening = true;
+    isRollbackSuspected = false;
     // The batch that marks the disk as current also persists the watermarks that were adopted.
     writer.setDiskCurrent(true);
-    writer.runWhenDurable(
-        () -> {
-          open = true;
-          waitingTasks.forEach(Runnable::run);
-          waitingTasks.clear();
-        });
+    writer.runWhenDurable(() -> openGate(MAX_GROUP_POLL_COUNT));
+  }
+
+  /** A catalog node first waits for the other groups' claimed breaks, which flag cuts. */
+  private void openGate(int remainingPollCount) {
+    if (!opening) {
+      return;
+    }
+    if (remainingPollCount > 0 && isCatalogNode() && !hasReportsOfOtherGroups.getAsBoolean()) {
+      loop.schedule(GROUP_POLL_INTERVAL_NANOS, () -> openGate(remainingPollCount - 1));
+      return;
+    }
+    open = true;
+    waitingTasks.forEach(Runnable::run);
+    waitingTasks.clear();
   }
 }

@@ -3,6 +3,7 @@ package io.crosscut.standby;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.platform.Clock;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.EventLoop;
@@ -30,6 +31,7 @@ import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
 import io.crosscut.protocol.message.CatalogProtocol.StoredTopology;
 import io.crosscut.protocol.message.CatalogProtocol.Verify;
+import io.crosscut.protocol.message.ClockReading;
 import io.crosscut.protocol.message.ConsensusProtocol;
 import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.DecisionReply;
@@ -72,6 +74,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -84,6 +87,8 @@ public final class Standby {
 
   private final ClusterConfig config;
   private final EventLoop loop;
+  private final Clock clock;
+  private final String nodeName;
 
   /** Referenced, because collecting the lock would release it. */
   @SuppressWarnings("unused")
@@ -99,6 +104,7 @@ public final class Standby {
   private final PeerAdmission admission;
   private final PeerInstances instances;
   private final RecoveryGate gate;
+  private final RollbackDetector rollbackDetector;
   private final LossDetector losses;
   private final ExpiryChecker expiryChecker;
   private final AgentService agents;
@@ -122,6 +128,8 @@ public final class Standby {
       throws IOException {
     this.config = config;
     loop = platform.loop();
+    clock = platform.clock();
+    nodeName = self.name();
 
     directoryLock =
         DataDirectory.lock(platform.disk(), self.dataDirectory(), config.getIdentity(self));
@@ -168,7 +176,10 @@ public final class Standby {
             new HistoryAnnouncingNetwork(platform.network(), admission),
             platform.disk(),
             platform.random());
-    gate = new RecoveryGate(platform.loop(), writer, admission, peerNames);
+    gate =
+        new RecoveryGate(
+            platform.loop(), writer, admission, peerNames, this::hasReportsOfOtherGroups);
+    rollbackDetector = new RollbackDetector(clock, config.getEpochInterval());
     losses =
         new LossDetector(
             platform,
@@ -313,6 +324,8 @@ public final class Standby {
     long closedEpoch = ClosedCutTracker.findClosedEpoch(writer.getDurableState());
     FloorProposal floor = groups.createFloorProposal();
     PeerAddresses addresses = instances.describeAddresses();
+    ClockReading reading = new ClockReading(nodeName, clock.getBootId(), clock.getMonotonicNanos());
+    rollbackDetector.updateRunningTime();
     for (Peer peer : peers.values()) {
       peer.sendAddresses(addresses);
       if (isPeerIgnored(peer.getName())) {
@@ -324,9 +337,26 @@ public final class Standby {
             closedEpoch,
             repairer.isCatchingUp(),
             floor,
+            reading,
             peers.values());
       }
     }
+  }
+
+  /** Returns whether each other group with a share of the newest cut has sent its breaks. */
+  private boolean hasReportsOfOtherGroups() {
+    long savedEpoch = writer.getDurableState().getWatermark().epoch();
+    Set<Integer> reportingGroups = losses.listReportsByGroup().keySet();
+    return writer.getView().getEpochsByGroup().entrySet().stream()
+        .filter(share -> share.getValue().contains(savedEpoch))
+        .map(Map.Entry::getKey)
+        .allMatch(group -> group == writer.getView().getGroup() || reportingGroups.contains(group));
+  }
+
+  private boolean isOtherPeerResponsive(Peer peer) {
+    return peers.values().stream()
+        .filter(other -> !other.equals(peer) && !other.isUnresponsive())
+        .anyMatch(other -> writer.getPeerStates().containsKey(other.getName()));
   }
 
   private boolean isPeerIgnored(String peerName) {
@@ -576,6 +606,12 @@ public final class Standby {
     }
 
     private void acceptState(Peer peer, PeerState state) {
+      if (!carriesState
+          && rollbackDetector.isRollbackSuspected(
+              name, state, writer.getDurableState().getState(), isOtherPeerResponsive(peer))) {
+        gate.restartRecovery();
+      }
+      rollbackDetector.recordState(name, state);
       carriesState = true;
       gate.acceptPeerState(name, remote.timeline(), state);
       repairer.updateSource(

@@ -77,6 +77,7 @@ class WriterRegistryTest {
             false,
             false,
             null,
+            null,
             null);
     WriterClaim claim = new WriterClaim(candidate, 0, false, List.of(), List.of(), 0);
     simulation

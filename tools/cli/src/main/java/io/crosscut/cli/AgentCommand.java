@@ -2,6 +2,7 @@ package io.crosscut.cli;
 
 import io.crosscut.agent.Agent;
 import io.crosscut.agent.AgentWatchdog;
+import io.crosscut.agent.HostIdentity;
 import io.crosscut.agent.SpareWarmUp;
 import io.crosscut.connector.Connectors;
 import io.crosscut.connector.config.SourceConfig;
@@ -12,7 +13,6 @@ import io.crosscut.platform.Disk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigWatcher;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
@@ -29,14 +29,13 @@ final class AgentCommand extends NodeCommand {
     AtomicReference<ClusterConfig> newestConfig = new AtomicReference<>(config);
     Source source =
         Connectors.getByConfig(table).createSource(newestConfig::get, table.name(), clock, disk);
-    // InetAddress would wait for DNS.
-    String hostName = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+    HostIdentity host = HostIdentity.readIdentity(Path.of("/"));
     return runEventLoop(
         clock,
         disk,
         monitor,
         platform -> {
-          Agent agent = Agent.start(platform, config, name, hostName, source);
+          Agent agent = Agent.start(platform, config, name, host, source);
           new AgentWatchdog(platform, config, name).start(agent);
           SpareWarmUp.scheduleWarmUp(platform.loop(), agent);
           monitor.observeAgent(platform.loop(), agent::createReport);

@@ -22,6 +22,7 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
    * @param forwardingDelayNanos an estimate of how long a forwarded frame takes to the recipient
    * @param otherForwardingDelayNanos the same for the sender's other peer
    * @param catchingUp the node is repairing cuts that were saved without it
+   * @param clockReading the sender's clock; null from an earlier release
    */
   record PeerState(
       int timeline,
@@ -35,7 +36,8 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
       long forwardingDelayNanos,
       long otherForwardingDelayNanos,
       boolean catchingUp,
-      FloorProposal floor)
+      FloorProposal floor,
+      @Nullable ClockReading clockReading)
       implements ReplicationProtocol {}
 
   /**

@@ -8,8 +8,10 @@ import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.topology.MissingDependency;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param ranConcurrentlyWithWriter a writer has seen this process running
    * @param unreportedBreak null unless the process has evidence of a break that its topology lacks
    * @param journalEnd null for an empty journal, and from an earlier release
+   * @param host null from an earlier release
    */
   record Candidate(
       long processId,
@@ -68,7 +71,8 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       boolean hasOwnWrites,
       boolean ranConcurrentlyWithWriter,
       @Nullable UnreportedBreak unreportedBreak,
-      @Nullable JournalEnd journalEnd) {
+      @Nullable JournalEnd journalEnd,
+      @Nullable WriterHost host) {
     /** The greatest candidate gets a free vote. */
     public static final Comparator<Candidate> ORDER =
         Comparator.comparing(Candidate::priority)
@@ -82,6 +86,21 @@ public sealed interface WriterProtocol extends ProtocolMessage {
 
   /** The last marker in a process's journal, which it may have shipped to any one standby. */
   record JournalEnd(long epoch, long hash) {}
+
+  /**
+   * The host of a process.
+   *
+   * @param macAddresses the permanent addresses of its network devices, if it has any
+   * @param votingStandbys the standbys whose votes the process has, and which so store its frames
+   */
+  record WriterHost(UUID bootId, List<String> macAddresses, List<String> votingStandbys) {
+    /** Returns whether {@code otherAddresses} are known to be those of another machine. */
+    public boolean isOtherMachine(List<String> otherAddresses) {
+      return !macAddresses.isEmpty()
+          && !otherAddresses.isEmpty()
+          && Collections.disjoint(macAddresses, otherAddresses);
+    }
+  }
 
   /**
    * From a writer, a report that the coordinators have not committed. From any other process, the
@@ -108,7 +127,8 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       Marker tail,
       long savedEpoch,
       @Nullable LastWriter formerWriter,
-      @Nullable JournalEnd journalEnd) {
+      @Nullable JournalEnd journalEnd,
+      @Nullable WriterHost host) {
     /**
      * Returns the writer that follows {@code previous}, with the non-null {@code tail} of {@code
      * candidate}.
@@ -125,6 +145,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
                     previous.tail,
                     previous.savedEpoch,
                     null,
+                    null,
                     null);
       }
       return new LastWriter(
@@ -133,7 +154,8 @@ public sealed interface WriterProtocol extends ProtocolMessage {
           requireNonNull(candidate.tail()),
           candidate.savedEpoch(),
           former,
-          candidate.journalEnd());
+          candidate.journalEnd(),
+          candidate.host());
     }
 
     public boolean hasSameLog(LastWriter other) {

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -92,7 +93,10 @@ final class WriterFile {
 
   void putWriter(Hello agent, LastWriter writer) {
     LastWriter previous = writers.put(formatKey(agent), writer);
-    changed |= previous == null || !previous.hasSameLog(writer);
+    changed |=
+        previous == null
+            || !previous.hasSameLog(writer)
+            || !Objects.equals(previous.host(), writer.host());
   }
 
   /** Returns the last claim of each connection whose {@link Candidate#unreportedBreak} is open. */

@@ -11,6 +11,7 @@ import io.crosscut.protocol.message.CatalogProtocol.ReadStart;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
 import io.crosscut.protocol.message.CatalogProtocol.StoredStart;
+import io.crosscut.protocol.message.ClockReading;
 import io.crosscut.protocol.message.ProtocolMessage;
 import io.crosscut.protocol.message.ReplicationProtocol.FloorProposal;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerAddresses;
@@ -121,6 +122,7 @@ public final class Peer implements RepairSource {
       long closedEpoch,
       boolean selfCatchingUp,
       FloorProposal floor,
+      ClockReading clockReading,
       Collection<Peer> peers) {
     if (stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES) {
       NodeState state = durableState.getState();
@@ -143,7 +145,8 @@ public final class Peer implements RepairSource {
                   .mapToLong(other -> other.forwarder.getDelayNanos())
                   .reduce(0, Math::max),
               selfCatchingUp,
-              floor));
+              floor,
+              clockReading));
     }
   }
 

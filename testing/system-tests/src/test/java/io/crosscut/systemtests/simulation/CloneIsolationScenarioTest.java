@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.crosscut.admin.WatermarkReader.Reading;
+import io.crosscut.agent.HostIdentity;
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.simulation.SimulatedClusters;
@@ -76,6 +77,65 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
   }
 
   @Test
+  void cloneOnAnotherMachineNeedsAConfirmationDespiteItsHostName() {
+    databaseHost.losePower();
+    SourceCopy clone = bootClone(copyDisk(database));
+    clone.startAgent(createOtherMachineIdentity());
+    assertThat(tryAwaitNewCut()).as("a cut that only the clone has shipped").isFalse();
+
+    clone.confirmTakeover(system);
+
+    assertThat(tryAwaitNewCut()).as("a cut after the confirmation").isTrue();
+  }
+
+  @Test
+  void olderImageOnAnotherMachineReportsNoBreakDespiteItsHostName() {
+    assertImageReportsNoBreak(createOtherMachineIdentity());
+  }
+
+  private HostIdentity createOtherMachineIdentity() {
+    return new HostIdentity(databaseHost.getName(), List.of("02:00:00:00:00:01"));
+  }
+
+  @Test
+  void refusedCloneIsSealedAfterASwitchover() {
+    SourceCopy clone = bootClone(copyDisk(database));
+    clone.startAgent(CLONE);
+    system.runUntil("the clone is refused", clone::isRefused, TIMEOUT);
+
+    operator.switchTimeline();
+    awaitPromotion();
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(clone.getService().isSealed()).as("the clone is sealed").isTrue();
+  }
+
+  @Test
+  void rebootedSourceDoesNotWaitForAStandbyThatHadFailedEarlier() {
+    simulation.getHost(ISOLATED_STANDBY.getFirst()).losePower();
+    simulation.runFor(TIMEOUT);
+    databaseHost.losePower();
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+
+    assertThat(tryAwaitNewCut()).isTrue();
+  }
+
+  @Test
+  void rebootedSourceWaitsUntilItsFormerStandbyStartsWithAnEmptyDisk() {
+    SimulatedNode standby = system.getNode(ISOLATED_STANDBY.getFirst());
+    databaseHost.losePower();
+    assertThat(new DiskLossFaults(system).tryLoseStandbyDisk(standby.host)).isTrue();
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+    simulation.runFor(TIMEOUT);
+    assertThat(region.getAgent(database).createReport().detail())
+        .contains("must compare its markers with " + standby.name);
+
+    standby.startIfStopped();
+
+    assertThat(tryAwaitNewCut()).isTrue();
+  }
+
+  @Test
   void takeoverFileDoesNotApplyToACloneOfTheReplacement() {
     databaseHost.losePower();
     SourceCopy replacement = bootClone(copyDisk(database));
@@ -124,7 +184,6 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB18", failure = "P3: delta \\d+ of .* changed from")
   void twoCopiesDoNotShipDifferentDeltasAlthoughNoCoordinatorHearsTheFirst() {
     replaceWriterOfAnIsolatedStandby(region.coordinatorHosts);
 
@@ -132,18 +191,32 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(
-      ids = "KB19",
-      failure = "rule 1: epoch \\d+ has the records|P3: delta \\d+ of .* changed from")
   void rollbackOfTheWholeRegionReopensNoEpochOfAnIsolatedStandby() {
+    assertRegionRollbackReopensNoEpoch(/* restoresMemory= */ false);
+  }
+
+  @Test
+  @KnownBug(
+      ids = {"KB18", "KB19"},
+      failure = "rule 1: epoch \\d+ has the records|P3: delta \\d+ of .* changed from")
+  void rollbackOfTheWholeRegionWithMemoryReopensNoEpoch() {
+    assertRegionRollbackReopensNoEpoch(/* restoresMemory= */ true);
+  }
+
+  private void assertRegionRollbackReopensNoEpoch(boolean restoresMemory) {
     disconnectHosts(PEERS, ISOLATED_STANDBY);
     simulation.getNetwork().partitionOneWay(region.hosts, PEERS);
     Map<SimulatedHost, SimulatedDisk.Snapshot> disks = new LinkedHashMap<>();
     region.hosts.stream()
         .map(simulation::getHost)
         .forEach(host -> disks.put(host, host.getDisk().takeSnapshot()));
+    List<ExpectedSource> memorySources = restoresMemory ? region.sources : List.of();
+    List<MemorySnapshot> snapshots =
+        memorySources.stream().map(source -> new MemorySnapshot(region, source)).toList();
+    memorySources.forEach(source -> disks.remove(region.getHost(source)));
     simulation.runFor(SECOND);
     disks.forEach(SimulatedHost::rollBackDisk);
+    snapshots.forEach(MemorySnapshot::restoreHost);
     disconnectHosts(region.hosts, PEERS);
     simulation.getNetwork().healAll();
     disconnectHosts(ISOLATED_STANDBY, system.listHosts());
@@ -171,7 +244,7 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
 
   @Test
   void idleOlderImageReportsNoBreakWhileTheSourceIsDown() {
-    assertImageReportsNoBreak(CLONE);
+    assertImageReportsNoBreak(PrimaryRegion.createHostIdentity(CLONE));
 
     operator.promoteTimeline();
     awaitPromotion();
@@ -188,13 +261,13 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
   @Test
   @KnownBug(ids = "KB22", failure = "breaks of a source that has lost nothing")
   void idleOlderImageAtTheSameLocationReportsNoBreak() {
-    assertImageReportsNoBreak(databaseHost.getName());
+    assertImageReportsNoBreak(PrimaryRegion.createHostIdentity(databaseHost.getName()));
   }
 
-  private void assertImageReportsNoBreak(String hostName) {
+  private void assertImageReportsNoBreak(HostIdentity identity) {
     SourceCopy image = bootClone(copyDisk(database));
     databaseHost.losePower();
-    image.startAgent(hostName);
+    image.startAgent(identity);
     simulation.runFor(TIMEOUT);
 
     assertThat(getHistory(database).breaks())

@@ -133,6 +133,33 @@ final class CoordinatorLogLossScenarioTest extends Scenario {
     awaitFreshCut();
   }
 
+  /**
+   * The coordinators keep their logs, so only the empty directory shows that epochs may be lost.
+   */
+  @Test
+  void emptyAgentThatReachesAFollowerFirstMakesTheLeaderWait() {
+    String standby = SimulatedClusters.STANDBYS.getFirst();
+    disconnectHosts(List.of(standby), system.listHosts());
+    simulation.runFor(FAULT_DURATION);
+    assertThat(new DiskLossFaults(system).tryLoseAgentDirectory(source)).isTrue();
+    region.coordinatorHosts.forEach(name -> simulation.getHost(name).losePower());
+    region.coordinatorHosts.forEach(name -> system.getNode(name).startIfStopped());
+    simulation.runFor(FAULT_DURATION);
+    disconnectHosts(
+        List.of(host.getName()),
+        region.coordinatorHosts.stream()
+            .filter(name -> region.coordinators.get(name).createReport().state().equals("leader"))
+            .toList());
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+    simulation.runFor(TIMEOUT);
+
+    assertThat(region.coordinators.values())
+        .flatMap(coordinator -> coordinator.createReport().awaitedStandbys())
+        .containsExactly(standby);
+    simulation.getNetwork().healAll();
+    awaitFreshCut();
+  }
+
   /** Returns the only standby with the records that only the agent of {@link #source} accepts. */
   private SimulatedHost storeRecordsOnOneStandby() {
     simulation.runFor(Duration.ofSeconds(1));

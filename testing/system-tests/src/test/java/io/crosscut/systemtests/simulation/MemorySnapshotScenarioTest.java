@@ -9,23 +9,36 @@ import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Standby 1 returns to a snapshot that includes its shared memory and its boot id (rule 11). */
 final class MemorySnapshotScenarioTest extends Scenario {
   private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
 
   @Test
-  @KnownBug(ids = "KB2", failure = "a promotion has dropped announced cut|announced cuts went back")
   void promotionWaitsForTheStandbyThatHasTheAnnouncedCuts() throws IOException {
+    saveCutsWithoutStandby2();
+
+    assertNoPromotionAfterRollback();
+  }
+
+  @Test
+  @KnownBug(ids = "KB2", failure = "a promotion has dropped announced cut|announced cuts went back")
+  void promotionWaitsAlthoughThePeerHasEveryCutOfTheSnapshot() throws IOException {
     startSystem(SystemParameters.createBuilder().build(), ClusterLayout.ONE_GROUP, 10);
     system.getNode("standby-2").getProcess().kill();
-    simulation.runFor(FAULT_DURATION);
+
+    assertNoPromotionAfterRollback();
+  }
+
+  private void assertNoPromotionAfterRollback() throws IOException {
     SimulatedHost victim = simulation.getHost("standby-1");
     SimulatedDisk.Snapshot snapshot = takeSnapshotWithSharedMemory(victim.getDisk());
     simulation.runFor(FAULT_DURATION);
-    system.getPrimary().hosts.forEach(name -> simulation.getHost(name).losePower());
-    simulation.getHost("standby-0").losePower();
+    losePrimaryAndStandby0();
 
     victim.rollBackWithinBoot(snapshot);
     system.checker.recordDiskLoss("standby-1");
@@ -35,6 +48,58 @@ final class MemorySnapshotScenarioTest extends Scenario {
     simulation.runFor(TIMEOUT);
 
     assertThat(operator.findPromotion()).isEmpty();
+  }
+
+  /** A restored process continues like a paused one whose connections are reset. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runningStandbyThatHasMissedTimeWaitsForBothPeers(boolean advancesClock) {
+    saveCutsWithoutStandby2();
+    SimulatedNode victim = system.getNode("standby-1");
+    if (advancesClock) {
+      victim.getProcess().pause();
+    } else {
+      victim.host.suspend();
+    }
+    losePrimaryAndStandby0();
+    simulation.runFor(FAULT_DURATION);
+    simulation.getNetwork().resetConnections(List.of(victim.name), system.listHosts());
+    victim.host.resume();
+    victim.getProcess().resume();
+
+    system.getNode("standby-2").startIfStopped();
+    simulation.runFor(FAULT_DURATION);
+    victim.getProcess().kill();
+    victim.startIfStopped();
+    operator.promoteTimeline();
+    simulation.runFor(TIMEOUT);
+    assertThat(operator.findPromotion()).isEmpty();
+
+    system.getNode("standby-0").startIfStopped();
+    awaitPromotion();
+  }
+
+  @Test
+  void standbyThatHasRunWithoutInterruptionPromotesWithAStalePeer() {
+    saveCutsWithoutStandby2();
+    losePrimaryAndStandby0();
+    simulation.runFor(FAULT_DURATION);
+
+    system.getNode("standby-2").startIfStopped();
+    operator.promoteTimeline();
+
+    assertThat(awaitPromotion().timeline()).isEqualTo(2);
+  }
+
+  private void saveCutsWithoutStandby2() {
+    startSystem(SystemParameters.createBuilder().build(), ClusterLayout.ONE_GROUP, 10);
+    system.getNode("standby-2").getProcess().kill();
+    simulation.runFor(FAULT_DURATION);
+  }
+
+  private void losePrimaryAndStandby0() {
+    system.getPrimary().hosts.forEach(name -> simulation.getHost(name).losePower());
+    simulation.getHost("standby-0").losePower();
   }
 
   /** A snapshot has only what is synced. */

@@ -195,7 +195,7 @@ final class OneWriterScenarioTest extends Scenario {
                     platform,
                     region.config,
                     agent,
-                    "second-host",
+                    PrimaryRegion.createHostIdentity("second-host"),
                     source,
                     region.getControlBlocks(source))));
     SourceCopy.confirmTakeover(system, source, host, second::get);
@@ -227,7 +227,7 @@ final class OneWriterScenarioTest extends Scenario {
                 SourceCopy.seedPlatform(platform),
                 region.config,
                 node.name,
-                host.getName(),
+                PrimaryRegion.createHostIdentity(host.getName()),
                 source,
                 region.getControlBlocks(source)));
     simulation.runFor(Duration.ofSeconds(1));
@@ -394,7 +394,7 @@ final class OneWriterScenarioTest extends Scenario {
                           platform,
                           swapped,
                           name,
-                          process.getHost().getName(),
+                          PrimaryRegion.createHostIdentity(process.getHost().getName()),
                           read,
                           region.getControlBlocks(read))));
     }

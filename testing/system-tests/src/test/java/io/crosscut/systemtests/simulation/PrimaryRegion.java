@@ -1,6 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
 import io.crosscut.agent.Agent;
+import io.crosscut.agent.HostIdentity;
 import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.Source;
@@ -176,16 +177,21 @@ final class PrimaryRegion {
         .orElse(0);
   }
 
+  /** Returns an identity whose MAC address depends only on {@code hostName}. */
+  static HostIdentity createHostIdentity(String hostName) {
+    return new HostIdentity(hostName, List.of("mac-" + hostName));
+  }
+
   /** Starts agent {@code name} for the service of {@code source} on the platform's host. */
   static Agent startAgent(
       Platform platform,
       ClusterConfig config,
       String name,
-      String hostName,
+      HostIdentity host,
       ExpectedSource source,
       ControlBlockDirectory controlBlocks) {
     return Agent.start(
-        platform, config, name, hostName, createSource(platform, config, source, controlBlocks));
+        platform, config, name, host, createSource(platform, config, source, controlBlocks));
   }
 
   private static Source createSource(
@@ -277,7 +283,7 @@ final class PrimaryRegion {
                   platform,
                   config,
                   agent,
-                  standin.address().host(),
+                  createHostIdentity(standin.address().host()),
                   failures.decorateSource(createSource(platform, config, source, controlBlocks)));
           agents.put(source.name, started);
           distribution.addReader(platform, () -> started.updateConfig(config));

@@ -1,6 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
 import io.crosscut.agent.Agent;
+import io.crosscut.agent.HostIdentity;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
@@ -109,6 +110,14 @@ final class SourceCopy {
   }
 
   void startAgent(String hostName, UnaryOperator<Platform> decorator) {
+    startAgent(PrimaryRegion.createHostIdentity(hostName), decorator);
+  }
+
+  void startAgent(HostIdentity identity) {
+    startAgent(identity, UnaryOperator.identity());
+  }
+
+  private void startAgent(HostIdentity identity, UnaryOperator<Platform> decorator) {
     agent = null;
     agentProcess =
         host.startProcess(
@@ -119,7 +128,7 @@ final class SourceCopy {
                         decorator.apply(platform),
                         config,
                         config.findAgentOf(source.name).orElseThrow().name(),
-                        hostName,
+                        identity,
                         history,
                         controlBlocks));
   }

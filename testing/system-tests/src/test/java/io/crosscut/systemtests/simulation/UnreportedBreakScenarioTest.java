@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.admin.SavedHistory;
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
@@ -52,6 +53,23 @@ final class UnreportedBreakScenarioTest extends Scenario {
     simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(listBreaksOfNewestCut()).isEqualTo(getHistory(source).breaks());
+  }
+
+  @Test
+  void restartedCatalogNodesOmitNoClaimOfAnotherGroup() {
+    startSystem(2);
+    runImageWhileTheAgentIsDown();
+    region.hosts.forEach(name -> simulation.getHost(name).losePower());
+    simulation.runFor(Duration.ofSeconds(4));
+
+    // Each restart has another phase in the 1 s interval of the reports.
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      restartNodes(SimulatedClusters.STANDBYS);
+      for (int step = 0; step < 105; step++) {
+        simulation.runFor(Duration.ofMillis(50));
+        assertThat(listBreaksOfNewestCut()).hasSize(1);
+      }
+    }
   }
 
   @ParameterizedTest
