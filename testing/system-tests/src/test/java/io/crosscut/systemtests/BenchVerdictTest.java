@@ -107,6 +107,30 @@ class BenchVerdictTest {
             });
   }
 
+  @Test
+  void standbyThatWaitsForALostPeerIsRecoveredBeforeTheRestores() throws Exception {
+    Path workloadFile =
+        SmallWorkload.writeFile(
+            directory,
+            5,
+            """
+            faults = [
+              { at_s = 3, do = "destroy", target = "standby:2" },
+              { at_s = 4, do = "power_loss", target = "standby:1" },
+              { at_s = 5, do = "region_loss" },
+            ]
+            """);
+
+    Result result = CrosscutProcess.runCommand(directory, listArguments(workloadFile).toArray());
+    JsonNode report = Json.MAPPER.readTree(result.output());
+    assertThat(report.path("violation_examples")).isEmpty();
+    result.requireSuccess();
+    assertThat(report.path("restores")).hasSize(2);
+    assertThat(report.path("skipped").findValuesAsString("what"))
+        .contains("unaided recovery of standby-1")
+        .noneMatch(item -> item.startsWith("comparison of cut"));
+  }
+
   private Stream<Object> listArguments(Path workloadFile, String... options) {
     return Stream.concat(
         Stream.of("bench", "--json", "--workload", workloadFile, "--dir", directory.resolve("run")),

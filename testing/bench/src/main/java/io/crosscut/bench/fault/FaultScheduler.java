@@ -20,6 +20,7 @@ public final class FaultScheduler implements AutoCloseable {
 
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
   private static final double STANDBY_TIMEOUT_S = 60;
+  private static final double UNAIDED_RECOVERY_TIMEOUT_S = 5;
 
   /** {@code hottest} counts the writes of this time, because the busy keys can change. */
   private static final double ACTIVITY_PERIOD_S = 2;
@@ -68,6 +69,7 @@ public final class FaultScheduler implements AutoCloseable {
   public void awaitStandbys() throws IOException, InterruptedException {
     BackupObserver observer = context.observer();
     double disabledAtS = context.clock().getElapsedS();
+    boolean isRecoveryRequested = false;
     while (observer != null) {
       tasks.requireNoFailure();
       boolean hasQuorum = context.hasStandbyQuorum();
@@ -82,6 +84,10 @@ public final class FaultScheduler implements AutoCloseable {
         disabledAtS = context.clock().getElapsedS();
       } else if (!hasQuorum || context.clock().getElapsedS() > disabledAtS + STANDBY_TIMEOUT_S) {
         return;
+      } else if (!isRecoveryRequested
+          && context.clock().getElapsedS() > disabledAtS + UNAIDED_RECOVERY_TIMEOUT_S) {
+        isRecoveryRequested = true;
+        StandbyRecovery.recoverGroups(context, appliedFaults);
       }
       Thread.sleep(50);
     }
