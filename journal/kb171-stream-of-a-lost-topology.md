@@ -16,7 +16,5 @@ check of the records instead of the marker, dffd5f36 failed on that seed at the 
 **Rerun.** The seed passes, but that proves little, because any change of the code changes its schedule.
 
 **Cost.** The first write to an added stream waits for one more round trip across the link, and for the end of an outage. With standbys of protocol version 3 it waits for a saved cut.
-A connector with `Admission` but without `TopologyBinding` is still admitted at once, because nothing else sizes its markers. There, repeating `topology apply` is the remedy.
 
-**An independent test of the fix.** The regenerated mutant of rule 16 makes the same two changes. The remainder for a connector without `TopologyBinding` is KB198, with the expected failure
-`CommittedStreamsTest.sourceWithoutTopologyBindingAlsoWaitsUntilTwoStandbysStoreTheTopology`.
+**An independent test of the fix.** The regenerated mutant of rule 16 makes the same two changes. It found [KB198](kb198-connector-stream-admitted-early.md).

@@ -18,5 +18,4 @@ directory. Paths still resolve beside a link, because changing that would move t
 **Cost.** A new source counts as promoted, and needs a `reseed`, if it is in the first topology of a separate backup, or in a timeline's first topology under the name of a source that the final
 cut lacked. On timeline 1, a service without an agent still has no evidence of a lost disk; the backup reports the loss when the agent returns.
 
-**An independent test of the fix.** It found [KB192](kb192-false-divergence-after-separate-backup.md). An empty promoted source of a connector without `TopologyBinding` is still
-backed up: KB199, with the expected failure `CommittedStreamsTest.emptyPromotedSourceWithoutTopologyBindingGetsNoMarker`.
+**An independent test of the fix.** It found [KB192](kb192-false-divergence-after-separate-backup.md) and [KB199](kb199-empty-promoted-connector.md).

@@ -1,5 +1,6 @@
 package io.crosscut.agent;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.connector.source.CommittedSource;
@@ -49,6 +50,10 @@ final class ActiveAgent implements EpochFeed.Listener {
     access = context.access();
     sourceName = self.source();
     startedWithEmptyJournal = context.journal().getLastEpoch() == 0;
+    // The journal's markers expose any later loss.
+    if (startedWithEmptyJournal && !requireNonNullElse(self.promotedEmpty(), false)) {
+      context.source().enablePromotedDataCheck();
+    }
     seal = new SealController(context, groups);
     EvidenceSender.startSender(context, groups);
     election = new WriterElection(context, groups, this::advanceState);

@@ -68,7 +68,7 @@ final class GenerationController {
   void followSource(@Nullable SourceHistory source) {
     history = source;
     if (source != null) {
-      admission.admitStreams(source, groups.getCurrentGroup());
+      admitStreams(source);
     }
     advanceState();
   }
@@ -118,12 +118,17 @@ final class GenerationController {
       if (election.isElected()) {
         admission.pollSealState();
       }
-      admission.admitStreams(source, groups.getCurrentGroup());
+      admitStreams(source);
       if (!admission.isAwaitingSealState()) {
         followHistory(source);
         groups.closeUnusedGroups();
       }
     }
+  }
+
+  private void admitStreams(SourceHistory source) {
+    admission.admitStreams(source, groups.getCurrentGroup());
+    placer.setMaxMarkerEpoch(admission.getMaxMarkerEpoch(source));
   }
 
   /** Checks the transition, and closes whatever {@code next} does not take over. */

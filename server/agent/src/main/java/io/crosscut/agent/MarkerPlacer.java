@@ -46,6 +46,7 @@ final class MarkerPlacer {
 
   private final NavigableMap<Long, EpochRecord> pendingRecords = new TreeMap<>();
   private long markerEpoch;
+  private long maxMarkerEpoch = Long.MAX_VALUE;
   private long announcedEpoch;
   private long announcedAtNanos;
 
@@ -87,6 +88,14 @@ final class MarkerPlacer {
 
   void stop() {
     running = false;
+  }
+
+  /** Defers the markers after {@code epoch}. */
+  void setMaxMarkerEpoch(long epoch) {
+    if (epoch != maxMarkerEpoch) {
+      maxMarkerEpoch = epoch;
+      placeDueMarkers();
+    }
   }
 
   long getMarkerEpoch() {
@@ -151,7 +160,7 @@ final class MarkerPlacer {
    * acknowledged writes. Meanwhile status reports {@code EPOCH_NOT_ANNOUNCED}.
    */
   private void placeDueMarkers() {
-    if (busy || !running || announcedEpoch <= markerEpoch + 1) {
+    if (busy || !running || announcedEpoch <= markerEpoch + 1 || markerEpoch >= maxMarkerEpoch) {
       return;
     }
     if (observedAtEpoch <= markerEpoch + 1) {
@@ -166,7 +175,9 @@ final class MarkerPlacer {
           this::reportFailure);
     } else if (!isAwaitingAnnouncement()) {
       busy = true;
-      long lastEpoch = Math.min(observedAtEpoch - 1, markerEpoch + MAX_MARKERS_PER_SYNC);
+      long lastEpoch =
+          Math.min(
+              Math.min(observedAtEpoch - 1, maxMarkerEpoch), markerEpoch + MAX_MARKERS_PER_SYNC);
       Map<Long, EpochRecord> records = new TreeMap<>(pendingRecords.headMap(lastEpoch + 1, true));
       checkPlacement(lastEpoch, records.values());
       Map<Long, Long> ageMargins = new HashMap<>();

@@ -59,6 +59,7 @@ final class SourceAdapter {
   private boolean isReady;
   private volatile @Nullable CommittedSource committed;
   private volatile List<String> configuredStreams = List.of();
+  private volatile @Nullable PromotedDataCheck promotedDataCheck;
 
   SourceAdapter(Source source) {
     this.source = source;
@@ -72,6 +73,16 @@ final class SourceAdapter {
   /** Takes the streams of the source's table in the newest file. Any thread may call this. */
   void setConfiguredStreams(List<String> streams) {
     configuredStreams = streams;
+  }
+
+  /**
+   * Makes a source without {@link TopologyBinding} diverge if it requires promoted data, and has
+   * neither data nor a marker. Any thread may call this.
+   */
+  void enablePromotedDataCheck() {
+    if (!(source instanceof TopologyBinding)) {
+      promotedDataCheck = new PromotedDataCheck(this::openUncheckedSnapshot);
+    }
   }
 
   boolean isReady() throws IOException {
@@ -154,14 +165,27 @@ final class SourceAdapter {
     }
   }
 
-  boolean hasTopologyBinding() {
-    return source instanceof TopologyBinding;
+  /** Returns whether only {@link #admitStreams} tells the source which streams its markers need. */
+  boolean sizesMarkersByAdmission() {
+    return source instanceof Admission && !(source instanceof TopologyBinding);
   }
 
   void followTopology() throws IOException {
     CommittedSource current = committed;
     if (current != null && source instanceof TopologyBinding capability) {
       runAction("compare the source with the topology", () -> capability.followTopology(current));
+    }
+    checkPromotedData();
+  }
+
+  private void checkPromotedData() throws IOException {
+    CommittedSource current = committed;
+    PromotedDataCheck check = promotedDataCheck;
+    if (check != null
+        && current != null
+        && current.requiresPromotedData()
+        && readMarkerProgress().placedEpoch() == 0) {
+      check.requireData();
     }
   }
 
@@ -190,6 +214,11 @@ final class SourceAdapter {
   }
 
   SourceSnapshot openSnapshot() throws IOException {
+    checkPromotedData();
+    return openUncheckedSnapshot();
+  }
+
+  private SourceSnapshot openUncheckedSnapshot() throws IOException {
     return new Snapshot(readState("open a snapshot", source::openSnapshot));
   }
 

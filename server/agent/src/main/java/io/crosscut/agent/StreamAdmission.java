@@ -1,5 +1,6 @@
 package io.crosscut.agent;
 
+import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.util.List;
 
@@ -15,11 +16,17 @@ import java.util.List;
 final class StreamAdmission {
   private final SourceContext context;
   private final SealController seal;
+
+  /** The number of streams in the journal's last marker at the start of this process. */
+  private final int journaledCount;
+
   private boolean awaitingSealState;
   private int admittedCount;
 
   /** The source thread must not use the journal yet. */
   StreamAdmission(SourceContext context, SealController seal) {
+    MarkerEntry lastEntry = context.journal().getLastEntry();
+    journaledCount = lastEntry == null ? 0 : lastEntry.marker().positions().size();
     this.context = context;
     this.seal = seal;
     awaitingSealState = context.journal().getLastEpoch() == 0;
@@ -35,17 +42,7 @@ final class StreamAdmission {
     if (awaitingSealState || admittedCount == firstEpochs.size()) {
       return;
     }
-    // A standby of protocol version 3 shows its topology only through the saved cuts.
-    long storedEpoch =
-        group.findQuorumValue(ack -> Math.max(ack.topologyEpoch(), ack.savedEpoch())).orElse(0);
-    // Without a binding, only the admission tells the source which streams its markers need.
-    int streamCount =
-        !context.source().hasTopologyBinding()
-            ? firstEpochs.size()
-            : source
-                .getDefinitionAt(Math.max(source.getFirstEpoch(), storedEpoch))
-                .streams()
-                .size();
+    int streamCount = countDueStreams(source, group);
     if (streamCount > admittedCount) {
       admittedCount = streamCount;
       context
@@ -58,6 +55,33 @@ final class StreamAdmission {
               _ -> {},
               () -> {});
     }
+  }
+
+  private int countDueStreams(SourceHistory source, ReplicaGroup group) {
+    // A standby of protocol version 3 shows its topology only through the saved cuts.
+    long storedEpoch =
+        group.findQuorumValue(ack -> Math.max(ack.topologyEpoch(), ack.savedEpoch())).orElse(0);
+    int storedCount =
+        source.getDefinitionAt(Math.max(source.getFirstEpoch(), storedEpoch)).streams().size();
+    if (!context.source().sizesMarkersByAdmission()) {
+      return storedCount;
+    }
+    int committedCount = source.streamFirstEpochs().size();
+    // Here those cuts need the admission, so such a standby would block it permanently.
+    if (group.listAcknowledgements().stream()
+        .anyMatch(ack -> ack.topologyEpoch() == 0 && ack.savedEpoch() > 0)) {
+      return committedCount;
+    }
+    // An earlier process has admitted the streams of its markers.
+    return Math.clamp(journaledCount, storedCount, committedCount);
+  }
+
+  /** Returns the last epoch whose marker the source can place before a further admission. */
+  long getMaxMarkerEpoch(SourceHistory source) {
+    List<Long> firstEpochs = source.streamFirstEpochs();
+    return context.source().sizesMarkersByAdmission() && admittedCount < firstEpochs.size()
+        ? firstEpochs.get(admittedCount) - 1
+        : Long.MAX_VALUE;
   }
 
   /** Ends {@link #isAwaitingSealState} if the standbys have shown it. Only the writer calls it. */

@@ -9,8 +9,10 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.connector.source.TopologyBinding;
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
+import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
 import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -67,9 +69,8 @@ class CommittedStreamsTest {
   }
 
   @Test
-  @KnownBug(ids = "KB198", failure = "admitted streams without TopologyBinding")
   void sourceWithoutTopologyBindingAlsoWaitsUntilTwoStandbysStoreTheTopology() {
-    source.streamCount = 2;
+    source.hasPositionsOfAdmittedStreams = true;
     cluster.startAgent();
     cluster.openEpochs(4);
     assertThat(source.admittedCount).isEqualTo(1);
@@ -78,10 +79,39 @@ class CommittedStreamsTest {
     appendStream("db/added/2");
 
     assertThat(source.admittedCount).as("admitted streams without TopologyBinding").isEqualTo(1);
+    long changeEpoch = cluster.getOpenEpoch();
+    cluster.openEpochs(10);
+    assertThat(source.admittedCount).isEqualTo(1);
+    assertThat(cluster.getReport().markerEpoch()).isEqualTo(changeEpoch - 1);
+
+    cluster.maxStandbyTopologyEpoch = Long.MAX_VALUE;
+    cluster.openEpochs(4);
+    assertThat(source.admittedCount).isEqualTo(2);
+    assertThat(cluster.getReport().markerEpoch()).isEqualTo(cluster.getOpenEpoch() - 1);
+
+    cluster.respondingStandbys.clear();
+    cluster.startAgent();
+    cluster.openEpochs(4);
+    assertThat(cluster.getReport().markerEpoch())
+        .as("marker epoch after a restart without standbys")
+        .isEqualTo(cluster.getOpenEpoch() - 1);
   }
 
   @Test
-  @KnownBug(ids = "KB199", failure = "marker epoch of an empty promoted source")
+  void standbysThatReportNoTopologyDoNotBlockASourceWithoutTopologyBinding() {
+    source.hasPositionsOfAdmittedStreams = true;
+    cluster.maxStandbyTopologyEpoch = 0;
+    cluster.newestMarker = new NewestMarker(0, 0, 0, 1);
+    cluster.startAgent();
+    cluster.openEpochs(4);
+
+    appendStream("db/added/2");
+    cluster.openEpochs(4);
+
+    assertThat(cluster.getReport().markerEpoch()).isEqualTo(cluster.getOpenEpoch() - 1);
+  }
+
+  @Test
   void emptyPromotedSourceWithoutTopologyBindingGetsNoMarker() {
     FakeCluster promoted = new FakeCluster(2);
     promoted.openEpochs(4);
@@ -93,6 +123,42 @@ class CommittedStreamsTest {
     assertThat(promoted.getReport().markerEpoch())
         .as("marker epoch of an empty promoted source")
         .isLessThan(promoted.getHistory().getFirstEpoch());
+    promoted.source.hasSnapshotRecord = true;
+    promoted.openEpochs(30);
+    assertThat(promoted.getReport().state()).isEqualTo(AgentState.DIVERGED);
+    assertThat(promoted.changes).singleElement().isInstanceOf(ReportBreak.class);
+  }
+
+  @Test
+  @KnownBug(ids = "KB199", failure = "marker epoch of a promoted source with other data")
+  void promotedSourceWithOtherDataAndWithoutTopologyBindingGetsNoMarker() {
+    FakeCluster promoted = new FakeCluster(2);
+    promoted.openEpochs(4);
+    promoted.commitChange(DefineSources.fromConfig(FakeCluster.CONFIG));
+
+    // The empty source takes a write.
+    promoted.source.hasSnapshotRecord = true;
+    promoted.startAgent();
+    promoted.openEpochs(4);
+
+    assertThat(promoted.getReport().markerEpoch())
+        .as("marker epoch of a promoted source with other data")
+        .isLessThan(promoted.getHistory().getFirstEpoch());
+  }
+
+  @Test
+  void promotedSourceWithDataAndWithoutTopologyBindingIsShipped() {
+    FakeCluster promoted = new FakeCluster(2);
+    promoted.source.hasSnapshotRecord = true;
+    promoted.openEpochs(4);
+    promoted.commitChange(DefineSources.fromConfig(FakeCluster.CONFIG));
+
+    promoted.startAgent();
+    promoted.openEpochs(4);
+
+    assertThat(promoted.getReport().markerEpoch()).isEqualTo(promoted.getOpenEpoch() - 1);
+    assertThat(promoted.source.calls).containsOnlyOnce("openSnapshot");
+    assertThat(promoted.source.openSnapshotCount).isZero();
   }
 
   /** An agent with a new directory can receive an older topology than its predecessor admitted. */

@@ -36,6 +36,7 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
   long highestEpoch;
   int admittedCount;
   boolean needsSnapshot;
+  boolean hasSnapshotRecord;
   int openSnapshotCount;
   MarkerProgress markerProgress = MarkerProgress.NONE;
 
@@ -47,6 +48,9 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
 
   /** The number of positions in each placed marker. */
   int streamCount = 1;
+
+  /** Makes {@link #admitStreams} raise {@link #streamCount}. */
+  boolean hasPositionsOfAdmittedStreams;
 
   /** If set, each delta has an empty record of this stream. */
   @Nullable Integer recordStreamIndex;
@@ -89,7 +93,10 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
       }
 
       @Override
-      public boolean readRecords(int maxBytes, RecordSink sink) {
+      public boolean readRecords(int maxBytes, RecordSink sink) throws IOException {
+        if (hasSnapshotRecord) {
+          sink.acceptRecord(0, new byte[0], 0, 0);
+        }
         return true;
       }
 
@@ -125,6 +132,9 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
   public void admitStreams(int streamCount, long firstEpoch) {
     calls.add("admitStreams");
     admittedCount = streamCount;
+    if (hasPositionsOfAdmittedStreams) {
+      this.streamCount = Math.max(this.streamCount, streamCount);
+    }
   }
 
   @Override

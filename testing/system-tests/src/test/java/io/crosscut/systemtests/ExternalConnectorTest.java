@@ -101,14 +101,7 @@ class ExternalConnectorTest {
 
   @Test
   void sourceIsBackedUpRestoredAndPromoted() throws Exception {
-    runCommand("certificates", "issue").requireSuccess();
-    for (int index = 0; index < 3; index++) {
-      startNode("coordinator", "coordinator-" + index);
-      startNode("standby", "standby-" + index);
-    }
-    startNode("standin", "db-0");
-    startNode("agent", "agent-db-0");
-    startNode("agent", "agent-notes");
+    startCluster();
     awaitSavedLines(1);
     appendLine("second");
     awaitSavedLines(2);
@@ -154,6 +147,48 @@ class ExternalConnectorTest {
         .singleElement()
         .asString()
         .contains("\"position\":\"line 5\"");
+
+    Files.writeString(promoted.resolve("notes.txt"), "");
+    startPromotedBackup(promoted);
+    CrosscutProcess.waitUntil(
+        "the emptied source has diverged",
+        () -> runCommand("status", "--json").output().contains("the source is empty"));
+  }
+
+  @Test
+  void sourceThatWasEmptyInThePromotedCutIsBackedUp() throws Exception {
+    Files.writeString(logFile, "");
+    startCluster();
+    awaitSavedLines(0);
+    Path promoted = directory.resolve("promoted");
+    runCommand("promote", "--output", promoted).requireSuccess();
+
+    startPromotedBackup(promoted);
+
+    assertThat(configFile).content().containsOnlyOnce("promoted_empty = true");
+    CrosscutProcess.waitUntil(
+        "the promoted timeline has a cut",
+        () -> runCommand("status", "--max-age", "1h").exitCode() == 0);
+  }
+
+  private void startCluster() throws Exception {
+    runCommand("certificates", "issue").requireSuccess();
+    for (int index = 0; index < 3; index++) {
+      startNode("coordinator", "coordinator-" + index);
+      startNode("standby", "standby-" + index);
+    }
+    startNode("standin", "db-0");
+    startNode("agent", "agent-db-0");
+    startNode("agent", "agent-notes");
+  }
+
+  private void startPromotedBackup(Path promoted) throws IOException {
+    configFile = promoted.resolve("crosscut.toml");
+    for (int index = 0; index < 3; index++) {
+      startNode("coordinator", "coordinator-" + index);
+    }
+    startNode("agent", "agent-db-0");
+    startNode("agent", "agent-notes");
   }
 
   private void requireRetryWhileFileIsMissing() throws Exception {

@@ -17,7 +17,7 @@ public final class SourceLimits {
     }
     if (!(source instanceof TopologyBinding)) {
       effects.add(
-          "TopologyBinding, so after a promotion it is backed up even if it lacks its data");
+          "TopologyBinding, so after a promotion other data can pass for its promoted data");
     }
     return effects.stream()
         .map(effect -> "the connector of source '" + sourceName + "' lacks " + effect)

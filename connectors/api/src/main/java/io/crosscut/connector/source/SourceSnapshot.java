@@ -20,8 +20,8 @@ public interface SourceSnapshot extends Closeable {
   /**
    * Reads the next records, stopping soon after {@code maxBytes}. Each has one mutation. Streams
    * come in index order, each with its keys in unsigned byte order, its last trim if any, and its
-   * sequence in offset order. One other thread than the source's calls it, concurrently with the
-   * source's methods but not with {@link #close}.
+   * sequence in offset order. One thread calls it, which need not be the source's. So it can run
+   * concurrently with the source's methods, but not with {@link #close}.
    *
    * @return whether all records were read
    * @throws SourceDamagedException if the state fails the service's checksums

@@ -80,6 +80,22 @@ public record ClusterConfig(
         newTls);
   }
 
+  public ClusterConfig withAgents(List<AgentConfig> newAgents) {
+    return new ClusterConfig(
+        clusterId,
+        timeline,
+        epochIntervalMs,
+        maxClockErrorMs,
+        retentionS,
+        controlDirectory,
+        coordinators,
+        standbys,
+        sources,
+        newAgents,
+        link,
+        tls);
+  }
+
   public ClusterConfig withSources(List<? extends SourceConfig> newSources) {
     return new ClusterConfig(
         clusterId,

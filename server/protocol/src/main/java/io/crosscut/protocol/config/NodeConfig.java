@@ -53,6 +53,7 @@ public interface NodeConfig {
    * @param source the name of a source on the same host
    * @param group the replica group that is to save the source
    * @param inheritedBreak describes a break that flagged the cut from which the source was promoted
+   * @param promotedEmpty the source had no data in that cut
    */
   record AgentConfig(
       String name,
@@ -60,16 +61,17 @@ public interface NodeConfig {
       Path dataDirectory,
       @Nullable Integer group,
       @Nullable Address httpAddress,
-      @Nullable String inheritedBreak)
+      @Nullable String inheritedBreak,
+      @Nullable Boolean promotedEmpty)
       implements NodeConfig {
-    /** Creates a table without {@code inherited_break}. */
+    /** Creates a table without the keys that a promotion writes. */
     public AgentConfig(
         String name,
         String source,
         Path dataDirectory,
         @Nullable Integer group,
         @Nullable Address httpAddress) {
-      this(name, source, dataDirectory, group, httpAddress, null);
+      this(name, source, dataDirectory, group, httpAddress, null, null);
     }
 
     /** Creates a table without the optional keys. */
@@ -85,6 +87,17 @@ public interface NodeConfig {
     @Override
     public Role getRole() {
       return Role.AGENT;
+    }
+
+    public AgentConfig withPromotedEmpty() {
+      return new AgentConfig(
+          name,
+          source,
+          dataDirectory,
+          group,
+          httpAddress,
+          inheritedBreak,
+          /* promotedEmpty= */ true);
     }
 
     public int getGroup() {

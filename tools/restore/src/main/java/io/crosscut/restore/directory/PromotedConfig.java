@@ -97,7 +97,8 @@ final class PromotedConfig {
         getDataDirectory(name),
         agent.map(AgentConfig::group).orElse(null),
         null,
-        inheritedBreak);
+        inheritedBreak,
+        /* promotedEmpty= */ null);
   }
 
   private static Path getDataDirectory(String nodeName) {

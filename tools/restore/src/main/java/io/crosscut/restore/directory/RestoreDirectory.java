@@ -191,6 +191,9 @@ public final class RestoreDirectory implements Closeable {
           if (!hasWrittenAppliedCut) {
             verifyAppliedCut(completedTarget);
           }
+          config =
+              EmptySources.markAgents(
+                  config, readAppliedCut().orElseThrow().sources(), completedTarget);
           completedTarget.completeRestore(config);
         }
         ConfigFiles.write(disk, configFile, config);
