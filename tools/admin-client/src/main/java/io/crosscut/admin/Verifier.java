@@ -52,7 +52,7 @@ public final class Verifier {
   private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(5);
 
   /** A node whose unfinished pass reads no byte for this long has failed. */
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
   /** A busy node can lose a connection, and its scrub continues meanwhile. */
   private static final int MAX_ATTEMPTS = 4;
