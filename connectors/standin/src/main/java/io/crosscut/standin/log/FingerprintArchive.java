@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * Keeps the fingerprints of a log's newest blocks after their segments are deleted, so that the
  * service can still check a client's proof. Each file is a {@link CommitIndex} without a gap, named
  * after its first position. The trimming thread calls {@link #storeFingerprints}, and any thread
- * {@link #findIndex}. A failure only leaves a gap, in which proofs cannot be checked.
+ * {@link #findIndex}. A failed write is repeated. An unreadable log leaves a gap, in which proofs
+ * cannot be checked.
  */
 final class FingerprintArchive {
   private static final Logger LOGGER = LoggerFactory.getLogger(FingerprintArchive.class);
@@ -30,6 +33,10 @@ final class FingerprintArchive {
 
   /** At most 75 MB, which is over an hour at 1,000 commits a second. */
   private static final int MAX_FILE_COUNT = 1024;
+
+  /** As many commits as a seeding ships stay in memory, while the disk is full or fails. */
+  private static final int MAX_UNWRITTEN_FILE_COUNT =
+      CommitIndex.MAX_COMMIT_COUNT / BLOCKS_PER_FILE + 1;
 
   /** Bounds how long a backlog from release 1.0.0 delays a trim. */
   private static final int MAX_BLOCKS_PER_CALL = 4 * BLOCKS_PER_FILE;
@@ -45,8 +52,13 @@ final class FingerprintArchive {
   private final long[] positions = new long[BLOCKS_PER_FILE + 1];
   private final long[] fingerprints = new long[BLOCKS_PER_FILE + 1];
   private final RunDependencies dependencies;
+  private final NavigableMap<Long, CommitIndex> unwrittenFiles = new TreeMap<>();
   private int entryCount;
+
+  /** The end of what the files and {@link #unwrittenFiles} have. */
   private long storedPosition;
+
+  private boolean isWriteFailing;
 
   /** Continues at {@code trimPosition}, which a block ends at. */
   FingerprintArchive(Disk disk, Path dataDirectory, long trimPosition) {
@@ -61,6 +73,20 @@ final class FingerprintArchive {
    * Reads the log up to {@code endPosition}, and stores at least what {@code history} has trimmed.
    */
   void storeFingerprints(LogHistory history, long endPosition) {
+    readFingerprints(history, endPosition);
+    try {
+      writeFiles();
+      isWriteFailing = false;
+    } catch (IOException e) {
+      // The trim must go on, because it may be what frees the space.
+      if (!isWriteFailing) {
+        LOGGER.warn("cannot write to {}, and will keep trying: {}", directory, e.getMessage());
+      }
+      isWriteFailing = true;
+    }
+  }
+
+  private void readFingerprints(LogHistory history, long endPosition) {
     long position = entryCount == 0 ? storedPosition : positions[entryCount - 1];
     if (storedPosition >= history.trimPosition() && endPosition - position < MIN_UNREAD_BYTES) {
       return;
@@ -82,7 +108,7 @@ final class FingerprintArchive {
         addEntry(history, position, block.fingerprint());
       }
       if (storedPosition < history.trimPosition()) {
-        writeFile();
+        queueFile();
       }
     } catch (IOException e) {
       LOGGER.warn("skipping the fingerprints before position {}: {}", endPosition, e.getMessage());
@@ -139,7 +165,7 @@ final class FingerprintArchive {
 
   private void addEntry(LogHistory history, long position, long logFingerprint) throws IOException {
     if (entryCount == positions.length) {
-      writeFile();
+      queueFile();
       positions[0] = positions[BLOCKS_PER_FILE];
       fingerprints[0] = fingerprints[BLOCKS_PER_FILE];
       entryCount = 1;
@@ -148,16 +174,27 @@ final class FingerprintArchive {
     fingerprints[entryCount++] = history.computeMarkerFingerprint(position, logFingerprint);
   }
 
-  private void writeFile() throws IOException {
-    dependencies.writeFile();
-    disk.createDirectories(directory);
-    AtomicFiles.writeValue(
-        disk,
-        getPath(positions[0]),
-        FORMAT,
+  private void queueFile() {
+    unwrittenFiles.put(
+        positions[0],
         new CommitIndex(
             Arrays.copyOf(positions, entryCount), Arrays.copyOf(fingerprints, entryCount)));
+    if (unwrittenFiles.size() > MAX_UNWRITTEN_FILE_COUNT) {
+      unwrittenFiles.pollFirstEntry();
+    }
     storedPosition = positions[entryCount - 1];
+  }
+
+  private void writeFiles() throws IOException {
+    if (unwrittenFiles.isEmpty()) {
+      return;
+    }
+    dependencies.writeFile();
+    disk.createDirectories(directory);
+    for (CommitIndex file : List.copyOf(unwrittenFiles.values())) {
+      AtomicFiles.writeValue(disk, getPath(file.positions()[0]), FORMAT, file);
+      unwrittenFiles.pollFirstEntry();
+    }
     NavigableSet<Long> firstPositions = listFirstPositions();
     while (firstPositions.size() > MAX_FILE_COUNT) {
       disk.delete(getPath(firstPositions.removeFirst()));
@@ -165,6 +202,9 @@ final class FingerprintArchive {
   }
 
   private void skipTo(long position) {
+    if (entryCount > 1) {
+      queueFile();
+    }
     entryCount = 0;
     storedPosition = position;
   }

@@ -3,9 +3,9 @@ package io.crosscut.standin.log;
 import io.crosscut.connector.source.Dependency;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
-import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.platform.storage.LogReader;
+import io.crosscut.platform.storage.MirroredFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -31,15 +31,15 @@ final class RunDependencies {
   /** Beyond this, the run with the oldest proof is dropped. */
   private static final int MAX_RUN_COUNT = 4096;
 
-  private final Disk disk;
-  private final Path path;
+  private final MirroredFile<RunDependenciesFile> file;
   private final Map<RunKey, Dependency> dependencies = new LinkedHashMap<>();
   private boolean hasReadFile;
   private boolean isChanged;
 
   RunDependencies(Disk disk, Path dataDirectory) {
-    this.disk = disk;
-    path = dataDirectory.resolve("dependencies");
+    file =
+        new MirroredFile<>(
+            disk, dataDirectory.resolve("dependencies"), FORMAT, RunDependenciesFile.class);
   }
 
   /** Adds those dependencies of {@code block} whose proofs have at most {@code maxEpoch}. */
@@ -51,8 +51,9 @@ final class RunDependencies {
   /** Adds those stored dependencies whose proofs have at most {@code maxEpoch}. */
   void readFile(long maxEpoch) throws IOException {
     try {
-      AtomicFiles.readValue(disk, path, FORMAT, RunDependenciesFile.class)
-          .ifPresent(file -> file.dependencies().forEach(added -> addDependency(added, maxEpoch)));
+      file.readValue()
+          .ifPresent(
+              stored -> stored.dependencies().forEach(added -> addDependency(added, maxEpoch)));
     } catch (CorruptDataException e) {
       LOGGER.warn("ignoring the dependencies of the trimmed log: {}", e.getMessage());
     }
@@ -65,7 +66,7 @@ final class RunDependencies {
       if (!hasReadFile) {
         readFile(Long.MAX_VALUE);
       }
-      AtomicFiles.writeValue(disk, path, FORMAT, new RunDependenciesFile(listDependencies()));
+      file.writeValue(new RunDependenciesFile(listDependencies()));
       isChanged = false;
     }
   }
