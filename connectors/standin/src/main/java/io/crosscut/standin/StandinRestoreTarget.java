@@ -11,6 +11,7 @@ import io.crosscut.platform.ResourceStack;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.DataDirectory;
+import io.crosscut.standin.log.RestoredEpochKey;
 import io.crosscut.standin.service.InDoubtResolver;
 import io.crosscut.standin.store.RestoredStore;
 import io.crosscut.standin.store.StateStore;
@@ -112,6 +113,7 @@ public final class StandinRestoreTarget implements RestoreTarget {
     // A service that has an identity may have run, and its own transactions are not in doubt.
     if (!hasAnyIdentity(config)) {
       resolveTransactions(config);
+      writeEpochKey(config);
     }
     for (StandinConfig standin : config.listSources(StandinConfig.class)) {
       openSource(standin.toSourceTopology()).markComplete();
@@ -123,6 +125,17 @@ public final class StandinRestoreTarget implements RestoreTarget {
           standin.streams(),
           ServiceDirectories.fromConfig(config));
       DataDirectory.writeIdentity(disk, resolveSource(standin.name()), standin.getIdentity(config));
+    }
+  }
+
+  private void writeEpochKey(ClusterView config) throws IOException {
+    List<Path> directories = new ArrayList<>();
+    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
+      directories.add(resolveSource(standin.name()));
+    }
+    // The tokens of another connector's service have no MAC until its agent has run.
+    if (directories.size() == config.sources().size()) {
+      RestoredEpochKey.writeKey(disk, directories);
     }
   }
 

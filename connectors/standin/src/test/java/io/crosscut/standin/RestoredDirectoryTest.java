@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.client.CausalToken;
+import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.standinclient.StandinClient;
+import io.crosscut.standinclient.StandinException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -47,6 +51,29 @@ final class RestoredDirectoryTest {
       cluster.startServers(NAME).restartServer(NAME);
 
       assertThat(cluster.createClient().getDatabase().scan(0, "", 10).join().entries()).hasSize(1);
+    }
+  }
+
+  @Test
+  void restoredServicesShareAKeyAndRefuseAForgedEpoch() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      restoreRow(cluster);
+      cluster.startServers(NAME, "queue");
+      StandinClient client = cluster.createClient();
+      StandinClient forged = client.createScope();
+      forged
+          .getCausalContext()
+          .importOrdering(
+              new CausalToken(cluster.config.clusterId(), 1, new HybridTimestamp(1_000_000, 0, 0))
+                  .encode());
+
+      TestCluster.assertFailsWith(
+          forged.getDatabase().put(0, "key", new byte[1]), StandinException.Code.INVALID_REQUEST);
+
+      cluster.admitStreams(NAME, 2, 50);
+      client.getDatabase().put(0, "key", new byte[1]).join();
+      client.getQueue().publish(TestCluster.TOPIC, "key", new byte[1]).join();
+      assertThat(cluster.openSource("queue").getHighestEpoch()).isEqualTo(50);
     }
   }
 

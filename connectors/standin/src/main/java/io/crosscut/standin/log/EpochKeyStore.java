@@ -107,7 +107,7 @@ final class EpochKeyStore {
     }
   }
 
-  private static MirroredFile<EpochKey> getFile(Disk disk, Path dataDirectory) {
+  static MirroredFile<EpochKey> getFile(Disk disk, Path dataDirectory) {
     return new MirroredFile<>(disk, dataDirectory.resolve("epoch-key"), FORMAT, EpochKey.class);
   }
 
