@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CausalContext {
   /** Keeps the token of a process, which can name many connections, within an 8 KiB header. */
-  private static final int MAX_PROCESS_PROOF_COUNT = 128;
+  static final int MAX_PROCESS_PROOF_COUNT = 128;
 
   /** The greatest size of {@link #listScopeImports}. */
   public static final int MAX_SCOPE_IMPORT_COUNT = 1024;
@@ -183,7 +183,8 @@ public final class CausalContext {
           proofs.isComplete() && proofs.getProofCount() <= getMaxProofCount()
               ? new CausalToken(
                   clusterId, timeline, getTimestamp(), /* isComplete= */ true, proofs.listProofs())
-              : new CausalToken(clusterId, timeline, getTimestamp());
+              : CausalToken.createIncomplete(
+                  clusterId, timeline, getTimestamp(), proofs.listProofs());
     }
     return token.attachImports(imports).encode();
   }

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.zip.CRC32C;
@@ -89,6 +90,25 @@ public record CausalToken(
   }
 
   /**
+   * Returns a token that no wait confirms. It has the newest of {@code proofs}, which are still
+   * dependencies of its importer's writes.
+   */
+  static CausalToken createIncomplete(
+      UUID clusterId, int timeline, HybridTimestamp timestamp, List<WriteProof> proofs) {
+    return new CausalToken(
+        clusterId,
+        timeline,
+        timestamp,
+        /* isComplete= */ false,
+        proofs.stream()
+            .sorted(Comparator.comparingLong(WriteProof::epoch))
+            .skip(Math.max(0, proofs.size() - CausalContext.MAX_PROCESS_PROOF_COUNT))
+            // The encoding omits a repeated name.
+            .sorted(Comparator.comparing(WriteProof::source))
+            .toList());
+  }
+
+  /**
    * Returns this token with the greatest of {@code sortedImports} that have a later epoch. The
    * result is incomplete if they do not fit beside the proofs, because it must order its importer.
    */
@@ -100,8 +120,7 @@ public record CausalToken(
             .toList();
     return proofs.size() + imports.size() <= MAX_PROOF_COUNT
         ? new CausalToken(clusterId, timeline, timestamp, isComplete, proofs, imports)
-        : new CausalToken(
-            clusterId, timeline, timestamp, /* isComplete= */ false, List.of(), imports);
+        : createIncomplete(clusterId, timeline, timestamp, proofs).attachImports(imports);
   }
 
   /** Returns the token as URL-safe Base64, for HTTP and message headers. */

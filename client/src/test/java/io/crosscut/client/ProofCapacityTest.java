@@ -2,6 +2,7 @@ package io.crosscut.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +57,32 @@ final class ProofCapacityTest {
     assertThat(process.listProofs())
         .contains(createProof("database", 1))
         .hasSize(2 * ProofSet.MAX_PROOF_COUNT + 1);
+  }
+
+  @Test
+  void incompleteTokenCarriesItsProofsToTheWritesOfItsImporter() {
+    process.observeTimestamp(HybridTimestamp.ZERO);
+    process.observeReply(HybridTimestamp.ZERO, createProof("database", 1));
+
+    assertThat(listDependenciesOfImporter()).containsExactly(createProof("database", 1));
+  }
+
+  @Test
+  void tokenWithTooManyProofsCarriesTheNewest() {
+    WriteProof newest = new WriteProof("database", 1, 1, 5, 0, 0, 1);
+    process.observeReply(HybridTimestamp.ZERO, newest);
+    for (int index = 1; index <= 200; index++) {
+      importProof(createProof("objects", index));
+    }
+
+    assertThat(listDependenciesOfImporter()).hasSize(128).contains(newest);
+  }
+
+  private List<WriteProof> listDependenciesOfImporter() {
+    CausalContext importer = new CausalContext(new UUID(1, 1), 1);
+    importer.createScope().importToken(process.exportToken());
+    assertThat(CausalToken.parse(importer.exportToken()).isComplete()).isFalse();
+    return importer.listDependencies();
   }
 
   private void importProof(WriteProof proof) {

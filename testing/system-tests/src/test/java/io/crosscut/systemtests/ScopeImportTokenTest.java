@@ -38,7 +38,7 @@ final class ScopeImportTokenTest {
     importer.importToken(relay.exportToken());
 
     assertImporterIsOrdered();
-    assertThat(importer.listProofs()).isEqualTo(isComplete ? List.of(PROOF) : List.of());
+    assertThat(importer.listProofs()).containsExactly(PROOF);
   }
 
   @Test
