@@ -98,6 +98,29 @@ final class PaymentsExampleTest extends ClusterTestBase {
   }
 
   @Test
+  void refusesAPayoutWhoseTokenNamesNoWrite() throws Exception {
+    String token = new CausalContext(cluster.getConfig().clusterId(), 1).exportToken();
+
+    assertThat(postUntilDecided(payout, formatPayment("empty", "100"), token).statusCode())
+        .isEqualTo(400);
+    assertThat(payout.readOutput()).doesNotContain("empty");
+  }
+
+  /** The services of a restored copy have another {@code cluster_id}, and the same bank. */
+  @Test
+  void idempotencyKeysDoNotDependOnTheClusterId() throws Exception {
+    assertThat(postUntilDecided(checkout, formatPayment("restored", "100")).statusCode())
+        .isEqualTo(200);
+
+    try (Stream<Path> paths = Files.walk(directory.resolve(".crosscut-example-bank"))) {
+      assertThat(paths.filter(path -> path.endsWith("restored")))
+          .singleElement()
+          .asString()
+          .doesNotContain(cluster.getConfig().clusterId().toString());
+    }
+  }
+
+  @Test
   void newPayoutProcessRepeatsNoTransfer() throws Exception {
     String payment = formatPayment("repeated", "100");
     HttpResponse<String> first = postUntilDecided(checkout, payment);

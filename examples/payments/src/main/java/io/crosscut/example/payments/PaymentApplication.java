@@ -39,8 +39,7 @@ public final class PaymentApplication {
     StandinClient services = cluster.createServiceClient();
     PaymentService service =
         isPayout
-            ? new PayoutService(
-                cluster.createSavedCutClient(), new SimulatedBank(cluster.getClusterId()))
+            ? new PayoutService(cluster.createSavedCutClient(), new SimulatedBank())
             : new CheckoutService(URI.create(arguments[3]));
     int port = Integer.parseInt(arguments[2]);
     HttpServer server =

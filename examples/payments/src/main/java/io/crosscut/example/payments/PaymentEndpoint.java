@@ -73,6 +73,10 @@ final class PaymentEndpoint implements HttpHandler {
         }
         scope.getCausalContext().importToken(token);
       }
+      if (service.requiresToken()) {
+        CausalToken unused =
+            CausalToken.parse(scope.getCausalContext().exportToken()).requireWrites();
+      }
       payment = Payment.parseJson(body);
     } catch (EndedTimelineException e) {
       return new Response(HTTP_GONE, "this request paid nothing out: " + e.getMessage());

@@ -5,21 +5,19 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.UUID;
 
 /**
  * Prints each transfer. Like a bank's API, it ignores a repeated idempotency key and has no undo.
- * It keeps the keys outside the payout service and the cluster, so they outlast a restart and a
- * failover. A row in the cluster cannot replace them, because it is not atomic with the transfer.
+ * It keeps the keys outside the payout service and the cluster, so they outlast a restart, a
+ * failover and a restore. A row in the cluster cannot replace them, because it is not atomic with
+ * the transfer.
  */
 final class SimulatedBank {
   private final Path keyDirectory;
 
-  SimulatedBank(UUID clusterId) throws IOException {
+  SimulatedBank() throws IOException {
     keyDirectory =
-        Files.createDirectories(
-            Path.of(
-                System.getProperty("user.home"), ".crosscut-example-bank", clusterId.toString()));
+        Files.createDirectories(Path.of(System.getProperty("user.home"), ".crosscut-example-bank"));
   }
 
   /** Returns false if the id of {@code payment} was used for another merchant or amount. */
