@@ -49,7 +49,7 @@ public final class SavedCutClient {
     this.clusterId = clusterId;
     List<URI> uris = waitAddresses.stream().map(SavedCutClient::parseAddress).toList();
     StandbyHttpClient http = new StandbyHttpClient(clusterId, trustFile);
-    standbys = uris.stream().map(uri -> new StandbyPoller(uri, http)).toList();
+    standbys = uris.stream().map(uri -> new StandbyPoller(uri, http::sendRequest)).toList();
   }
 
   /**

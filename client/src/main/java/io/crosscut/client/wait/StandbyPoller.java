@@ -10,15 +10,18 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 
 /**
  * Asks one standby about the tokens of concurrent waits, in batches. An answer comes when any token
@@ -36,21 +39,32 @@ final class StandbyPoller {
   /** Each open request needs a connection. */
   private static final int MAX_OPEN_REQUEST_COUNT = 64;
 
+  /**
+   * Pending tokens can keep all those requests open, while a queued token is saved. Further
+   * requests then take the tokens of all epochs, at an interval at which one is always available.
+   */
+  private static final int MAX_OVERFLOW_REQUEST_COUNT = 24;
+
+  private static final long OVERFLOW_INTERVAL_NANOS = WaitResult.POLL_DURATION.toNanos() / 20;
+
   private static final Duration REQUEST_TIMEOUT = WaitResult.POLL_DURATION.plusSeconds(8);
 
   private final URI uri;
-  private final StandbyHttpClient http;
+  private final Function<HttpRequest, CompletableFuture<HttpResponse<String>>> requestSender;
 
   // Guarded by this. A token is queued once, however many waits and attempts name it.
   private final NavigableMap<BatchKey, Map<String, Poll>> queuedBatches =
       new TreeMap<>(Comparator.comparingInt(BatchKey::timeline).thenComparingLong(BatchKey::epoch));
   private long nextSendNanos = System.nanoTime();
   private int openRequestCount;
+  private int overflowRequestCount;
   private boolean isSendScheduled;
+  private boolean isOverflowScheduled;
 
-  StandbyPoller(URI standby, StandbyHttpClient http) {
+  StandbyPoller(
+      URI standby, Function<HttpRequest, CompletableFuture<HttpResponse<String>>> requestSender) {
     uri = standby.resolve(WaitResult.PATH);
-    this.http = http;
+    this.requestSender = requestSender;
   }
 
   String getAddress() {
@@ -80,23 +94,62 @@ final class StandbyPoller {
       ClientThreads.scheduleTask(
           nextSendNanos - System.nanoTime(),
           NANOSECONDS,
-          () -> takeBatches().forEach(this::sendBatch));
+          () -> takeBatches().forEach(batch -> sendBatch(batch, /* isOverflow= */ false)));
     }
+    if (!isOverflowScheduled && needsOverflowRequest()) {
+      isOverflowScheduled = true;
+      ClientThreads.scheduleTask(
+          OVERFLOW_INTERVAL_NANOS,
+          NANOSECONDS,
+          () -> takeOverflowBatch().ifPresent(batch -> sendBatch(batch, /* isOverflow= */ true)));
+    }
+  }
+
+  private boolean needsOverflowRequest() {
+    return !queuedBatches.isEmpty()
+        && openRequestCount == MAX_OPEN_REQUEST_COUNT
+        && overflowRequestCount < MAX_OVERFLOW_REQUEST_COUNT;
   }
 
   private synchronized List<Map<String, Poll>> takeBatches() {
     isSendScheduled = false;
     nextSendNanos = System.nanoTime() + SEND_INTERVAL_NANOS;
-    // This bounds the queue of a standby that does not answer.
+    removeFinishedWaits();
+    List<Map<String, Poll>> batches = new ArrayList<>();
+    while (!queuedBatches.isEmpty() && openRequestCount < MAX_OPEN_REQUEST_COUNT) {
+      batches.add(takeTokens(queuedBatches.firstKey()));
+      openRequestCount++;
+    }
+    scheduleSend();
+    return batches;
+  }
+
+  private synchronized Optional<Map<String, Poll>> takeOverflowBatch() {
+    isOverflowScheduled = false;
+    removeFinishedWaits();
+    if (!needsOverflowRequest()) {
+      return Optional.empty();
+    }
+    Map<String, Poll> batch = takeTokens(queuedBatches.lastKey());
+    overflowRequestCount++;
+    scheduleSend();
+    return Optional.of(batch);
+  }
+
+  /** Bounds the queue of a standby that does not answer. */
+  private void removeFinishedWaits() {
     for (Map<String, Poll> queued : queuedBatches.values()) {
       queued.values().removeIf(poll -> poll.waits().stream().allMatch(Future::isDone));
     }
     queuedBatches.values().removeIf(Map::isEmpty);
-    List<Map<String, Poll>> batches = new ArrayList<>();
-    while (!queuedBatches.isEmpty() && openRequestCount < MAX_OPEN_REQUEST_COUNT) {
-      Map<String, Poll> queued = queuedBatches.firstEntry().getValue();
-      Map<String, Poll> batch = new LinkedHashMap<>();
-      int byteCount = 0;
+  }
+
+  /** Removes the oldest tokens up to {@code lastKey} that fit into one request. */
+  private Map<String, Poll> takeTokens(BatchKey lastKey) {
+    Map<String, Poll> batch = new LinkedHashMap<>();
+    int byteCount = 0;
+    Collection<Map<String, Poll>> queues = queuedBatches.headMap(lastKey, true).values();
+    for (Map<String, Poll> queued : queues) {
       for (Iterator<Map.Entry<String, Poll>> entries = queued.entrySet().iterator();
           entries.hasNext()
               && byteCount + CausalToken.MAX_ENCODED_LENGTH < WaitResult.MAX_BATCH_BYTES; ) {
@@ -105,27 +158,24 @@ final class StandbyPoller {
         byteCount += entry.getKey().length() + 1;
         entries.remove();
       }
-      if (queued.isEmpty()) {
-        queuedBatches.pollFirstEntry();
-      }
-      batches.add(batch);
-      openRequestCount++;
     }
-    return batches;
+    queues.removeIf(Map::isEmpty);
+    return batch;
   }
 
-  private void sendBatch(Map<String, Poll> batch) {
+  private void sendBatch(Map<String, Poll> batch, boolean isOverflow) {
     HttpRequest request =
         HttpRequest.newBuilder(uri)
             .timeout(REQUEST_TIMEOUT)
             .POST(HttpRequest.BodyPublishers.ofString(String.join("\n", batch.keySet())))
             .build();
     CompletableFuture<?> unused =
-        http.sendRequest(request)
+        requestSender
+            .apply(request)
             .thenApply(response -> decodeResponse(response, batch.size()))
             .whenComplete(
                 (results, failure) -> {
-                  finishRequest();
+                  finishRequest(isOverflow);
                   int index = 0;
                   for (Poll poll : batch.values()) {
                     if (failure == null) {
@@ -137,8 +187,12 @@ final class StandbyPoller {
                 });
   }
 
-  private synchronized void finishRequest() {
-    openRequestCount--;
+  private synchronized void finishRequest(boolean isOverflow) {
+    if (isOverflow) {
+      overflowRequestCount--;
+    } else {
+      openRequestCount--;
+    }
     scheduleSend();
   }
 

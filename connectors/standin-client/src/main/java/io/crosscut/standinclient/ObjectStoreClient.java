@@ -90,26 +90,35 @@ public final class ObjectStoreClient {
   /** Reads an object of up to {@link #MAX_GET_BYTES}. */
   public CompletableFuture<Optional<byte[]>> get(int partition, String key) {
     String stream = getStream(partition);
-    return findObject(stream, key)
-        .thenCompose(
-            found -> {
-              if (found.isEmpty() || found.get().blobId() == null) {
-                return CompletableFuture.completedFuture(found.map(StoredObject::contentOrSha256));
-              }
-              Limits.checkRange(
-                  "size of an object read with get instead of download",
-                  found.get().size(),
-                  0,
-                  MAX_GET_BYTES);
-              return startTransfer(
-                  result -> {
-                    ByteArrayOutputStream content =
-                        new ByteArrayOutputStream((int) found.get().size());
-                    new BlobTransfer(transport, stream, result)
-                        .downloadObject(found.get(), content);
-                    return Optional.of(content.toByteArray());
-                  });
+    CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    CompletableFuture<Optional<byte[]>> content =
+        findObject(stream, key).thenCompose(found -> readContent(stream, found, cancellation));
+    CompletableFuture<?> unused =
+        content.whenComplete((value, failure) -> cancellation.cancel(false));
+    return content;
+  }
+
+  /** Downloads a blob until {@code cancellation} is done. */
+  private CompletableFuture<Optional<byte[]>> readContent(
+      String stream, Optional<StoredObject> found, CompletableFuture<?> cancellation) {
+    if (found.isEmpty() || found.get().blobId() == null) {
+      return CompletableFuture.completedFuture(found.map(StoredObject::contentOrSha256));
+    }
+    Limits.checkRange(
+        "size of an object read with get instead of download",
+        found.get().size(),
+        0,
+        MAX_GET_BYTES);
+    CompletableFuture<Optional<byte[]>> download =
+        startTransfer(
+            result -> {
+              ByteArrayOutputStream content = new ByteArrayOutputStream((int) found.get().size());
+              new BlobTransfer(transport, stream, result).downloadObject(found.get(), content);
+              return Optional.of(content.toByteArray());
             });
+    CompletableFuture<?> unused =
+        cancellation.whenComplete((value, failure) -> download.cancel(false));
+    return download;
   }
 
   public CompletableFuture<OptionalLong> download(String key, OutputStream output) {

@@ -54,6 +54,16 @@ final class ProofRefresher implements Closeable {
 
   private void runTick() {
     RunningClock.PROCESS.recordTick();
+    try {
+      refreshDueProofs();
+    } catch (RuntimeException | Error e) {
+      // TIMER would cancel all later ticks, which also stops the clock of every timeout.
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+    }
+  }
+
+  private void refreshDueProofs() {
     boolean isDue = ++tickCount % TICKS_PER_REFRESH == 0;
     if (!isDue && !context.needsFewerProofs()) {
       return;
@@ -79,8 +89,9 @@ final class ProofRefresher implements Closeable {
     }
     CausalContext reply = new CausalContext(directory.getClusterId(), directory.getTimeline());
     CompletableFuture<?> unused =
-        session
-            .checkProofs(reply, proofs)
+        CompletableFuture.completedFuture(proofs)
+            // An exception of checkProofs must also release the session.
+            .thenCompose(presented -> session.checkProofs(reply, presented))
             .thenAccept(
                 contained ->
                     reply

@@ -102,6 +102,9 @@ final class ServerSession implements Closeable {
    */
   private volatile long lastContactNanos;
 
+  /** Guarded by this. */
+  private boolean isTimeoutExtended;
+
   /**
    * The last sequence that an earlier connection may have carried. The session's thread writes it
    * under the lock.
@@ -275,17 +278,18 @@ final class ServerSession implements Closeable {
       return;
     }
     if (sentRequests.countRequests() == 0) {
-      lastContactNanos = RunningClock.PROCESS.readNanos();
+      restartTimeout();
     }
     sentRequests.add(request);
     if (connection != null) {
       sendChangedImports(connection);
       sendRequestFrame(connection, request);
     } else if (!isThreadRunning) {
-      isThreadRunning = true;
       Thread thread = new Thread(this::runConnections, "standin-client-" + address);
       thread.setDaemon(true);
       thread.start();
+      // Last, so that the next request repeats a start that has failed.
+      isThreadRunning = true;
     }
   }
 
@@ -455,8 +459,7 @@ final class ServerSession implements Closeable {
         reception.get(TICK_MS, MILLISECONDS);
         return;
       } catch (ExecutionException | InterruptedException e) {
-        // The server may have closed the connection because this process was paused.
-        lastContactNanos = RunningClock.PROCESS.readNanos();
+        extendTimeoutOnce();
         throw new IOException(e.getMessage(), e);
       } catch (TimeoutException e) {
 
@@ -480,9 +483,25 @@ final class ServerSession implements Closeable {
     }
   }
 
+  private synchronized void restartTimeout() {
+    lastContactNanos = RunningClock.PROCESS.readNanos();
+    isTimeoutExtended = false;
+  }
+
+  /**
+   * The server may have closed one connection because this process was paused. One that closes
+   * every connection without a reply is unavailable.
+   */
+  private synchronized void extendTimeoutOnce() {
+    if (!isTimeoutExtended) {
+      restartTimeout();
+      isTimeoutExtended = true;
+    }
+  }
+
   private synchronized void recordHeartbeat() {
     replyCount++;
-    lastContactNanos = RunningClock.PROCESS.readNanos();
+    restartTimeout();
   }
 
   private synchronized boolean isServerSilent() {
@@ -560,7 +579,7 @@ final class ServerSession implements Closeable {
                   + " ms ("
                   + failure
                   + "); check that it is running"));
-      lastContactNanos = RunningClock.PROCESS.readNanos();
+      restartTimeout();
     }
     cancelCheck();
     LockSupport.parkNanos(MILLISECONDS.toNanos(RECONNECT_DELAY_MS));
@@ -591,7 +610,7 @@ final class ServerSession implements Closeable {
     SentRequest sent = sentRequests.remove(sequence);
     // A server whose disk hangs still checks proofs.
     if (sent != null && !sent.request().stream().equals(ProofFrame.CHECK_STREAM)) {
-      lastContactNanos = RunningClock.PROCESS.readNanos();
+      restartTimeout();
     }
     return sent;
   }

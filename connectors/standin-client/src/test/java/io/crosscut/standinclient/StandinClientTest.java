@@ -1,9 +1,11 @@
 package io.crosscut.standinclient;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.client.CausalContext;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
 import io.crosscut.standinclient.StandinException.Code;
@@ -21,12 +23,14 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -192,6 +196,77 @@ final class StandinClientTest {
 
       // A slow machine only lengthens this.
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(outageTimeout);
+    }
+  }
+
+  @Test
+  void writeFailsIfTheServerEndsAfterEachHandshake() throws Exception {
+    try (StandinClient client = new StandinClient(directory, Duration.ofMillis(200))) {
+      CompletableFuture<?> write = client.getDatabase().put(0, "k", new byte[1]);
+      server.setSoTimeout(100);
+
+      // The client waits 25 ms after each connection.
+      for (int connectionCount = 0; !write.isDone(); ) {
+        try (FrameSocket connection = acceptConnection()) {
+          assertThat(++connectionCount).as("connections of one write").isLessThan(100);
+          answerHandshake(connection);
+        } catch (IOException expected) {
+          // The client has ended this attempt, or has not started it.
+        }
+      }
+
+      assertThatThrownBy(write::join).hasMessageContaining("unreachable");
+    }
+  }
+
+  @Test
+  void cancellingGetEndsItsDownload() throws IOException {
+    try (StandinClient client = new StandinClient(extendDirectory("objects/0"))) {
+      CompletableFuture<?> result = client.getObjectStore().get("key");
+      try (FrameSocket connection = acceptConnection()) {
+        answerHandshake(connection);
+        answerOpenStream(connection, Reply::startSuccess);
+        FrameWriter object = Reply.startSuccess(Request.decode(connection.readFrame()).sequence());
+        object.writeBoolean(true).writeBoolean(true).writeUuid(new UUID(1, 1));
+        object.writeLong(2 << 20).writeValue(new byte[32]);
+        connection.sendFrames(List.of(Reply.finishFrame(object, HybridTimestamp.ZERO)));
+        Socket socket = server.accept();
+        // Below the 44 s after which the client replaces a silent connection.
+        socket.setSoTimeout(20_000);
+        try (FrameSocket download = new FrameSocket(socket)) {
+          answerHandshake(download);
+
+          result.cancel(true);
+
+          assertThatCode(socket.getInputStream()::readAllBytes)
+              .as("end of the download's connection")
+              .doesNotThrowAnyException();
+        }
+      }
+    }
+  }
+
+  @Test
+  void proofRefresherContinuesAfterAFailedTick() throws Exception {
+    CausalContext context = new CausalContext(directory.getClusterId(), 1);
+    CountDownLatch refreshes = new CountDownLatch(2);
+    List<ServerSession> failingSessions =
+        new AbstractList<>() {
+          @Override
+          public ServerSession get(int index) {
+            refreshes.countDown();
+            throw new OutOfMemoryError("injected by the test");
+          }
+
+          @Override
+          public int size() {
+            return 1;
+          }
+        };
+
+    ProofRefresher refresher = new ProofRefresher(directory, context, failingSessions);
+    try (refresher) {
+      assertThat(refreshes.await(30, SECONDS)).as("second refresh").isTrue();
     }
   }
 

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The results of one session's writes that its client may still retry, in sequence order. */
@@ -18,10 +17,13 @@ final class SessionOutcomes {
   /** The fields of a write's reply. The position is 0 if the write had no effect. */
   record WriteOutcome(long sequence, long position, long result) {}
 
+  /** {@link SessionTable} bounds only the number of outcomes. */
+  private static final int MAX_UNUSED_CAPACITY = 1024;
+
   private static final Comparator<WriteOutcome> BY_SEQUENCE =
       Comparator.comparingLong(WriteOutcome::sequence);
 
-  private final List<WriteOutcome> outcomes = new ArrayList<>();
+  private final ArrayList<WriteOutcome> outcomes = new ArrayList<>();
 
   /** The outcomes before this index are obsolete, and are removed in bulk. */
   private int firstIndex;
@@ -104,6 +106,9 @@ final class SessionOutcomes {
     }
     if (firstIndex > getCount()) {
       outcomes.subList(0, firstIndex).clear();
+      if (firstIndex > MAX_UNUSED_CAPACITY) {
+        outcomes.trimToSize();
+      }
       firstIndex = 0;
     }
   }

@@ -1,16 +1,52 @@
 package io.crosscut.standin.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.standin.log.RequestIdentity;
 import io.crosscut.standin.server.SessionOutcomes.WriteOutcome;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SessionOutcomesTest {
+  /** Keeps 100 sessions, each of which has had 200,000 pending writes and now has one. */
+  static final class BurstSessions {
+    private BurstSessions() {}
+
+    public static void main(String[] arguments) {
+      List<SessionOutcomes> sessions = Stream.generate(SessionOutcomes::new).limit(100).toList();
+      for (SessionOutcomes session : sessions) {
+        for (int sequence = 0; sequence < 200_000; sequence++) {
+          session.addOutcome(new WriteOutcome(sequence, 0, 0), 0);
+        }
+        session.addOutcome(new WriteOutcome(200_000, 0, 0), 200_000);
+      }
+    }
+  }
+
+  @Test
+  void releasesTheMemoryOfAnAcknowledgedBurst() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx48m",
+                "-XX:+UseSerialGC",
+                "-cp",
+                System.getProperty("java.class.path"),
+                BurstSessions.class.getName())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
   @Test
   void findsExactlyTheOutcomesThatTheClientCanRetry() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
