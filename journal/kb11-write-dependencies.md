@@ -49,6 +49,9 @@ one standby of its group are upgraded. A clone's break can start up to 5 s earli
 At half of the peak, three alternating runs before and after all the fixes of that day, these included, had a p99 loss window of 156.0, 154.9 and 156.2 ms against 160.5, 160.1 and 160.2.
 The writes' p50 was 6.4, 6.1 and 6.4 ms against 6.4, 6.5 and 6.5.
 
+**Two exceptions were narrowed later.** An incomplete token had no proofs, so one such import ended the dependencies of all later tokens of a process. It now has the newest 128
+(`ProofCapacityTest`), and so is as long as a complete one. The `dependencies` file has a copy (`FingerprintArchiveTest`), which costs two more syncs for each trim. The three tests fail without that.
+
 **What remains** is listed in the [guarantees](../docs/guarantees.md#dependencies-of-a-write). A write without a proof cannot be told from an independent one.
 
 **At the full peak** the measuring machine's disk was the limit for both builds, so it decides nothing. In three alternating runs each, the worst window was 3,429, 5,880 and

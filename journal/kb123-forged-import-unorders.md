@@ -22,6 +22,20 @@ A wait uses the greatest epoch of the token and its proofs, so a token whose tim
 
 **What remains.** See [KB202](kb202-process-token-lacks-import.md) and [KB203](kb203-greatest-import-evicted.md), which this fix caused.
 
+**An attempt at the rest was built and undone.** The importer of a token with 7 unverified imports took the least as its own. If that is authentic it covers all omitted ones, and otherwise
+the write is refused. The exporter had imported one forged token, with 7 entries, into an unrelated scope. Each cell has 20 writes to stand-ins.
+
+| | With an authentic import in a third scope | Without |
+|---|---|---|
+| Before | 20 precede that import | All succeed |
+| The attempt | 20 refused | 20 refused |
+
+So one cookie would fail the honest payments of other scopes, which is this bug's first symptom.
+
+No other choice of entries helps. An exporter that has had no reply since its imports cannot tell which are authentic, `exportToken` cannot wait, and a token is bounded, so some execution omits the only authentic one.
+Its importer receives the same token as if all were forged. Only the clocks of all sources, or a later epoch from the backup (against P5), bound the omitted epoch. So the importer must
+write unordered, or make its writes depend on every source whenever a stranger sends a cookie. By the call order, those of its other scopes would wait too, and with a partial directory for ever.
+
 **An independent test of the fix** ran one program, compiled against dffd5f36, with both releases' libraries against both releases' clusters, and found KB202 and KB203. The old library behaves the same on both.
 The new one needs the whole cluster upgraded first: on dffd5f36, another scope's message landed in a cut without its row, 4 of 8 waits for the process's token ended with a false `HISTORY_BREAK`, and a forged import of the process stayed.
 That is now in the upgrade steps. The changes of `EpochAuthenticationTest` and the three replacements in `CausalContextTest` are as strict as before. `tokenOfFirstReleaseOrdersWritesButProvesNone` was weaker:

@@ -8,7 +8,7 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
 file `kbNNN-*.md` here. The next free id is KB230.
 
-No fix has been built for KB9, KB21, KB36, KB51, KB60, KB105, KB199 and KB224; most have a file here with the reason.
+No fix has been built for KB9, KB21, KB36, KB60, KB105 and KB224; most have a file here with the reason.
 
 ## Checks that are weaker than they should be
 
@@ -26,7 +26,6 @@ No fix has been built for KB9, KB21, KB36, KB51, KB60, KB105, KB199 and KB224; m
 
 None of these is reproduced on a quiet machine.
 
-- **Seeds:** 7400135 fails at f0323db5, because a saved write is `UNPROVEN` outside the cases that `TokenChecker` excuses. It is not diagnosed.
 - **Replacements:** if one is abandoned after the new instance reached a single standby, which then fails, the other two may stay separated. Status names no ignored peer.
 - **Expiry:** `LostHolds` may trust outdated repair results on a full disk. The content of a restored
   delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
@@ -40,12 +39,9 @@ None of these is reproduced on a quiet machine.
 - **Standbys:** `LossDetector` intersects cuts, so
   three differently damaged copies show as lost until one is repaired. Nobody has crossed epoch 65,536
   on real processes.
-- **Sources and clients:** `SessionOutcomes` never shrinks. `ProofRefresher` can end
-  silently. One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
-- **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps falsely. Pending waits may fill `StandbyPoller`'s 64 requests, and delay a saved token.
-  A server that crashes after each handshake may keep the outage timeout from firing. Cancelling `ObjectStoreClient.get` may not end its download.
+- **Sources and clients:** One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
+- **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps because of KB241.
 - **Others:** a warm copy stores no backup id. `--from-timeline` on standbys with only part of that timeline.
-  The example may pay again after a `restore`, which changes `cluster_id`, and its payout service accepts an empty token.
 - **Tests:** the statistical P5 checks of `BenchTest` fail at load averages of about 80 and above ([write-stall.md](write-stall.md)). Emulated power loss never
   reaches a [reused log segment](segment-reuse.md).
 
