@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The three standbys as one destination: what two of them have, and where the next frame goes. */
 final class ReplicaGroup {
@@ -230,9 +231,11 @@ final class ReplicaGroup {
   /**
    * Returns an idle connection to a node that {@code isMissingFrame}. The slowest node is left out,
    * so that the other two get every frame without it. A frame that no node has waits while the
-   * remaining nodes are behind with forwarding or storing.
+   * remaining nodes are behind with forwarding or storing. A retransmission avoids {@code
+   * previousLink} if another node remains.
    */
-  Optional<Route> selectRoute(int frameBytes, Predicate<StandbyLink> isMissingFrame) {
+  Optional<Route> selectRoute(
+      int frameBytes, Predicate<StandbyLink> isMissingFrame, @Nullable StandbyLink previousLink) {
     List<StandbyLink> candidates = new ArrayList<>(links);
     candidates.removeIf(
         link ->
@@ -250,6 +253,9 @@ final class ReplicaGroup {
               (link.getForwardingDelayNanos() > MAX_FORWARDING_DELAY_NANOS
                       && !needsDirectFrames(link))
                   || link.getAcknowledgement().orElseThrow().diskCongested());
+    }
+    if (candidates.size() > 1) {
+      candidates.remove(previousLink);
     }
     return routeSelector.selectStripe(frameBytes, route -> candidates.contains(route.link()));
   }
@@ -284,11 +290,19 @@ final class ReplicaGroup {
   }
 
   /**
-   * Returns a failed node, or else the first slow one of the two slowest. A slow connection delays
-   * both of its nodes, and all agents must leave out the same one. See journal/direct-frames.md.
+   * Returns the slow receiver that is furthest behind, because cuts then need both other nodes.
+   * Without one, returns a failed node, or else the first slow one of the two slowest. A slow
+   * connection delays both of its nodes, and all agents must leave out the same one. See
+   * journal/direct-frames.md.
    */
   private Optional<StandbyLink> findSlowLink() {
     long marginNanos = hasLongBacklog ? BACKLOG_SLOW_NODE_MARGIN_NANOS : SLOW_NODE_MARGIN_NANOS;
+    List<StandbyLink> slowReceivers =
+        links.stream().filter(link -> link.getReceivingDelayNanos() > marginNanos).toList();
+    if (!slowReceivers.isEmpty()) {
+      return slowReceivers.stream()
+          .min(Comparator.comparingLong(link -> link.getInventory().getCompleteThrough()));
+    }
     Comparator<StandbyLink> byDelay = Comparator.comparingLong(StandbyLink::getRecentDelayNanos);
     StandbyLink fastest = Collections.min(links, byDelay);
     StandbyLink slowest = Collections.max(links, byDelay);

@@ -66,6 +66,7 @@ final class SendWindow {
     final Frame frame;
     long epoch;
     @Nullable Route route;
+    @Nullable StandbyLink lastLink;
     int sendCount;
 
     /** Excludes the attempts that ended because their connection or node failed. */
@@ -208,12 +209,14 @@ final class SendWindow {
     for (int remaining = unsentFrames.size(); remaining > 0; remaining--) {
       PendingFrame pending = unsentFrames.removeFirst();
       Optional<Route> route =
-          group.selectRoute(pending.frame.payload().length, link -> !pending.isStoredBy(link));
+          group.selectRoute(
+              pending.frame.payload().length, link -> !pending.isStoredBy(link), pending.lastLink);
       if (route.isEmpty()) {
         unsentFrames.addLast(pending);
         continue;
       }
       pending.route = route.get();
+      pending.lastLink = route.get().link();
       pending.sendCount++;
       pending.sentAtNanos = clock.getMonotonicNanos();
       pending.singleCopyNanos = 0;

@@ -83,6 +83,7 @@ final class StandbyLink {
   private long unresponsiveNanos;
   private long forwardingDelayNanos;
   private long recentDelayNanos;
+  private long receivingDelayNanos;
   private boolean timelineSealed;
   private Map.@Nullable Entry<Long, Verdicts> lastVerdicts;
 
@@ -248,6 +249,15 @@ final class StandbyLink {
     recentDelayNanos = Math.max(recentDelayNanos, Math.min(nanos, MAX_DELAY_NANOS));
   }
 
+  /** Returns the decaying maximum of the time for which this node lacked frames of both peers. */
+  long getReceivingDelayNanos() {
+    return receivingDelayNanos;
+  }
+
+  void recordReceivingDelay(long nanos) {
+    receivingDelayNanos = Math.max(receivingDelayNanos, Math.min(nanos, MAX_DELAY_NANOS));
+  }
+
   boolean hasFailedRecently() {
     return recentDelayNanos > MAX_DELAY_NANOS;
   }
@@ -259,6 +269,7 @@ final class StandbyLink {
   /** Updates the recent delay, {@code elapsedNanos} after the last call. */
   void updateRecentDelay(long elapsedNanos, long bestRoundTripNanos) {
     recentDelayNanos = Math.max(0, recentDelayNanos - elapsedNanos / DELAY_DECAY_DIVISOR);
+    receivingDelayNanos = Math.max(0, receivingDelayNanos - elapsedNanos / DELAY_DECAY_DIVISOR);
     if (unresponsiveNanos > MAX_DELAY_NANOS) {
       recordFailure();
     }
@@ -297,6 +308,7 @@ final class StandbyLink {
         acknowledgedAtNanos = clock.getMonotonicNanos();
         if (unresponsiveNanos > OUTAGE_NANOS) {
           recentDelayNanos = 0;
+          receivingDelayNanos = 0;
         }
         unresponsiveNanos = 0;
         listener.onInventory(StandbyLink.this, first);

@@ -10,7 +10,8 @@ import java.util.List;
 /**
  * Finds the nodes that forward slowly to one receiver. A cut needs two nodes with all of its
  * frames, so two copies of each frame do not suffice. If the receiver has later frames than one
- * that it lacks, the cause is the node that had to forward it.
+ * that it lacks, the cause is the node that had to forward it. A delay that both of its peers have
+ * in common counts against the receiver.
  */
 final class ThirdCopyTracker {
   /** A frame that was sent once, to {@code forwarder}. */
@@ -51,6 +52,8 @@ final class ThirdCopyTracker {
             tryRecordArrival(frame)
                 || nowNanos - frame.sentAtNanos() > MAX_AGE_NANOS
                 || ReplicaGroup.isUnresponsive(receiver));
+    long receivingDelayNanos = computeReceivingDelayNanos(nowNanos);
+    receiver.recordReceivingDelay(receivingDelayNanos);
     frames.forEach(
         frame ->
             frame
@@ -58,7 +61,22 @@ final class ThirdCopyTracker {
                 .recordDelay(
                     Math.min(
                         newestStoredSendTimeNanos - frame.sentAtNanos(),
-                        nowNanos - frame.replicatedAtNanos())));
+                        nowNanos - frame.replicatedAtNanos() - receivingDelayNanos)));
+  }
+
+  /** Returns for how long the receiver has lacked frames of both of its peers. */
+  private long computeReceivingDelayNanos(long nowNanos) {
+    StandbyLink firstForwarder = null;
+    // The frames are ordered by replicatedAtNanos.
+    for (SentFrame frame : frames) {
+      if (!frame.forwarder().equals(receiver) && !frame.forwarder().equals(firstForwarder)) {
+        if (firstForwarder != null) {
+          return nowNanos - frame.replicatedAtNanos();
+        }
+        firstForwarder = frame.forwarder();
+      }
+    }
+    return 0;
   }
 
   private boolean tryRecordArrival(SentFrame frame) {

@@ -25,9 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SlowStandbyScenarioTest extends Scenario {
   private static final String SLOW_STANDBY = "standby-1";
   private static final long SLOW_BYTES_PER_SECOND = 1_000_000;
-
-  /** Agents try the slow node again and again, and resend its frames after 1 s at the latest. */
-  private static final Duration MAX_LOSS_WINDOW = Duration.ofMillis(1500);
+  private static final Duration MAX_LOSS_WINDOW = Duration.ofSeconds(1);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -14,11 +14,8 @@ final class StandbyBandwidthScenarioTest extends Scenario {
   private static final String LOSS_WINDOW = "greatest loss window";
   private static final Duration MAX_LOSS_WINDOW = Duration.ofSeconds(1);
 
-  /** A retransmission goes to the slow node again in about a third of all schedules. */
+  /** The node that receives a retransmission depends on the schedule. */
   @Test
-  @KnownBug(
-      ids = {"KB56", "KB67"},
-      failure = LOSS_WINDOW)
   void oneSlowStandbyKeepsTheLossWindowUnderOneSecond() {
     for (int seed = 1; seed <= 48; seed++) {
       Simulation run = new Simulation(seed);
