@@ -11,6 +11,8 @@ import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -19,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -44,12 +47,22 @@ public final class AgentWatchdog {
   private static final int MIN_BLOCKED_COUNT = 3;
 
   /**
-   * The limit for a process that runs or waits for a processor. Its spare would be as slow, and a
-   * takeover adds to the overload and restarts any seeding.
+   * The limit for a process that waits for a processor, or runs while it has not caught up. Its
+   * spare would be as slow, and a takeover adds to the overload and restarts any seeding.
    */
   private static final int MAX_MISSED_HEARTBEATS_WHILE_RUNNABLE = 200;
 
+  /**
+   * The {@link SpinDetector} applies after this many heartbeats with {@link #isCaughtUp}, so that a
+   * long task that each successor repeats cannot end them all.
+   */
+  static final int MIN_CAUGHT_UP_HEARTBEATS = 200;
+
+  /** Linux reports CPU times in units of 1 / USER_HZ. */
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+
   private static final int STATE_FIELD_INDEX = 0;
+  private static final int USER_TICKS_FIELD_INDEX = 11;
   private static final int START_TICKS_FIELD_INDEX = 19;
   private static final FileFormat FORMAT = new FileFormat("XACT", 1);
   private static final String FILE_NAME = "active-process";
@@ -62,15 +75,26 @@ public final class AgentWatchdog {
     }
   }
 
+  /**
+   * {@code loopThreadId} is the kernel's id, or 0 while the {@link SpinDetector} does not apply.
+   */
+  private record Heartbeat(long count, long loopThreadId) {
+    static final int BYTES = 2 * Long.BYTES;
+    static final Heartbeat NONE = new Heartbeat(0, 0);
+  }
+
   private final Platform platform;
+  private final SpinDetector spinDetector = new SpinDetector();
   private final Path dataDirectory;
   private final Path ownHeartbeatFile;
+  private final long epochsPerSecond;
 
   /** Differs from {@link #ownHeartbeatFile} after an edit of {@code control_directory}. */
   private Path watchedHeartbeatFile;
 
   private long sentHeartbeatCount;
-  private long lastHeartbeat;
+  private long caughtUpHeartbeatCount;
+  private Heartbeat lastHeartbeat = Heartbeat.NONE;
   private int missedHeartbeatCount;
   private int blockedCount;
   private long blockedPid;
@@ -82,6 +106,7 @@ public final class AgentWatchdog {
     ownHeartbeatFile =
         config.getControlDirectory().resolve(agentName + ".heartbeat").toAbsolutePath();
     watchedHeartbeatFile = ownHeartbeatFile;
+    epochsPerSecond = Duration.ofSeconds(1).dividedBy(config.getEpochInterval());
   }
 
   /** Sends heartbeats once {@code agent} takes the lock, and watches them until then. */
@@ -93,10 +118,13 @@ public final class AgentWatchdog {
             () -> {
               if (agent.isActive() && !isRegistered) {
                 isRegistered = true;
-                platform.loop().createWorker("watchdog").submit(this::writeActiveProcess, _ -> {});
+                platform
+                    .loop()
+                    .createWorker("watchdog")
+                    .submit(() -> writeActiveProcess(ProcessHandle.current().pid()), _ -> {});
               }
               if (agent.mayHoldLock()) {
-                sendHeartbeat();
+                sendHeartbeat(isCaughtUp(agent.createReport()));
               } else {
                 watchHeartbeat();
               }
@@ -120,9 +148,15 @@ public final class AgentWatchdog {
     }
   }
 
-  private void watchHeartbeat() {
-    long heartbeat = readHeartbeat();
-    missedHeartbeatCount = heartbeat == lastHeartbeat ? missedHeartbeatCount + 1 : 0;
+  private boolean isCaughtUp(AgentReport report) {
+    return report.state() == AgentState.SHIPPING
+        && report.seeding() == null
+        && report.markerEpoch() - report.sendingEpoch() <= epochsPerSecond;
+  }
+
+  void watchHeartbeat() {
+    Heartbeat heartbeat = readHeartbeat();
+    missedHeartbeatCount = heartbeat.equals(lastHeartbeat) ? missedHeartbeatCount + 1 : 0;
     lastHeartbeat = heartbeat;
     if (missedHeartbeatCount > MAX_MISSED_HEARTBEATS - MIN_BLOCKED_COUNT) {
       Optional<ActiveProcess> active =
@@ -133,29 +167,35 @@ public final class AgentWatchdog {
           .ifPresentOrElse(this::killIfHung, () -> missedHeartbeatCount = 0);
     } else {
       blockedCount = 0;
+      spinDetector.clearSamples();
     }
   }
 
-  /** Returns 0 if the file is absent, as it stays if it is deleted while the process hangs. */
-  private long readHeartbeat() {
-    ByteBuffer heartbeat = ByteBuffer.allocate(Long.BYTES);
+  /**
+   * Returns {@code NONE} if the file is absent, as it stays if it is deleted while the process
+   * hangs.
+   */
+  private Heartbeat readHeartbeat() {
+    ByteBuffer heartbeat = ByteBuffer.allocate(Heartbeat.BYTES);
     try (FileChannel channel = FileChannel.open(watchedHeartbeatFile)) {
       channel.read(heartbeat, 0);
     } catch (NoSuchFileException absent) {
-      return 0;
+      return Heartbeat.NONE;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return heartbeat.getLong(0);
+    return new Heartbeat(heartbeat.getLong(0), heartbeat.getLong(Long.BYTES));
   }
 
   private void killIfHung(ProcessHandle process) {
     if (process.pid() != blockedPid) {
       blockedPid = process.pid();
       blockedCount = 0;
+      spinDetector.clearSamples();
     }
     blockedCount += hasRunnableThread(process.pid()) ? 0 : 1;
     if (blockedCount >= MIN_BLOCKED_COUNT
+        || isSpinning(process.pid())
         || missedHeartbeatCount >= MAX_MISSED_HEARTBEATS_WHILE_RUNNABLE) {
       missedHeartbeatCount = 0;
       LOGGER.warn("the active agent process {} has stopped responding; killing it", process.pid());
@@ -163,16 +203,31 @@ public final class AgentWatchdog {
     }
   }
 
+  private boolean isSpinning(long pid) {
+    Path loopThread = getTaskDirectory(pid).resolve(Long.toString(lastHeartbeat.loopThreadId()));
+    return readStatField(loopThread, USER_TICKS_FIELD_INDEX)
+        .map(ticks -> Long.parseLong(ticks) * TICK_NANOS)
+        .map(cpuNanos -> spinDetector.recordSample(platform.clock().getMonotonicNanos(), cpuNanos))
+        .orElse(false);
+  }
+
   /** Opens the file by name each time, so that it returns after a deletion. */
-  private void sendHeartbeat() {
+  void sendHeartbeat(boolean isCaughtUp) {
     sentHeartbeatCount++;
+    caughtUpHeartbeatCount = isCaughtUp ? caughtUpHeartbeatCount + 1 : 0;
+    long loopThreadId = caughtUpHeartbeatCount >= MIN_CAUGHT_UP_HEARTBEATS ? readThreadId() : 0;
     try {
       if (!Files.exists(ownHeartbeatFile)) {
         PrivateFiles.createDirectories(requireNonNull(ownHeartbeatFile.getParent()));
       }
       try (FileChannel channel =
           FileChannel.open(ownHeartbeatFile, StandardOpenOption.WRITE, StandardOpenOption.CREATE)) {
-        channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, sentHeartbeatCount), 0);
+        channel.write(
+            ByteBuffer.allocate(Heartbeat.BYTES)
+                .putLong(sentHeartbeatCount)
+                .putLong(loopThreadId)
+                .flip(),
+            0);
       }
     } catch (NoSuchFileException deletedConcurrently) {
       // The next heartbeat creates the directory again.
@@ -181,8 +236,7 @@ public final class AgentWatchdog {
     }
   }
 
-  private ActiveProcess writeActiveProcess() throws IOException {
-    long pid = ProcessHandle.current().pid();
+  ActiveProcess writeActiveProcess(long pid) throws IOException {
     ActiveProcess self =
         new ActiveProcess(
             platform.clock().getBootId(),
@@ -203,8 +257,22 @@ public final class AgentWatchdog {
         .findFirst();
   }
 
+  /** Returns the kernel's id of the current thread, or 0 if /proc does not show it. */
+  private static long readThreadId() {
+    try {
+      Path thread = Files.readSymbolicLink(Path.of("/proc/thread-self"));
+      return Long.parseLong(requireNonNull(thread.getFileName()).toString());
+    } catch (IOException unavailable) {
+      return 0;
+    }
+  }
+
+  private static Path getTaskDirectory(long pid) {
+    return Path.of("/proc", Long.toString(pid), "task");
+  }
+
   static boolean hasRunnableThread(long pid) {
-    try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(pid), "task"))) {
+    try (Stream<Path> threads = Files.list(getTaskDirectory(pid))) {
       return threads.anyMatch(
           thread -> readStatField(thread, STATE_FIELD_INDEX).equals(Optional.of("R")));
     } catch (IOException | UncheckedIOException processEnded) {
