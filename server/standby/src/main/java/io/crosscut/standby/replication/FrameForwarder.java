@@ -31,6 +31,9 @@ final class FrameForwarder {
   private static final long ROUND_TRIP_MAX_AGE_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_REPORTED_DELAY_NANOS = SECONDS.toNanos(1);
 
+  /** The peer would repair a frame that waits this long, and so receive it twice. */
+  private static final long MAX_QUEUEING_NANOS = 2 * MAX_REPORTED_DELAY_NANOS;
+
   private static final long OVERLOAD_QUEUEING_NANOS = MILLISECONDS.toNanos(10);
 
   /** About the time for which the socket buffers delay a frame when they are full. */
@@ -58,7 +61,7 @@ final class FrameForwarder {
   }
 
   void forwardFrame(Frame frame) {
-    if (queuedBytes < MAX_QUEUED_BYTES) {
+    if (queuedBytes < MAX_QUEUED_BYTES && getQueueingNanos() < MAX_QUEUEING_NANOS) {
       queue.addLast(new QueuedFrame(frame, platform.clock().getMonotonicNanos()));
       queuedBytes += frame.payload().length;
       // A longer queue has a retry scheduled.
