@@ -17,7 +17,6 @@ No fix has been built for KB9, KB21, KB36, KB60, KB105 and KB224; most have a fi
 | KB68 for standbys, KB72 | Lifted: the seeds inject undetectable standby rollbacks and wide log damage |
 | None | `GroupImage.isFullAfterExpiry` accepts a reseed from 5/8 of a disk instead of 3/4. `PromiseChecker` exempts destroyed cuts below the floor. `SavedCuts` exempts a retention under 8 epochs from rule 20, and accepts any earlier break of the source. `promiseOfAnImageDoesNotCount…` runs without relays. No test checks that `TopologyClient` sends its topology epoch, or asserts `OVERLOADED` for transfers and waiting reads |
 | KB211 | `ScaleTest` applies its bound of 1.5 times only without dependencies, and 3 times with them |
-| KB67 | Its right behaviour is an expected failure. `SlowStandbyScenarioTest` still allows 1,500 ms |
 | KB71, KB73 | Partly lifted: a second catalog disk is lost after a fence, and a hole is excused only in a segment that was damaged or torn. No loss follows file damage, and no promotion the loss of every copy |
 | KB68 for sources, part of KB75 | Lifted: the seeds inject one unnoticed disk rollback of a source without an earlier loss, and excuse no `UNPROVEN` after a seeding. An unnoticed snapshot with memory is not injected |
 | KB70 for copies with the source's host name and for several at once, KB74 to KB81 | Open: the simulator and `bench` still avoid or excuse these faults ([test-changes.md](test-changes.md)) |
@@ -55,7 +54,7 @@ None of these is reproduced on a quiet machine.
 | `burst.toml` and `stragglers.toml` on one virtual disk | Miss their limits [when the disk slows](burst-page-cache.md); pass on tmpfs. The stand-ins write each small object twice, which is the next traffic to remove |
 | `burst.toml` on real TCP | One of three runs reached 1.24 times the bound |
 | `burst-resets.toml` | An agent's memory grew to 515 MB, against a limit of 458 |
-| `slow-standbys.toml` | A capped standby raises the window to several seconds, against 1 s ([slow-receivers.md](slow-receivers.md)) |
+| `slow-standbys.toml` | The start of a cap raises the simulated window to about 650 ms, against a target of 300 ([KB56](kb56-slow-standby.md)) |
 | A second standby fails during the first one's repair | No cut until the repair ends |
 | Catch-up at 95% of the link | 94.6 and 97.9% emulated; 95% on real TCP |
 | Compaction adds at most 10% to the p99 | +3% in `bounded-disk.toml`; +25 to 50% near the peak on one disk ([compaction-throughput.md](compaction-throughput.md)) |

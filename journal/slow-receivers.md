@@ -71,7 +71,7 @@ The scenario with an empty disk came close to its limit of 1.5 s. A trace of eve
 3. A frame counted as overtaken only after 200 ms plus two round trips of its connection, which include the queue at the capped
    node. The frames that held up cut 121 were sent again after 1,001 and 1,277 ms.
 
-Only the third is fixed: a frame that its node lacks now counts as overtaken after at most 400 ms. Such a retransmission uses the existing
+The third was fixed first: a frame that its node lacks now counts as overtaken after at most 400 ms. Such a retransmission uses the existing
 budget, and a long backlog gets none. Limiting the round trips in the loss timeout too was not built, because that timeout has no budget.
 
 | Variant | Worst loss window in ms, simulation seeds 1 to 24 |
@@ -79,8 +79,8 @@ budget, and a long backlog gets none. Limiting the round trips in the loss timeo
 | Before | 1318, 997, 1031, 1332, 1310, 1398, 1330, 1229, 1138, 1304, 1263, 1052, 1217, 1305, 1217, 1185, 1203, 1371, 1340, 1229, 1217, 1161, 1238, 1140 |
 | At most 400 ms | 1015, 689, 1161, 852, 896, 1151, 912, 1139, 967, 1158, 923, 755, 872, 660, 665, 687, 1040, 1001, 687, 659, 684, 887, 658, 697 |
 
-In the two traced windows that still exceeded 1 s, the retransmission went to the capped node again. That and the first two causes are left to the
-redesign of the send path. The change was not measured with real processes.
+In the two traced windows that still exceeded 1 s, the retransmission went to the capped node again. That and the first two causes were
+[fixed later](kb56-slow-standby.md). This change was not measured with real processes.
 
 ## Other queues
 
