@@ -90,7 +90,8 @@ final class MutationHasher implements MutationVisitor {
     sink.addEntry(TRIM_FLAG | streamIndex, startOffset, 0);
   }
 
-  private long computeKeyHigh(ByteBuffer key) {
+  private long computeKeyHigh(ByteBuffer buffer) {
+    ByteBuffer key = toArrayBuffer(buffer);
     int start = key.arrayOffset() + key.position();
     return addStreamIndex(SECOND_KEY_HASHER.hashBytesToLong(key.array(), start, key.remaining()));
   }
@@ -99,7 +100,15 @@ final class MutationHasher implements MutationVisitor {
     return (Hashes.extendChain(streamIndex, value) & HASH_MASK) | streamIndex;
   }
 
-  private static long hashBytes(ByteBuffer bytes) {
+  /** A connector may pass a direct or read-only buffer, which has no accessible array. */
+  private static ByteBuffer toArrayBuffer(ByteBuffer buffer) {
+    return buffer.hasArray()
+        ? buffer
+        : ByteBuffer.allocate(buffer.remaining()).put(buffer.duplicate()).flip();
+  }
+
+  private static long hashBytes(ByteBuffer buffer) {
+    ByteBuffer bytes = toArrayBuffer(buffer);
     int start = bytes.arrayOffset() + bytes.position();
     return Hashes.computeHash(bytes.array(), start, bytes.remaining());
   }

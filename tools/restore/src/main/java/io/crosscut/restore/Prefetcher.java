@@ -16,7 +16,7 @@ final class Prefetcher<T> implements AutoCloseable {
   /** Yields the reads, on the consuming thread. */
   @FunctionalInterface
   interface ReadSource<T> {
-    /** Returns null after the last read. */
+    /** Returns null after the last read, or to postpone the next one while another is pending. */
     @Nullable Callable<T> createNextRead() throws IOException;
   }
 

@@ -3,6 +3,7 @@ package io.crosscut.restore;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.admin.DeltaReader;
+import io.crosscut.connector.source.RecordSink;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
@@ -16,6 +17,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,12 @@ final class RecordFrameReader implements AutoCloseable {
   private static final int MAX_FRAMES_PER_REQUEST = 256;
   private static final int MAX_PENDING_FRAME_REQUESTS = 32;
 
+  /** Above this value of {@link #PREFETCHED_BYTES}, each reader has only one pending request. */
+  private static final long MAX_PREFETCHED_BYTES = 256 << 20;
+
+  /** The estimated size of the pending frame requests of all readers, which share one heap. */
+  private static final AtomicLong PREFETCHED_BYTES = new AtomicLong();
+
   private final DeltaReader reader;
   private final SequenceId sequence;
   private final Prefetcher<List<Delta>> deltaReads;
@@ -42,6 +50,9 @@ final class RecordFrameReader implements AutoCloseable {
       new Prefetcher<>(MAX_PENDING_FRAME_REQUESTS, this::createFrameRead);
   private final Deque<FrameGroup> groups = new ArrayDeque<>();
   private final Deque<Delta> deltas = new ArrayDeque<>();
+
+  /** This reader's part of {@link #PREFETCHED_BYTES}, by request. */
+  private final Deque<Long> requestSizes = new ArrayDeque<>();
 
   /** The remaining requests for the first of {@link #deltas}. */
   private Iterator<FrameRange> requests = Collections.emptyIterator();
@@ -79,8 +90,25 @@ final class RecordFrameReader implements AutoCloseable {
   @Nullable FrameGroup readGroup() throws IOException {
     if (groups.isEmpty()) {
       groups.addAll(requireNonNullElse(frameReads.takeResult(), List.of()));
+      releaseOldestRequest();
     }
     return groups.pollFirst();
+  }
+
+  /** The size of {@code delta} includes its blobs, so the mean is limited to that of a record. */
+  private static long estimateFrameBytes(Delta delta) {
+    return Math.min(
+        RecordSink.MAX_RECORD_BYTES,
+        delta.compressedBytes() / Math.max(1, delta.manifest().recordFrameCount()));
+  }
+
+  private void reserveRequest(long byteCount) {
+    requestSizes.addLast(byteCount);
+    PREFETCHED_BYTES.addAndGet(byteCount);
+  }
+
+  private void releaseOldestRequest() {
+    PREFETCHED_BYTES.addAndGet(-requireNonNullElse(requestSizes.pollFirst(), 0L));
   }
 
   private List<Delta> readAllDeltas(long first, long last) throws IOException {
@@ -92,6 +120,9 @@ final class RecordFrameReader implements AutoCloseable {
   }
 
   private @Nullable Callable<List<FrameGroup>> createFrameRead() throws IOException {
+    if (!requestSizes.isEmpty() && PREFETCHED_BYTES.get() > MAX_PREFETCHED_BYTES) {
+      return null;
+    }
     if (deltas.isEmpty()) {
       List<Delta> page = deltaReads.takeResult();
       if (page == null) {
@@ -103,11 +134,13 @@ final class RecordFrameReader implements AutoCloseable {
     if (!requests.hasNext()) {
       List<DeltaManifest> smallDeltas = takeSmallDeltas();
       if (!smallDeltas.isEmpty()) {
+        reserveRequest(BYTES_PER_REQUEST);
         return () -> readWholeDeltas(smallDeltas);
       }
       requests = splitDelta(delta);
     }
     FrameRange request = requests.next();
+    reserveRequest((request.endIndex() - request.firstIndex()) * estimateFrameBytes(delta));
     boolean endsDelta = !requests.hasNext();
     if (endsDelta) {
       deltas.removeFirst();
@@ -173,6 +206,9 @@ final class RecordFrameReader implements AutoCloseable {
 
   @Override
   public void close() {
+    while (!requestSizes.isEmpty()) {
+      releaseOldestRequest();
+    }
     frameReads.close();
     deltaReads.close();
   }

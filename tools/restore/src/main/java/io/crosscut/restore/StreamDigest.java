@@ -23,7 +23,7 @@ public record StreamDigest(long startOffset, long entryHashSum) {
   /** A source of the logical state of a stream. */
   @FunctionalInterface
   public interface StreamScan {
-    /** Visits each live entry once, in any order. The buffers must have an accessible array. */
+    /** Visits each live entry once, in any order. */
     void scanStream(MutationVisitor visitor) throws IOException;
   }
 

@@ -177,6 +177,11 @@ final class TransactionTable {
           "transaction " + id + " is already prepared on this shard");
     }
     if (pendingBytes + (long) ENTRY_OVERHEAD_BYTES * decisions.size() >= MAX_PENDING_BYTES) {
+      if (countPreparedBytes(id) >= MAX_PENDING_BYTES) {
+        throw new IllegalArgumentException(
+            "the transfer's keys on this server, with %d bytes added for each row, exceed %d MiB; split the transfer"
+                .formatted(ENTRY_OVERHEAD_BYTES, MAX_PENDING_BYTES >> 20));
+      }
       throw new StandinException(
           StandinException.Code.OVERLOADED,
           (prepares.size() + decisions.size()) + " transfers are unfinished; retry later");
@@ -287,6 +292,15 @@ final class TransactionTable {
                             key.id(),
                             shardsByStreamIndex.get(key.streamIndex()),
                             pending.otherShards())));
+  }
+
+  private long countPreparedBytes(UUID id) {
+    long byteCount = 0;
+    for (int streamIndex : preparesByStream.keySet()) {
+      var pending = prepares.get(new TransactionKey(streamIndex, id));
+      byteCount += pending == null ? 0 : pending.byteCount();
+    }
+    return byteCount;
   }
 
   private void trackPrepare(int streamIndex, UUID id, ByteBuffer value, DriverLease lease)
