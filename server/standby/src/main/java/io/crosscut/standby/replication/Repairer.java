@@ -19,7 +19,6 @@ import io.crosscut.standby.compaction.ExpiryRules;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.SequenceSnapshot;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +40,9 @@ public final class Repairer {
   private static final long MIN_OVERDUE_NANOS = MILLISECONDS.toNanos(50);
   private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long PEER_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+
+  /** A node without space sends no request, so an older reply can precede the damage. */
+  private static final long EMPTY_REPLY_LIFETIME_NANOS = SECONDS.toNanos(3);
 
   /** If no cut was saved for this long, the next one may be waiting for this node's repair. */
   private static final long STALLED_SAVING_NANOS = MILLISECONDS.toNanos(250);
@@ -94,8 +96,8 @@ public final class Repairer {
     @Nullable SentRequest sentRequest;
     boolean storing;
 
-    /** The peers that have replied without a frame since the last reply that had one. */
-    final Set<String> exhaustedPeers = new HashSet<>();
+    /** The time of each peer's last reply without a frame, since the last reply that had one. */
+    final Map<String, Long> emptyReplyNanosByPeer = new TreeMap<>();
 
     Stripe(int index) {
       this.index = index;
@@ -137,8 +139,8 @@ public final class Repairer {
   }
 
   /**
-   * Returns whether both peers are connected, and neither has had a frame for the oldest missing
-   * delta or part from which {@code base} could be built.
+   * Returns whether both peers are connected, and neither has recently had a frame for the oldest
+   * missing delta or part from which {@code base} could be built.
    */
   public boolean hasExhaustedPeers(SequenceId base) {
     if (peers.values().stream().filter(progress -> progress.peer() instanceof Peer).count() < 2) {
@@ -157,8 +159,14 @@ public final class Repairer {
                       .get(Math.floorMod(missingEpoch, RepairRequest.STRIPE_COUNT));
               return missingEpoch > entry.getValue().overdueThroughEpoch
                   || (sequence.isBase() ? sequence.baseEpoch() : missingEpoch) > base.baseEpoch()
-                  || stripe.exhaustedPeers.size() > 1;
+                  || countRecentEmptyReplies(stripe) > 1;
             });
+  }
+
+  private long countRecentEmptyReplies(Stripe stripe) {
+    return stripe.emptyReplyNanosByPeer.values().stream()
+        .filter(replyNanos -> clock.getMonotonicNanos() - replyNanos < EMPTY_REPLY_LIFETIME_NANOS)
+        .count();
   }
 
   /** Sets the bases of held cuts whose input is no longer worth fetching. */
@@ -197,9 +205,9 @@ public final class Repairer {
     Stripe stripe = repair.stripes.get(reply.stripe());
     stripe.sentRequest = null;
     if (!reply.frames().isEmpty()) {
-      stripe.exhaustedPeers.clear();
+      stripe.emptyReplyNanosByPeer.clear();
     } else if (peer instanceof Peer) {
-      stripe.exhaustedPeers.add(peer.getName());
+      stripe.emptyReplyNanosByPeer.put(peer.getName(), clock.getMonotonicNanos());
     }
     List<Frame> frames = new ArrayList<>();
     // Whole replies of all stripes could take the reserve for compaction of a nearly full disk.

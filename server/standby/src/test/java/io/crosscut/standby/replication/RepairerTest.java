@@ -229,25 +229,9 @@ class RepairerTest {
 
   @Test
   void isCatchingUpOnlyWhileBothPeersSaveCutsWithoutIt() throws IOException {
-    List<Peer> peers =
-        CONFIG.standbys().stream()
-            .skip(1)
-            .map(
-                standby ->
-                    new Peer(
-                        node.platform,
-                        standby,
-                        Hello.create(CONFIG, Role.STANDBY, SELF.name()),
-                        (_, _) -> {}))
-            .toList();
+    List<Peer> peers = createGroupPeers();
     List<Peer> reportingPeers = new ArrayList<>(peers.subList(0, 1));
-    node.platform
-        .loop()
-        .scheduleRepeatedly(
-            STATE_INTERVAL.toNanos(),
-            () ->
-                reportingPeers.forEach(
-                    peer -> repairer.updateSource(peer, List.of(new SequenceEnd(FIRST, 8)), 0, 0)));
+    scheduleReports(reportingPeers);
     node.saveCuts(4);
     runFor(REPAIR_DELAY);
     assertThat(repairer.isCatchingUp()).as("with one peer").isFalse();
@@ -264,6 +248,39 @@ class RepairerTest {
     node.saveCuts(6);
     runFor(REPAIR_DELAY);
     assertThat(repairer.isCatchingUp()).as("with every saved delta").isFalse();
+  }
+
+  /** A full node sends no further request, so its last replies can precede the damage. */
+  @Test
+  void outdatedRepliesWithoutFramesProveNoLoss() {
+    List<Peer> peers = createGroupPeers();
+    scheduleReports(peers);
+    runFor(REPAIR_DELAY);
+    assertThat(repairer.hasExhaustedPeers(FIRST.getBaseAt(4))).isFalse();
+    peers.forEach(peer -> repairer.acceptReply(peer, new RepairReply(FIRST, 1, List.of())));
+    assertThat(repairer.hasExhaustedPeers(FIRST.getBaseAt(4))).isTrue();
+
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(repairer.hasExhaustedPeers(FIRST.getBaseAt(4))).as("after 5 s").isFalse();
+  }
+
+  private List<Peer> createGroupPeers() {
+    Hello hello = Hello.create(CONFIG, Role.STANDBY, SELF.name());
+    return CONFIG.standbys().stream()
+        .skip(1)
+        .map(standby -> new Peer(node.platform, standby, hello, (_, _) -> {}))
+        .toList();
+  }
+
+  private void scheduleReports(List<Peer> peers) {
+    node.platform
+        .loop()
+        .scheduleRepeatedly(
+            STATE_INTERVAL.toNanos(),
+            () ->
+                peers.forEach(
+                    peer -> repairer.updateSource(peer, List.of(new SequenceEnd(FIRST, 8)), 0, 0)));
   }
 
   private static void reportDeltas(long newestEpoch, FakePeer... peers) {
