@@ -151,6 +151,18 @@ final class GroupService {
    * therefore free more bytes than they rewrite.
    */
   boolean isExpiryDue(long floorEpoch, ExpiryVote ownVote) {
+    ExpiryVote total = offerFloor(floorEpoch, ownVote);
+    return total.urgent()
+        || isFloorRequestedByPeer()
+        || (total.requested() && total.gainBytes() >= 0);
+  }
+
+  /** Offers {@code floorEpoch} like {@link #isExpiryDue}, but counts only full nodes. */
+  boolean isFloorRequestedByFullNode(long floorEpoch, ExpiryVote ownVote) {
+    return offerFloor(floorEpoch, ownVote).full() || isFloorRequestedByPeer();
+  }
+
+  private ExpiryVote offerFloor(long floorEpoch, ExpiryVote ownVote) {
     floorCandidate = floorEpoch;
     List<ExpiryVote> votes =
         reports.listRecent().values().stream()
@@ -158,13 +170,9 @@ final class GroupService {
                 progress -> progress.retention().floorEpoch() == writer.getRetention().floorEpoch())
             .map(GroupProgress::expiryVote)
             .toList();
-    ExpiryVote total =
-        Stream.concat(
-                Collections.nCopies(ClusterConfig.GROUP_SIZE, ownVote).stream(), votes.stream())
-            .reduce(ExpiryVote.NONE, ExpiryVote::add);
-    return total.urgent()
-        || isFloorRequestedByPeer()
-        || (total.requested() && total.gainBytes() >= 0);
+    return Stream.concat(
+            Collections.nCopies(ClusterConfig.GROUP_SIZE, ownVote).stream(), votes.stream())
+        .reduce(ExpiryVote.NONE, ExpiryVote::add);
   }
 
   /** Passes on the watermark and the topology of the last batch. */

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -151,12 +152,29 @@ final class LossDetector {
    * 19).
    */
   long getFloorLimit() {
+    long firstEpoch = Math.max(1, writer.getDurableState().getRetention().floorEpoch());
+    return findIntactCuts()
+        .map(intact -> intact.getLast() < firstEpoch ? Long.MAX_VALUE : intact.getLast())
+        .orElse(0L);
+  }
+
+  /** Returns the newest restorable cut that some node of every group reports to have, or 0. */
+  long findNewestIntactEpoch() {
+    return findIntactCuts().map(IntervalSet::getLast).orElse(0L);
+  }
+
+  /** Returns whether every reporting node of a responsible group lacks cut {@code epoch}. */
+  boolean needsForeignCopy(long epoch) {
+    return reportsByGroup.values().stream()
+        .map(nodes -> nodes.stream().reduce(LostCuts::intersect).orElseThrow())
+        .anyMatch(missing -> missing.getEpochs().contains(epoch));
+  }
+
+  /** Returns the intact restorable cuts; empty if no node reports of a group of the newest one. */
+  private Optional<IntervalSet> findIntactCuts() {
     DurableState durableState = writer.getDurableState();
     IntervalSet retained =
-        durableState
-            .getWatermark()
-            .savedEpochs()
-            .subtract(IntervalSet.ofRange(0, durableState.getRetention().floorEpoch() - 1));
+        durableState.getRetention().selectRestorable(durableState.getWatermark().savedEpochs());
     IntervalSet intact = retained;
     for (Map.Entry<Integer, IntervalSet> share :
         durableState.view().getEpochsByGroup().entrySet()) {
@@ -164,10 +182,10 @@ final class LossDetector {
       if (nodes != null) {
         intact = intact.subtract(intersectReports(nodes).getEpochs());
       } else if (share.getValue().contains(retained.getLast())) {
-        return 0;
+        return Optional.empty();
       }
     }
-    return intact.isEmpty() ? Long.MAX_VALUE : intact.getLast();
+    return Optional.of(intact);
   }
 
   /**

@@ -10,6 +10,7 @@ import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.standby.compaction.Compactor;
 import io.crosscut.standby.replication.Repairer;
 import io.crosscut.standby.store.DurableState;
+import io.crosscut.standby.store.GroupView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the bases of held cuts that no node of the group can ever build. Their input would retain
- * all later data in the shared log, so a node that is short of space deletes it.
+ * Finds the bases of held cuts and of the floor that no node of the group can ever build. Their
+ * input would retain all later data in the shared log, so a node that is short of space deletes it.
  */
 final class LostHolds {
   static final long INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -52,15 +53,18 @@ final class LostHolds {
       // Nodes that each lack a different frame also report the cut as missing, until their repair.
       int count = repairer.hasExhaustedPeers(base) ? intervalCounts.getOrDefault(base, 0) + 1 : 0;
       counts.put(base, count);
+      boolean isAtFloor = base.baseEpoch() == writer.getDurableState().getRetention().floorEpoch();
       if (lostBases.contains(base)) {
         bases.add(base);
-      } else if (count >= MIN_INTERVAL_COUNT && compactor.isShortOfSpace()) {
+      } else if (count >= MIN_INTERVAL_COUNT
+          && (isAtFloor ? compactor.isFull() : compactor.isShortOfSpace())) {
         bases.add(base);
         LOGGER.error(
-            "deleting the remaining data of source {} for held cut {}, because no standby has an"
-                + " intact copy; release the hold",
+            "deleting the remaining data of source {} for cut {}, because no standby has an"
+                + " intact copy{}",
             base.source(),
-            base.baseEpoch());
+            base.baseEpoch(),
+            isAtFloor ? "" : "; release the hold");
       }
     }
     intervalCounts = counts;
@@ -69,7 +73,7 @@ final class LostHolds {
     compactor.setLostBases(bases);
   }
 
-  /** Returns the bases below the floor whose cut all three nodes report as missing. */
+  /** Returns the bases up to the floor whose cut all three nodes report as missing. */
   private List<SequenceId> listBasesMissingEverywhere() {
     DurableState durableState = writer.getDurableState();
     List<MissingCuts> reports =
@@ -81,18 +85,26 @@ final class LostHolds {
     LostCuts missing =
         reports.stream().map(MissingCuts::cuts).reduce(LostCuts::intersect).orElseThrow();
     long floorEpoch = durableState.getRetention().floorEpoch();
-    for (long epoch : durableState.getRetention().listBaseEpochs().headSet(floorEpoch)) {
+    for (long epoch : durableState.getRetention().listBaseEpochs()) {
       if (missing.getEpochs().contains(epoch)) {
         for (SequenceId generation : durableState.view().listSequencesAt(epoch)) {
           if (missing
-              .epochsBySource()
-              .getOrDefault(generation.source(), IntervalSet.EMPTY)
-              .contains(epoch)) {
+                  .epochsBySource()
+                  .getOrDefault(generation.source(), IntervalSet.EMPTY)
+                  .contains(epoch)
+              && (epoch < floorEpoch || !mayHaveForeignCopy(durableState, generation))) {
             bases.add(generation.getBaseAt(epoch));
           }
         }
       }
     }
     return bases;
+  }
+
+  /** Returns whether another group is responsible for a cut from the floor on. */
+  private static boolean mayHaveForeignCopy(DurableState durableState, SequenceId generation) {
+    GroupView.Share share = durableState.view().getShare(generation);
+    return share.epochs().subtract(share.assignedEpochs()).getLast()
+        >= durableState.getRetention().floorEpoch();
   }
 }

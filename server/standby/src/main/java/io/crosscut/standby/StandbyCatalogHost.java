@@ -69,6 +69,19 @@ record StandbyCatalogHost(
   }
 
   @Override
+  public long findNewestIntactEpoch() {
+    return losses.findNewestIntactEpoch();
+  }
+
+  @Override
+  public boolean needsFloorAtLostCut(long floorEpoch) {
+    return losses.getLostCuts().getEpochs().contains(floorEpoch)
+        && !losses.needsForeignCopy(losses.getFloorLimit())
+        && groups.isFloorRequestedByFullNode(
+            floorEpoch, ExpiryEstimate.createVote(writer, compactor, floorEpoch));
+  }
+
+  @Override
   public long selectFloor(Retention retention, long candidateEpoch, LongPredicate isExpiryDue) {
     return floorSelector.selectFloor(retention, findClosedEpoch(), candidateEpoch, isExpiryDue);
   }

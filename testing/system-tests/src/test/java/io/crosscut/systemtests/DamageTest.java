@@ -121,14 +121,7 @@ class DamageTest extends ClusterTestBase {
   @Test
   @Order(4)
   void offersOnlyIntactCutsAfterEveryCopyIsDamaged() throws Exception {
-    // Longer than a block, because direct I/O writes the last block of the log again.
-    byte[] value = generateBytes(20_000);
-    client.getDatabase().put("destroyed", value).join();
-    awaitEarlierWrites();
-    cluster.killNodes(cluster.listNodes(Role.AGENT));
-    for (LocalNode standby : cluster.listNodes(Role.STANDBY)) {
-      waitUntil(standby.name() + " has the row", () -> damageValue(standby, value));
-    }
+    destroyNewestCutAndKillAgents();
 
     // Nothing has read the damaged frames yet.
     Result promotion =
@@ -177,6 +170,51 @@ class DamageTest extends ClusterTestBase {
     waitUntil("the source is seeded again", () -> !getLastGeneration().equals(poisoned));
     CrosscutProcess.awaitSavedCut(catalog, getLastGeneration().firstEpoch());
     runRestore("latest").requireSuccess();
+  }
+
+  @Test
+  @Order(6)
+  void promotesTheNewestIntactCutIfTheLossIsAccepted() throws Exception {
+    client.getDatabase().put("kept", new byte[1]).join();
+    awaitEarlierWrites();
+    Path output = workspace.createRestoreDirectory();
+    assertThat(runPromote(output, catalog.getStatus().savedEpoch() - 1).errorOutput())
+        .contains("is not lost");
+    destroyNewestCutAndKillAgents();
+    assertThat(runCommand("verify").exitCode()).isEqualTo(1);
+    long intactEpoch = catalog.getStatus().restorable().lastEpoch();
+
+    assertThat(runCommand("promote", "--no-start", "--output", output).errorOutput())
+        .contains("--accept-loss-after " + intactEpoch);
+    assertThat(runPromote(output, intactEpoch - 1).errorOutput())
+        .contains("the newest intact cut is " + intactEpoch);
+    assertThat(catalog.getStatus().promotion()).isNull();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(runPromote(output, intactEpoch).parseJson().required("epoch").asLong())
+          .isEqualTo(intactEpoch);
+    }
+    assertThat(catalog.getStatus().savedEpoch()).isEqualTo(intactEpoch);
+    assertThat(runCommand("wait", "--token", client.getCausalContext().exportToken()).exitCode())
+        .isEqualTo(3);
+    assertThat(CrosscutProcess.runInProcess(Stream.of("dump", "--data", output)).output())
+        .contains("\"kept\"");
+  }
+
+  private Result runPromote(Path output, long intactEpoch) {
+    return runCommand(
+        "promote", "--no-start", "--output", output, "--accept-loss-after", intactEpoch);
+  }
+
+  private void destroyNewestCutAndKillAgents() throws Exception {
+    // Longer than a block, because direct I/O writes the last block of the log again.
+    byte[] value = generateBytes(20_000);
+    client.getDatabase().put("destroyed", value).join();
+    awaitEarlierWrites();
+    cluster.killNodes(cluster.listNodes(Role.AGENT));
+    for (LocalNode standby : cluster.listNodes(Role.STANDBY)) {
+      waitUntil(standby.name() + " has the row", () -> damageValue(standby, value));
+    }
   }
 
   private List<LocalNode> listObjectAgents() {

@@ -70,6 +70,13 @@ final class PromoteCommand extends ClusterCommand implements Callable<Integer> {
           "Ends a timeline of which these standbys have no cut, and so drops all its writes.")
   boolean acceptsTimelineLoss;
 
+  @Option(
+      names = "--accept-loss-after",
+      paramLabel = "EPOCH",
+      description =
+          "Promotes this cut if all later ones are lost, and so drops their confirmed writes.")
+  @Nullable Long intactEpoch;
+
   @Mixin FlaggedCutOption flaggedCutOption;
 
   @Override
@@ -88,12 +95,17 @@ final class PromoteCommand extends ClusterCommand implements Callable<Integer> {
     if (timeout.toSeconds() < 1 || timeout.toDays() > 0) {
       throw new UsageException("--timeout is out of range; use at least 1s and less than 24h");
     }
+    if (planned && intactEpoch != null) {
+      throw new UsageException(
+          "--planned loses no write, so it excludes --accept-loss-after; omit one of them");
+    }
     Result result =
         new Promoter(
                 config,
                 outputDirectory,
                 timeout,
                 acceptsTimelineLoss,
+                intactEpoch,
                 flaggedCutOption.getPolicy(),
                 reportOption)
             .promoteTimeline(timeline, planned, !noStart, startedAtNanos);

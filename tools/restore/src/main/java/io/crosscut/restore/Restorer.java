@@ -95,6 +95,20 @@ public final class Restorer {
     }
   }
 
+  /** Returns whether applying {@code plan} would delete data of a later cut from the target. */
+  public boolean hasDataAfter(RestorePlan plan) throws IOException {
+    for (String name : target.listSourceNames()) {
+      Optional<SourcePlan> source = findSource(plan, name);
+      if (source.isEmpty()
+          || SourceProgress.readFrom(target.openSource(source.get().source()))
+              .filter(progress -> progress.isAfter(plan.epoch()))
+              .isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Applies what the target lacks of a cut, without making it durable. */
   public void applyCut(RestorePlan plan) throws IOException {
     var _ = processSources(plan, source -> applyVerified(plan.epoch(), source, null));

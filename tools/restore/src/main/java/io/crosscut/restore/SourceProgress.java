@@ -26,6 +26,14 @@ record SourceProgress(
         : Optional.of(BinaryCodec.decode(bytes, SourceProgress.class));
   }
 
+  /** Returns whether the source has data of a cut after {@code epoch}. */
+  boolean isAfter(long epoch) {
+    return (sequence.isBase()
+            ? sequence.baseEpoch()
+            : recordCount == 0 ? nextNumber - 1 : nextNumber)
+        > epoch;
+  }
+
   /** Returns whether applying the rest of {@code range} from here leads to its end. */
   boolean isWithin(DeltaRange range) {
     return sequence.equals(range.sequence())

@@ -27,6 +27,15 @@ public interface CatalogHost {
   /** Returns the highest floor that keeps an intact cut. */
   long getFloorLimit();
 
+  /** Returns the newest restorable cut that is known to be intact, or 0. */
+  long findNewestIntactEpoch();
+
+  /**
+   * Returns whether a full node needs the floor at the lost cut {@code floorEpoch}, and a lease can
+   * keep the cut at {@link #getFloorLimit}.
+   */
+  boolean needsFloorAtLostCut(long floorEpoch);
+
   /**
    * Returns the floor to commit now, from that of {@code retention} up to {@code candidateEpoch}.
    * Once {@code isExpiryDue} accepts a floor, the standbys first read the data of its cut, so the

@@ -10,6 +10,7 @@ import io.crosscut.platform.Clock;
 import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
 import io.crosscut.protocol.message.DecisionProtocol.Outcome;
+import io.crosscut.protocol.message.DecisionProtocol.PutLease;
 import io.crosscut.protocol.message.DecisionProtocol.ReadCatalog;
 import io.crosscut.protocol.message.DecisionProtocol.SetRetention;
 import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
@@ -44,6 +45,9 @@ final class CatalogProposer {
 
   /** No lease can be renewed without a leader, so a new leader waits before it removes one. */
   private static final long LEASE_GRACE_PERIOD_NANOS = SECONDS.toNanos(10);
+
+  /** The catalog's own lease, which keeps the newest intact cut once the floor passes it. */
+  private static final long INTACT_CUT_LEASE_ID = Long.MAX_VALUE;
 
   private static final Unavailable NOT_LEADER = new Unavailable("is not the catalog's leader");
 
@@ -119,6 +123,15 @@ final class CatalogProposer {
       proposeOwnCommand(new Execute(tick.timeMs(), new SetRetention(tick.retentionMs())));
     } else if (breakHold.isPresent()) {
       proposeOwnCommand(breakHold.get());
+    } else if (needsIntactCutLease(tick)) {
+      proposeOwnCommand(
+          new Execute(
+              tick.timeMs(),
+              new PutLease(
+                  INTACT_CUT_LEASE_ID,
+                  state.retention().floorEpoch(),
+                  PutLease.NO_FLOOR_LIMIT,
+                  "newest intact cut")));
     } else if (isTickDue(tick)) {
       // Timed from the commit, so that ticks cannot starve requests when commits are slow.
       proposal = new Proposal(Optional.empty(), _ -> lastTickAtNanos = clock.getMonotonicNanos());
@@ -158,25 +171,19 @@ final class CatalogProposer {
     boolean leasesMayLapse =
         clock.getMonotonicNanos() - statusChangedAtNanos > LEASE_GRACE_PERIOD_NANOS;
     long candidateEpoch =
-        Math.min(
-            state.announcements().findFloorCandidate(timeMs, retentionMs),
-            Math.min(announcedEpoch, host.getFloorLimit()));
+        Math.min(state.announcements().findFloorCandidate(timeMs, retentionMs), announcedEpoch);
     List<Long> lapsedLeaseIds = new ArrayList<>();
     for (RenewedLease lease : state.leasesById().values()) {
       if (leasesMayLapse
           && timeMs - lease.renewedAtMs() > DecisionProtocol.LEASE_DURATION.toMillis()) {
-        lapsedLeaseIds.add(lease.grant().id());
+        if (!mayKeepNewestIntactCut(lease)) {
+          lapsedLeaseIds.add(lease.grant().id());
+        }
       } else {
         candidateEpoch = Math.min(candidateEpoch, lease.grant().floorLimit());
       }
     }
-    long floorEpoch =
-        host.selectFloor(
-            state.retention(),
-            candidateEpoch,
-            epoch ->
-                host.getWatermark().savedEpochs().contains(epoch)
-                    && host.isCompactionCostEffective(epoch));
+    long floorEpoch = selectFloor(candidateEpoch);
     return new Tick(
         timeMs,
         retentionMs,
@@ -185,6 +192,42 @@ final class CatalogProposer {
         floorEpoch,
         AutomaticHolds.findProvisionalEpoch(state.retention(), floorEpoch, host),
         GroupMember.countRecoveries(status.term()));
+  }
+
+  /**
+   * Stops at the newest intact cut, unless a full node needs the space of the lost cuts after it.
+   * The floor then first moves to that cut, so that the standbys have read it.
+   */
+  private long selectFloor(long candidateEpoch) {
+    long limitEpoch = host.getFloorLimit();
+    boolean passesLimit =
+        limitEpoch > 0 && limitEpoch < candidateEpoch && host.needsFloorAtLostCut(candidateEpoch);
+    if (passesLimit && limitEpoch == state.retention().floorEpoch()) {
+      return candidateEpoch;
+    }
+    return host.selectFloor(
+        state.retention(),
+        Math.min(candidateEpoch, limitEpoch),
+        epoch ->
+            host.getWatermark().savedEpochs().contains(epoch)
+                && (passesLimit || host.isCompactionCostEffective(epoch)));
+  }
+
+  /** Returns whether {@code tick} would expire the newest intact cut, which is at the floor. */
+  private boolean needsIntactCutLease(Tick tick) {
+    long floorEpoch = state.retention().floorEpoch();
+    RenewedLease lease = state.leasesById().get(INTACT_CUT_LEASE_ID);
+    return tick.floorEpoch() > floorEpoch
+        && host.getFloorLimit() == floorEpoch
+        && (lease == null
+            || lease.grant().cutEpoch() != floorEpoch
+            || tick.lapsedLeaseIds().contains(INTACT_CUT_LEASE_ID));
+  }
+
+  /** Applies to any lease, because {@link RecoverRetention} loses the ids. */
+  private boolean mayKeepNewestIntactCut(RenewedLease lease) {
+    long epoch = lease.grant().cutEpoch();
+    return epoch < state.retention().floorEpoch() && host.findNewestIntactEpoch() <= epoch;
   }
 
   private boolean isTickDue(Tick tick) {

@@ -198,6 +198,9 @@ public final class ExpiryRules {
     long expiredThrough = durableState.getSequence(generation).expiredThrough();
     long limit =
         missing.stream().filter(epoch -> epoch > expiredThrough).findFirst().orElse(floorEpoch);
+    if (limit == floorEpoch && isLost(generation, floorEpoch)) {
+      return floorEpoch;
+    }
     long peerBaseEpoch = peerBaseEpochs.getOrDefault(generation, 0L);
     return Math.max(
         requireNonNullElse(durableState.listBaseEpochs(generation).floor(limit), 0L),
@@ -210,8 +213,14 @@ public final class ExpiryRules {
     Set<Long> present = durableState.listBaseEpochs(generation);
     return baseEpochs.stream()
         .filter(epoch -> needsBase(generation, epoch) && !present.contains(epoch))
-        .filter(epoch -> !lostBases.contains(generation.getBaseAt(epoch)))
+        .filter(epoch -> !isLost(generation, epoch))
         .toList();
+  }
+
+  /** A repair can have finished since {@code lostBases} was computed. */
+  private boolean isLost(SequenceId generation, long epoch) {
+    return lostBases.contains(generation.getBaseAt(epoch))
+        && durableState.findStartEpoch(generation, epoch).isEmpty();
   }
 
   /** Returns whether no further cut of {@code generation} is expected to be saved. */

@@ -183,7 +183,7 @@ public record DurableState(
     long markerEpoch =
         deltas.sequences().values().stream()
             .mapToLong(sequence -> sequence.newestMarker().epoch())
-            .reduce(getWatermark().epoch(), Math::max);
+            .reduce(Math.max(getWatermark().epoch(), getRetention().floorEpoch()), Math::max);
     return Math.max(markerEpoch == 0 ? 0 : markerEpoch + 1, getTopology().epoch());
   }
 

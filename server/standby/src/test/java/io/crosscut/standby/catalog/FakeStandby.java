@@ -101,6 +101,16 @@ final class FakeStandby implements CatalogHost {
   }
 
   @Override
+  public long findNewestIntactEpoch() {
+    return Topology.MAX_EPOCH;
+  }
+
+  @Override
+  public boolean needsFloorAtLostCut(long floorEpoch) {
+    return false;
+  }
+
+  @Override
   public long selectFloor(Retention committed, long candidateEpoch, LongPredicate isExpiryDue) {
     return candidateEpoch > committed.floorEpoch() && isExpiryDue.test(candidateEpoch)
         ? candidateEpoch

@@ -8,7 +8,6 @@ import io.crosscut.admin.WatermarkReader;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationWriter;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.Platform;
@@ -124,7 +123,6 @@ final class DamageScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB40", failure = "a promotion after the newest cut is lost")
   void promotionContinuesFromTheNewestIntactCut() {
     startSystem(SystemParameters.DEFAULT, ClusterLayout.ONE_GROUP, 5);
     system.getPrimary().hosts.forEach(name -> simulation.getHost(name).losePower());
@@ -139,10 +137,15 @@ final class DamageScenarioTest extends Scenario {
     system.runUntil(
         "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
 
-    operator.promoteTimeline();
+    operator.promoteNewestIntactCut();
     simulation.runFor(TIMEOUT);
 
     assertThat(operator.findPromotion()).as("a promotion after the newest cut is lost").isPresent();
+    assertThat(operator.findPromotion().orElseThrow().finalWatermark().epoch())
+        .isEqualTo(epoch - 1);
+    assertThat(system.checker.getAnnouncedEpoch()).isGreaterThan(epoch);
+    assertThat(system.checker.getAnnouncedWatermark().savedEpochs().contains(epoch)).isFalse();
+    awaitIntactBackup();
   }
 
   /** The restarted agent finds no standby with all deltas from before the move. */

@@ -2,7 +2,6 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.IntervalSet;
 import java.time.Duration;
@@ -71,10 +70,7 @@ final class DamagedExpiryScenarioTest extends Scenario {
         TIMEOUT);
 
     leaseRelease.run();
-    for (int second = 0; second < 90; second++) {
-      simulation.runFor(Duration.ofSeconds(1));
-      system.lostCopies.recordDestroyedHolds();
-    }
+    runWithDestroyedCuts(90);
 
     assertThat(getMaxLossWindow())
         .as("loss window beside a hold on a lost cut")
@@ -85,22 +81,63 @@ final class DamagedExpiryScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB224", failure = "saved epoch after the retention has passed")
-  void fullStandbysResumeAlthoughTheirNewestCutsAreLost() {
-    long fullEpoch = fillStandbys();
+  void fullStandbysKeepTheNewestIntactCutUntilALaterOneIsSaved() {
+    long fullEpoch = fillStandbys(ClusterLayout.ONE_GROUP);
+    system.getNode("agent-0").getProcess().kill();
     destroyDelta(1);
+    leaseRelease.run();
+    runWithDestroyedCuts(30);
+    long intactEpoch = listIntactCuts().getLast();
+    assertThat(intactEpoch).isBetween(damagedEpoch - 11, damagedEpoch - 1);
+    assertThat(system.checker.expected.getRetention().floorEpoch()).isEqualTo(fullEpoch);
+
+    runWithDestroyedCuts(40);
+    restartStandbys(1);
+    runWithDestroyedCuts(15);
+    assertThat(listIntactCuts().getLast()).isEqualTo(intactEpoch);
+
+    system.getNode("agent-0").startIfStopped();
+    runWithDestroyedCuts(20);
+    assertThat(listIntactCuts().getLast()).isGreaterThan(fullEpoch);
+    assertThat(system.checker.expected.getRetention().leasedEpochs()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void fullStandbysResumeAlthoughTheirNewestCutsAreLost(int group) {
+    long fullEpoch =
+        fillStandbys(group == 1 ? ClusterLayout.ONE_GROUP : ClusterLayout.create(2, 2, 2));
+    destroyDelta(group);
 
     assertCutsResumeAfterExpiry(fullEpoch);
   }
 
   @Test
+  void promotesAnIntactCutBelowTheFloor() {
+    long fullEpoch = fillStandbys(ClusterLayout.ONE_GROUP);
+    system.getPrimary().hosts.forEach(name -> simulation.getHost(name).losePower());
+    destroyDelta(1);
+    leaseRelease.run();
+    runWithDestroyedCuts(20);
+    assertThat(system.checker.expected.getRetention().floorEpoch()).isEqualTo(fullEpoch);
+
+    operator.promoteNewestIntactCut();
+    runWithDestroyedCuts(20);
+
+    assertThat(operator.findPromotion().orElseThrow().finalWatermark().epoch())
+        .isLessThan(damagedEpoch);
+    assertThat(system.checker.expected.getRetention().floorEpoch()).isGreaterThan(fullEpoch);
+    assertThat(getLossWindow()).isLessThan(FAULT_DURATION);
+  }
+
+  @Test
   void fullStandbysResumeAfterExpiry() {
-    assertCutsResumeAfterExpiry(fillStandbys());
+    assertCutsResumeAfterExpiry(fillStandbys(ClusterLayout.ONE_GROUP));
   }
 
   /** Returns the last cut that fits. */
-  private long fillStandbys() {
-    startWithLease(ClusterLayout.ONE_GROUP);
+  private long fillStandbys(ClusterLayout layout) {
+    startWithLease(layout);
     system.runUntil(
         "the standbys are full",
         () -> getLossWindow().compareTo(FAULT_DURATION) > 0,
@@ -110,7 +147,7 @@ final class DamagedExpiryScenarioTest extends Scenario {
 
   private void assertCutsResumeAfterExpiry(long fullEpoch) {
     leaseRelease.run();
-    simulation.runFor(Duration.ofSeconds(60));
+    runWithDestroyedCuts(60);
 
     assertThat(system.checker.getSavedEpoch())
         .as("saved epoch after the retention has passed")
@@ -133,12 +170,27 @@ final class DamagedExpiryScenarioTest extends Scenario {
     damagedEpoch = system.checker.getSavedEpoch() - 5;
   }
 
-  /** Only a checkpointed frame can be damaged, and a restart writes a checkpoint. */
-  private void destroyDelta(int group) {
+  private void runWithDestroyedCuts(int durationS) {
+    for (int second = 0; second < durationS; second++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      system.lostCopies.recordDestroyedHolds();
+    }
+  }
+
+  private IntervalSet listIntactCuts() {
+    return system.checker.getRestorableCuts().subtract(system.lostCopies.getReportedCuts());
+  }
+
+  private void restartStandbys(int group) {
     for (String standby : ClusterLayout.listStandbys(group)) {
       system.getNode(standby).getProcess().kill();
       system.getNode(standby).startIfStopped();
     }
+  }
+
+  /** Only a checkpointed frame can be damaged, and a restart writes a checkpoint. */
+  private void destroyDelta(int group) {
+    restartStandbys(group);
     simulation.runFor(FAULT_DURATION);
     assertThat(
             system.lostCopies.tryDestroyFrame(

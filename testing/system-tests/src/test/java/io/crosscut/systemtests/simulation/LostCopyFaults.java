@@ -41,19 +41,17 @@ final class LostCopyFaults {
   }
 
   /**
-   * Lets the standbys delete the rest of each held cut below the floor that readers report as lost
-   * because of a destroyed frame. The disks' images still count such a frame as a copy.
+   * Lets the standbys delete the rest of each cut up to the floor that readers report as lost
+   * because of a destroyed frame, and so of the consecutive lost cuts after the floor. The disks'
+   * images still count such a frame as a copy.
    */
   void recordDestroyedHolds() {
     long floorEpoch = system.checker.expected.getRetention().floorEpoch();
+    IntervalSet lostCuts =
+        system.getLatestReading().getLostCuts().getEpochs().subtract(findUnexplainedCuts());
     system.checker.destroyedCuts =
         system.checker.destroyedCuts.unite(
-            system
-                .getLatestReading()
-                .getLostCuts()
-                .getEpochs()
-                .subtract(findUnexplainedCuts())
-                .intersect(IntervalSet.ofRange(1, floorEpoch - 1)));
+            lostCuts.intersect(IntervalSet.ofRange(1, lostCuts.findFirstAbsent(floorEpoch) - 1)));
   }
 
   private void releaseLostHolds(OperatorActions operator) {

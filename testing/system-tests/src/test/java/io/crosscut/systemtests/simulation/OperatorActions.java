@@ -2,6 +2,7 @@ package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -161,6 +162,17 @@ final class OperatorActions {
           setOperatorLatency(LOCAL_LATENCY);
           operators.getLast().promoteTimeline(this::acceptPromotion);
         });
+  }
+
+  /** Starts a promotion with {@code --accept-loss-after}. */
+  void promoteNewestIntactCut() {
+    long intactEpoch =
+        system.checker.getRestorableCuts().subtract(system.lostCopies.getReportedCuts()).getLast();
+    IntervalSet droppedCuts = IntervalSet.ofRange(intactEpoch + 1, system.checker.getSavedEpoch());
+    promoting = true;
+    pendingPromotionCount = 1;
+    system.checker.droppedCuts = droppedCuts;
+    getOperator().promoteTimeline(droppedCuts, this::acceptPromotion);
   }
 
   /** Starts a planned switchover. */

@@ -37,8 +37,14 @@ final class PromiseChecker {
   /** Likewise for leases, which also stop the floor. */
   final Set<Long> leasedEpochs = new TreeSet<>();
 
-  /** Held cuts below the floor that need a frame which the faults have destroyed on every disk. */
+  /**
+   * Lost cuts whose remains may be deleted. They need a frame which the faults have destroyed on
+   * every disk.
+   */
   IntervalSet destroyedCuts = IntervalSet.EMPTY;
+
+  /** The lost cuts that an operator has told a promotion to omit. */
+  IntervalSet droppedCuts = IntervalSet.EMPTY;
 
   private final Simulation simulation;
 
@@ -155,7 +161,7 @@ final class PromiseChecker {
                     lossWindowNanos));
     if (reading.confirmed()) {
       requireTrue(
-          earlier.savedEpochs().subtract(watermark.savedEpochs()).isEmpty(),
+          earlier.savedEpochs().subtract(droppedCuts).subtract(watermark.savedEpochs()).isEmpty(),
           "P3: the announced cuts went back from %s to %s",
           earlier.savedEpochs(),
           watermark.savedEpochs());
@@ -203,7 +209,7 @@ final class PromiseChecker {
       }
     }
     requireTrue(
-        announced.savedEpochs().subtract(saved.savedEpochs()).isEmpty(),
+        announced.savedEpochs().subtract(droppedCuts).subtract(saved.savedEpochs()).isEmpty(),
         "rule 16: a promotion has dropped announced cut %d",
         announced.epoch());
     requireTrue(

@@ -11,6 +11,7 @@ import io.crosscut.admin.decision.SealRequester;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.epoch.TopologyClient;
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CatalogProtocol.Verification;
 import io.crosscut.protocol.message.CatalogProtocol.Verify;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
@@ -163,8 +164,14 @@ final class SimulatedOperator {
 
   /** Repeats an unplanned promotion until it succeeds. */
   void promoteTimeline(Consumer<Promotion> callback) {
+    promoteTimeline(IntervalSet.EMPTY, callback);
+  }
+
+  void promoteTimeline(IntervalSet droppedCuts, Consumer<Promotion> callback) {
     sendRequest(
-        () -> requestPromotion(getDecisions(), null), callback, () -> promoteTimeline(callback));
+        () -> requestPromotion(getDecisions(), null, droppedCuts),
+        callback,
+        () -> promoteTimeline(droppedCuts, callback));
   }
 
   /** Repeats the steps of {@code PlannedSwitchover}, which blocks, until they succeed. */
@@ -221,7 +228,11 @@ final class SimulatedOperator {
     Consumer<Promotion> completion =
         callback.andThen(_ -> sendRequest(requester::cancelSeal, _ -> {}, () -> {}));
     Runnable promotion =
-        () -> sendRequest(() -> requestPromotion(session, evidence.get()), completion, retry);
+        () ->
+            sendRequest(
+                () -> requestPromotion(session, evidence.get(), IntervalSet.EMPTY),
+                completion,
+                retry);
     if (evidence.filter(SealEvidence::verified).isPresent()) {
       promotion.run();
     } else if (requester.isFenced()) {
@@ -247,10 +258,15 @@ final class SimulatedOperator {
   }
 
   private CompletableFuture<Promotion> requestPromotion(
-      DecisionSession session, SealEvidence seal) {
+      DecisionSession session, SealEvidence seal, IntervalSet droppedCuts) {
     return session.promoteTimeline(
         new DecisionSession.PromotionRequest(
-            2, platform.clock().getBootId(), "simulation", seal, Duration.ofSeconds(2)));
+            2,
+            platform.clock().getBootId(),
+            "simulation",
+            seal,
+            Duration.ofSeconds(2),
+            droppedCuts));
   }
 
   /** Has {@code epoch} in {@code keptEpochs} from the grant until the request to release it. */

@@ -7,6 +7,7 @@ import io.crosscut.platform.Futures;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.DecisionProtocol.AcknowledgeBreaks;
 import io.crosscut.protocol.message.DecisionProtocol.CatalogView;
 import io.crosscut.protocol.message.DecisionProtocol.CheckCut;
@@ -51,9 +52,25 @@ public final class DecisionSession {
    *
    * @param seal null unless the switchover is planned
    * @param timeout the limit for each step
+   * @param droppedCuts the newest saved cuts, which are lost. The promotion omits them unless a
+   *     later cut is saved before the fence
    */
   public record PromotionRequest(
-      int timeline, UUID ownerId, String location, @Nullable SealEvidence seal, Duration timeout) {}
+      int timeline,
+      UUID ownerId,
+      String location,
+      @Nullable SealEvidence seal,
+      Duration timeout,
+      IntervalSet droppedCuts) {
+    public PromotionRequest(
+        int timeline,
+        UUID ownerId,
+        String location,
+        @Nullable SealEvidence seal,
+        Duration timeout) {
+      this(timeline, ownerId, location, seal, timeout, IntervalSet.EMPTY);
+    }
+  }
 
   static final Duration LOG_TIMEOUT = Duration.ofSeconds(10);
 
@@ -164,7 +181,7 @@ public final class DecisionSession {
         .thenCompose(
             nodes ->
                 callGroups(otherGroups, fence, request.timeout())
-                    .thenApply(others -> new FencedNodes(nodes, others)));
+                    .thenApply(others -> new FencedNodes(nodes, others, request.droppedCuts())));
   }
 
   /**

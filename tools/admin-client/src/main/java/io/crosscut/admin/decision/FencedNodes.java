@@ -1,5 +1,6 @@
 package io.crosscut.admin.decision;
 
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.DecisionProtocol.Fenced;
 import io.crosscut.protocol.message.DecisionProtocol.Outcome;
 import io.crosscut.protocol.message.Watermark;
@@ -11,11 +12,19 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The answers to a promotion's fence, from two nodes of each replica group. */
-record FencedNodes(List<Fenced> catalogNodes, List<Outcome> otherNodes) {
+record FencedNodes(List<Fenced> catalogNodes, List<Outcome> otherNodes, IntervalSet droppedCuts) {
   Watermark getFinalWatermark() {
-    return catalogNodes.stream()
-        .map(Fenced::watermark)
-        .reduce(Watermark.NONE, Watermark::getMaximum);
+    Watermark newest =
+        catalogNodes.stream().map(Fenced::watermark).reduce(Watermark.NONE, Watermark::getMaximum);
+    if (!droppedCuts.contains(newest.epoch())) {
+      return newest;
+    }
+    return new Watermark(
+        newest.timeline(),
+        newest.savedEpochs().subtract(droppedCuts),
+        /* ageEvidence= */ null,
+        newest.topologyVersion(),
+        newest.finalBelowEpoch());
   }
 
   /** Returns each source's earliest unreported break that flags the final cut. */

@@ -79,26 +79,43 @@ final class FollowedDirectory implements Closeable {
    * plan. Only reading a cut proves that it restores, and a fence cannot be undone.
    */
   RestorePlan applyNewestCut(CatalogClient catalog, DecisionClient decisions) throws IOException {
-    Restorer opened = getRestorer(catalog);
     for (int count = 1; ; count++) {
       long startNanos = System.nanoTime();
-      long epoch = catalog.readWatermark().watermark().epoch();
-      RestorePlan plan;
-      try (Lease lease = decisions.acquireLease(epoch, "promote")) {
-        lease.watchProgress(requireNonNull(deltas)::getReadCount);
-        plan = catalog.planRestore(epoch);
-        opened.applyCut(plan);
-      } catch (DataUnavailableException e) {
-        // The failed reads have made the standbys check the data, so they can name an intact cut.
-        catalog.readRestorableCuts().requireRestorable(epoch);
-        throw e;
-      }
-      opened.syncSources();
+      RestorePlan plan = applyCut(catalog, decisions, catalog.readWatermark().watermark().epoch());
       if (count == MAX_CATCH_UP_COUNT
           || System.nanoTime() - startNanos < MAX_CATCH_UP_TIME.toNanos()) {
         return plan;
       }
     }
+  }
+
+  /** Durably applies cut {@code epoch}, unless that would delete the last copy of later writes. */
+  RestorePlan applyEarlierCut(CatalogClient catalog, DecisionClient decisions, long epoch)
+      throws IOException {
+    if (getRestorer(catalog).hasDataAfter(catalog.planRestore(epoch))) {
+      throw directory.createRefusal(
+          "has writes after cut "
+              + epoch
+              + ", and may be their last copy; keep it, and choose a new directory");
+    }
+    return applyCut(catalog, decisions, epoch);
+  }
+
+  private RestorePlan applyCut(CatalogClient catalog, DecisionClient decisions, long epoch)
+      throws IOException {
+    Restorer opened = getRestorer(catalog);
+    RestorePlan plan;
+    try (Lease lease = decisions.acquireLease(epoch, "promote")) {
+      lease.watchProgress(requireNonNull(deltas)::getReadCount);
+      plan = catalog.planRestore(epoch);
+      opened.applyCut(plan);
+    } catch (DataUnavailableException e) {
+      // The failed reads have made the standbys check the data, so they can name an intact cut.
+      catalog.readRestorableCuts().requireRestorable(epoch);
+      throw e;
+    }
+    opened.syncSources();
+    return plan;
   }
 
   /** See {@link RestoreDirectory#validateServices}. */

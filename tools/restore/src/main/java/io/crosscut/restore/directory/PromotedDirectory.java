@@ -99,13 +99,20 @@ final class PromotedDirectory implements Closeable {
   }
 
   /**
-   * Does all of {@link #finishPromotion} that is reversible, for the newest saved cut, and returns
-   * that cut's epoch.
+   * Does all of {@link #finishPromotion} that is reversible, for {@code intactEpoch} or else the
+   * newest saved cut, and returns that cut's epoch.
    */
   long preparePromotion(
-      CatalogClient catalog, DecisionClient decisions, int timeline, boolean startsServices)
+      CatalogClient catalog,
+      DecisionClient decisions,
+      int timeline,
+      boolean startsServices,
+      @Nullable Long intactEpoch)
       throws IOException {
-    RestorePlan plan = copy.applyNewestCut(catalog, decisions);
+    RestorePlan plan =
+        intactEpoch == null
+            ? copy.applyNewestCut(catalog, decisions)
+            : copy.applyEarlierCut(catalog, decisions, intactEpoch);
     ClusterConfig services =
         copy.validateServices(plan, timeline, createConfigEditor(plan.breaks()));
     if (startsServices) {

@@ -16,6 +16,7 @@ import io.crosscut.platform.UsageException;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.DecisionProtocol.CatalogView;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.Watermark;
@@ -34,12 +35,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeout limits each wait for the standbys, and the stop of writes before the fence
  * @param acceptsTimelineLoss whether to end a timeline of which the standbys have no cut
+ * @param intactEpoch the cut to promote because all later ones are lost; null for the newest
  */
 public record Promoter(
     ClusterConfig config,
     Path outputDirectory,
     Duration timeout,
     boolean acceptsTimelineLoss,
+    @Nullable Long intactEpoch,
     FlaggedCutPolicy flaggedCutPolicy,
     RecoveryListener listener) {
   /**
@@ -91,7 +94,11 @@ public record Promoter(
                 directory.getOrCreateOwnerId(),
                 directory.describeLocation(),
                 null,
-                timeout);
+                timeout,
+                // A standby with an intact copy can have returned during the restore.
+                intactEpoch == null || committed != null
+                    ? IntervalSet.EMPTY
+                    : DroppedCuts.selectCuts(catalog.readRestorableCuts(), intactEpoch));
         Promotion promotion =
             planned && committed == null
                 ? promoteSealedSources(catalog, decisions, directory, request)
@@ -203,6 +210,16 @@ public record Promoter(
                   + " cut %d")
               .formatted(timeline - 1, previous.get().location(), watermark.epoch()));
     }
+    if (intactEpoch != null) {
+      var _ = DroppedCuts.selectCuts(catalog.readRestorableCuts(), intactEpoch);
+      if (previous.isPresent() && intactEpoch < previous.get().finalWatermark().epoch()) {
+        throw new UsageException(
+            "cut %d precedes the promotion to timeline %d; use 'crosscut restore --cut %1$d'"
+                .formatted(intactEpoch, timeline - 1));
+      }
+      requireAcceptedCut(catalog, intactEpoch);
+      return;
+    }
     // A switchover refuses a diverged source in any case, and names the remedy for that.
     if (!planned
         || catalog.getTopology().listSourcesAt(watermark.epoch()).stream()
@@ -231,11 +248,13 @@ public record Promoter(
       boolean checksStart)
       throws IOException {
     try {
-      long epoch = directory.preparePromotion(catalog, decisions, timeline, checksStart);
+      long epoch =
+          directory.preparePromotion(catalog, decisions, timeline, checksStart, intactEpoch);
       decisions.awaitStoredCut(epoch, timeout);
       return epoch;
     } catch (DataUnavailableException e) {
-      throw new IOException(e.getMessage() + ". This command has fenced nothing", e);
+      throw new IOException(
+          e.getMessage() + ". This command has fenced nothing" + describeLossOption(catalog), e);
     } catch (CatalogUnavailableException e) {
       throw new IOException(
           e.getMessage()
@@ -243,6 +262,15 @@ public record Promoter(
               + describeFullStandbys(catalog)
               + "start any stopped standby, and repeat the command, or use 'crosscut restore'",
           e);
+    }
+  }
+
+  private static String describeLossOption(CatalogClient catalog) {
+    try {
+      return DroppedCuts.describeOption(catalog.readRestorableCuts());
+    } catch (IOException _) {
+      // The caller reports the first failure.
+      return "";
     }
   }
 
