@@ -74,11 +74,15 @@ record StandbyCatalogHost(
   }
 
   @Override
-  public boolean needsFloorAtLostCut(long floorEpoch) {
+  public boolean mayMoveFloorToLostCut(long floorEpoch) {
     return losses.getLostCuts().getEpochs().contains(floorEpoch)
-        && !losses.needsForeignCopy(losses.getFloorLimit())
-        && groups.isFloorRequestedByFullNode(
-            floorEpoch, ExpiryEstimate.createVote(writer, compactor, floorEpoch));
+        && !losses.needsForeignCopy(losses.getFloorLimit());
+  }
+
+  @Override
+  public boolean isFloorRequestedByFullNode(long floorEpoch) {
+    return groups.isFloorRequestedByFullNode(
+        floorEpoch, ExpiryEstimate.createVote(writer, compactor, floorEpoch));
   }
 
   @Override

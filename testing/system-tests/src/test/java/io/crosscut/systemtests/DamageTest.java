@@ -197,8 +197,7 @@ class DamageTest extends ClusterTestBase {
     assertThat(catalog.getStatus().savedEpoch()).isEqualTo(intactEpoch);
     assertThat(runCommand("wait", "--token", client.getCausalContext().exportToken()).exitCode())
         .isEqualTo(3);
-    assertThat(CrosscutProcess.runInProcess(Stream.of("dump", "--data", output)).output())
-        .contains("\"kept\"");
+    assertThat(CrosscutProcess.runDump(output.getParent(), output)).contains("\"kept\"");
   }
 
   private Result runPromote(Path output, long intactEpoch) {

@@ -31,10 +31,13 @@ public interface CatalogHost {
   long findNewestIntactEpoch();
 
   /**
-   * Returns whether a full node needs the floor at the lost cut {@code floorEpoch}, and a lease can
-   * keep the cut at {@link #getFloorLimit}.
+   * Returns whether cut {@code floorEpoch} is lost, and a lease can keep the cut at {@link
+   * #getFloorLimit}.
    */
-  boolean needsFloorAtLostCut(long floorEpoch);
+  boolean mayMoveFloorToLostCut(long floorEpoch);
+
+  /** Offers {@code floorEpoch} to all nodes, and returns whether a full one requests it. */
+  boolean isFloorRequestedByFullNode(long floorEpoch);
 
   /**
    * Returns the floor to commit now, from that of {@code retention} up to {@code candidateEpoch}.

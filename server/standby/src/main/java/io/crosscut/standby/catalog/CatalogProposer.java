@@ -8,6 +8,7 @@ import io.crosscut.consensus.GroupMember;
 import io.crosscut.consensus.MemberStatus;
 import io.crosscut.platform.Clock;
 import io.crosscut.protocol.message.DecisionProtocol;
+import io.crosscut.protocol.message.DecisionProtocol.LeaseGrant;
 import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
 import io.crosscut.protocol.message.DecisionProtocol.Outcome;
 import io.crosscut.protocol.message.DecisionProtocol.PutLease;
@@ -57,6 +58,7 @@ final class CatalogProposer {
   private final CatalogClock catalogClock;
   private final long startedAtNanos;
   private final Queue<Request> requests = new ArrayDeque<>();
+  private final LeaseFloorLimit leaseLimit = new LeaseFloorLimit();
   private long configuredRetentionMs;
   private MemberStatus status = MemberStatus.INITIAL;
   private long statusChangedAtNanos;
@@ -173,6 +175,7 @@ final class CatalogProposer {
     long candidateEpoch =
         Math.min(state.announcements().findFloorCandidate(timeMs, retentionMs), announcedEpoch);
     List<Long> lapsedLeaseIds = new ArrayList<>();
+    List<LeaseGrant> leases = new ArrayList<>();
     for (RenewedLease lease : state.leasesById().values()) {
       if (leasesMayLapse
           && timeMs - lease.renewedAtMs() > DecisionProtocol.LEASE_DURATION.toMillis()) {
@@ -180,10 +183,16 @@ final class CatalogProposer {
           lapsedLeaseIds.add(lease.grant().id());
         }
       } else {
-        candidateEpoch = Math.min(candidateEpoch, lease.grant().floorLimit());
+        leases.add(lease.grant());
       }
     }
-    long floorEpoch = selectFloor(candidateEpoch);
+    long floorEpoch =
+        selectFloor(
+            leaseLimit.limitCandidate(
+                state.retention().floorEpoch(),
+                candidateEpoch,
+                leases,
+                host::isFloorRequestedByFullNode));
     return new Tick(
         timeMs,
         retentionMs,
@@ -201,7 +210,10 @@ final class CatalogProposer {
   private long selectFloor(long candidateEpoch) {
     long limitEpoch = host.getFloorLimit();
     boolean passesLimit =
-        limitEpoch > 0 && limitEpoch < candidateEpoch && host.needsFloorAtLostCut(candidateEpoch);
+        limitEpoch > 0
+            && limitEpoch < candidateEpoch
+            && host.mayMoveFloorToLostCut(candidateEpoch)
+            && host.isFloorRequestedByFullNode(candidateEpoch);
     if (passesLimit && limitEpoch == state.retention().floorEpoch()) {
       return candidateEpoch;
     }

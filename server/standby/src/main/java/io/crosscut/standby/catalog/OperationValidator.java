@@ -100,7 +100,10 @@ final class OperationValidator {
     if (isExpired(lease.cutEpoch(), retention)) {
       return refuseExpiredCut(lease.cutEpoch(), retention);
     }
-    if (floorLimit != null && floorLimit < retention.floorEpoch()) {
+    // LeaseFloorLimit can let the floor pass the limit of an existing lease.
+    if (floorLimit != null
+        && floorLimit < retention.floorEpoch()
+        && view.findLease(lease.id()).isEmpty()) {
       return refuseExpiredCut(floorLimit, retention);
     }
     boolean isLikeHold = floorLimit != null && floorLimit == PutLease.NO_FLOOR_LIMIT;
@@ -122,10 +125,14 @@ final class OperationValidator {
 
   private static Optional<Outcome> validatePromotion(Promotion promotion, CatalogView view) {
     int timeline = promotion.timeline();
+    if (view.findPromotion(timeline).isPresent()) {
+      // The command would change nothing, and is the only one that can fill the log with its size.
+      return Optional.of(view);
+    }
     boolean hasStarted =
         promotion.finalWatermark().timeline() >= timeline
             || view.promotions().stream().anyMatch(other -> other.timeline() > timeline);
-    return hasStarted && view.findPromotion(timeline).isEmpty()
+    return hasStarted
         ? createRefusal(
             "the standbys are already beyond timeline "
                 + (timeline - 1)

@@ -19,6 +19,7 @@ final class FakeStandby implements CatalogHost {
   Topology topology = Topology.NONE;
   boolean sealRequested;
   boolean recovering;
+  boolean full;
   boolean compactionCostEffective = true;
   Duration syncLatency = Duration.ofMillis(5);
   Retention retention = Retention.NONE;
@@ -106,7 +107,12 @@ final class FakeStandby implements CatalogHost {
   }
 
   @Override
-  public boolean needsFloorAtLostCut(long floorEpoch) {
+  public boolean isFloorRequestedByFullNode(long floorEpoch) {
+    return full;
+  }
+
+  @Override
+  public boolean mayMoveFloorToLostCut(long floorEpoch) {
     return false;
   }
 

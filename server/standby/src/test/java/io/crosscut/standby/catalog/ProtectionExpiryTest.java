@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crosscut.admin.decision.LeaseRenewer;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.simulation.Simulation;
 import java.time.Duration;
@@ -129,8 +128,27 @@ final class ProtectionExpiryTest {
   }
 
   @Test
-  @KnownBug(ids = "KB37", failure = "floor beside overlapping restores")
+  void restoreStopsTheFloorOfFullStandbysAfterAtMostOneMove() {
+    simulation.runFor(Duration.ofSeconds(10));
+    LeaseRenewer first = leaseNewestCut();
+    catalog.standbys.values().forEach(standby -> standby.full = true);
+    simulation.runFor(RETENTION.multipliedBy(2));
+    LeaseRenewer second = leaseNewestCut();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(catalog.getRetention().floorEpoch()).isZero();
+
+    operator.runCall(_ -> first.releaseLease());
+    catalog.runUntilFloorReaches(1, Duration.ofSeconds(5));
+    long floorEpoch = catalog.getRetention().floorEpoch();
+    simulation.runFor(DecisionProtocol.LEASE_DURATION.multipliedBy(2));
+
+    assertThat(catalog.getRetention().floorEpoch()).isEqualTo(floorEpoch);
+    assertThat(second.isLapsed()).isFalse();
+  }
+
+  @Test
   void overlappingRestoresDoNotStopExpiry() {
+    catalog.standbys.values().forEach(standby -> standby.full = true);
     simulation.runFor(Duration.ofSeconds(10));
     LeaseRenewer lease = leaseNewestCut();
     for (int index = 0; index < 10; index++) {

@@ -119,6 +119,23 @@ class RestorerTest {
   }
 
   @Test
+  void detectsDataThatAnEarlierCutWouldDelete() throws IOException {
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      backup.addDelta(FIRST, 1, createRandomWrites(1));
+    }
+    try (StandinRestoreTarget target = openTarget("actual")) {
+      RestorePlan earlierPlan = createPlan(planDeltas(FIRST, 1));
+      RestorePlan plan = createPlan(planDeltas(FIRST, 2));
+      Restorer restorer = createRestorer(plan, target);
+      assertThat(restorer.hasDataAfter(earlierPlan)).isFalse();
+      restorer.applyCut(plan);
+
+      assertThat(restorer.hasDataAfter(earlierPlan)).isTrue();
+      assertThat(restorer.hasDataAfter(plan)).isFalse();
+    }
+  }
+
+  @Test
   void warmCopyFollowsAddedStreamsAddedSourcesAndNewGenerations() throws IOException {
     SequenceId reseeded = new SequenceId("second", 1, 3, 0);
     try (StandinRestoreTarget target = openTarget("actual")) {

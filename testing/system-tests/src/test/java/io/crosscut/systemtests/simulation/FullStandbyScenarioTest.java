@@ -2,6 +2,7 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.topology.Generation;
@@ -54,6 +55,22 @@ final class FullStandbyScenarioTest extends Scenario {
     system.getNode("standby-2").startIfStopped();
 
     awaitFreshCut();
+  }
+
+  @Test
+  @KnownBug(ids = "KB37", failure = "saved epoch with two catalog standbys")
+  void resumesWhileACatalogStandbyIsDown() {
+    startOutage(ClusterLayout.ONE_GROUP, null);
+    long savedEpoch = system.checker.getSavedEpoch();
+    system.getNode("standby-2").getProcess().kill();
+    operator.reseedSource(getSource(0));
+    simulation.runFor(Duration.ofMillis(500));
+    system.getNode("agent-0").startIfStopped();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(system.checker.getSavedEpoch())
+        .as("saved epoch with two catalog standbys")
+        .isGreaterThan(savedEpoch);
   }
 
   /** The agent opens a snapshot, but ends before the coordinators commit its generation. */
