@@ -11,6 +11,17 @@ The hold stays, and its cut stays listed as lost.
 **Test.** `DamagedExpiryScenarioTest.holdOnALostCutDoesNotFillTheStandbys`. The checker's images count a destroyed frame as a copy, so P1 now exempts a cut below
 the floor that needs a frame destroyed on every disk, once readers report it as lost.
 
-**What remains.** Overlapping restores stop the floor without end. Moving it would replace the data under the older restore, which would then start
-again. A provisional hold needs space for a copy of the data, and deleting unsaved data needs all three catalog nodes
-([why](simulation-full-standbys.md)).
+## Overlapping restores
+
+**Cause.** Each restore's lease kept the floor where the previous one had kept it.
+
+**Fix.** Once a full node requests a floor, `LeaseFloorLimit` waits only for the leases of that moment. Later ones keep their cuts, and stop the floor after it has moved.
+
+**Tests.** `ProtectionExpiryTest.overlappingRestoresDoNotStopExpiry`, whose standbys are now full, and `restoreStopsTheFloorOfFullStandbysAfterAtMostOneMove`.
+
+**Cost.** Such a later restore reads its unfinished sources again, once. No cut is saved until the earlier restores end.
+
+## What remains
+
+A provisional hold needs space for a copy of the data, and deleting unsaved data needs all three catalog nodes ([why](simulation-full-standbys.md)).
+`FullStandbyScenarioTest.resumesWhileACatalogStandbyIsDown` is the expected failure. [Lost cuts](kb224-full-standbys-with-lost-cuts.md) have similar limits.

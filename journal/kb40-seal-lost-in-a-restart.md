@@ -10,5 +10,15 @@
 
 **Cost.** One small file. A standby that ends between its fence and that write, or whose disk is full, has no proof.
 
-**Still open.** If no standby has an intact copy of the newest cut, `promote` refuses before the fence, and only `restore` works. Promoting an older cut would drop
-announced cuts, which rule 16 forbids, so it needs a new command with the operator's consent. `promotionContinuesFromTheNewestIntactCut` is the expected failure.
+## A lost newest cut
+
+**Cause.** The final cut was always the newest saved one, so only `restore` worked, with a new `cluster_id` and without a fence.
+
+**Fix.** `--accept-loss-after` names the newest intact cut, and the committed watermark omits the later ones. The command checks that before and after its restore.
+If a later cut is saved between that check and the fence, it promotes that cut and drops nothing. It refuses a directory with later writes, which applying the cut would delete.
+
+**Tests.** `DamageScenarioTest.promotionContinuesFromTheNewestIntactCut`, which was the expected failure and now gives the consent; the checker exempts only the cuts
+that it names. Also `DamagedExpiryScenarioTest.promotesAnIntactCutBelowTheFloor`, and `DamageTest` on real processes.
+
+**Cost.** With the option, a promotion lacks announced cuts. It is a cold restore unless the warm copy is behind. A warm copy that has the lost cut cannot be promoted.
+A catalog standby that missed the promotion needs an empty directory.

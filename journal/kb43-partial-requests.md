@@ -13,4 +13,7 @@ wait, a sender that delivers under 16 KiB in 2 s is disconnected. A handshake ha
 
 **Cost.** With 26 or more of the largest requests in transit, further large ones wait.
 
-**Still open.** The standby's worst case and the size of the Raft log, which have no reproduction. The stand-in's slow growth was not measured again.
+**The catalog log** holds 1,024 commands between snapshots. Of the operators' requests, only a promotion can be large, and a repeated one is now logged as a read
+(`CatalogLogSizeTest`).
+
+**Still open.** The standby's worst case, which has no reproduction. The stand-in's slow growth was not measured again.

@@ -8,7 +8,7 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
 file `kbNNN-*.md` here. The next free id is KB230.
 
-No fix has been built for KB9, KB21, KB36, KB60, KB105 and KB224; most have a file here with the reason.
+No fix has been built for KB9, KB21, KB36, KB60 and KB105; most have a file here with the reason.
 
 ## Checks that are weaker than they should be
 
@@ -26,7 +26,7 @@ No fix has been built for KB9, KB21, KB36, KB60, KB105 and KB224; most have a fi
 None of these is reproduced on a quiet machine.
 
 - **Replacements:** if one is abandoned after the new instance reached a single standby, which then fails, the other two may stay separated. Status names no ignored peer.
-- **Expiry:** `LostHolds` may trust outdated repair results on a full disk. The content of a restored
+- **Expiry:** the content of a restored
   delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
 - **Transfers:** a spare of the previous release may take over a log that has dependencies.
 - **Flags:** a copy with its original's host name, address and directory is dated like a
@@ -35,8 +35,7 @@ None of these is reproduced on a quiet machine.
   drops `link_address`. 256 leases may block `promote`. A follower may exit when its own backup moves to empty standbys.
   `recover` with one wiped and one lagging standby may leave nothing to promote. Most refusals before the fence leave `follow` stopped. `promote` with the file of a
   later timeline waits for its timeout, and then advises a repetition that cannot help (seen once).
-- **Standbys:** `LossDetector` intersects cuts, so
-  three differently damaged copies show as lost until one is repaired. Nobody has crossed epoch 65,536
+- **Standbys:** nobody has crossed epoch 65,536
   on real processes.
 - **Sources and clients:** One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps because of KB241.

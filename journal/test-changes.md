@@ -175,6 +175,9 @@ It now writes 48 keys at a fixed rate, and starts an outage of 26 s instead of 3
 `full` are the same. It also requires that the cuts expire during the outage, because without the backlog estimate a compaction can still
 finish before the whole backlog arrives: the check for `full` alone caught 3 of 6 seeds. It passes 40 of 40 seeds, and fails 10 of 10 without the estimate.
 
+With their first parameters (KB76), one later run of this case and one of the reserve case at 3.4 MB still had a full standby. The three cases of
+`expiresCutsWhenOnlyTwoStandbysAreFull` passed with random clients and 5.5 MB. The changed parameters remain.
+
 ### Changes with the storage fixes
 
 A [second reader](#after-the-new-layout) has checked them.
