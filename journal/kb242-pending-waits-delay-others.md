@@ -6,7 +6,7 @@
 
 **Cause.** A standby holds a request with only pending tokens for 2 s. Those used all 64 requests of `StandbyPoller`.
 
-**Fix.** While they do, one further request every 100 ms takes the queued tokens of all epochs, the oldest first.
+**Fix.** While they do, one further request every 100 ms takes the queued tokens of all epochs.
 
 **Test.** `StandbyPollerTest`, which gets no request without the fix.
 

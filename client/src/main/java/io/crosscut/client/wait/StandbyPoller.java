@@ -1,5 +1,6 @@
 package io.crosscut.client.wait;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.crosscut.client.CausalToken;
@@ -10,15 +11,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
@@ -53,8 +50,8 @@ final class StandbyPoller {
   private final Function<HttpRequest, CompletableFuture<HttpResponse<String>>> requestSender;
 
   // Guarded by this. A token is queued once, however many waits and attempts name it.
-  private final NavigableMap<BatchKey, Map<String, Poll>> queuedBatches =
-      new TreeMap<>(Comparator.comparingInt(BatchKey::timeline).thenComparingLong(BatchKey::epoch));
+  // Batches leave in order of arrival, because tokens of low epochs can stay pending for ever.
+  private final Map<BatchKey, Map<String, Poll>> queuedBatches = new LinkedHashMap<>();
   private long nextSendNanos = System.nanoTime();
   private int openRequestCount;
   private int overflowRequestCount;
@@ -117,7 +114,7 @@ final class StandbyPoller {
     removeFinishedWaits();
     List<Map<String, Poll>> batches = new ArrayList<>();
     while (!queuedBatches.isEmpty() && openRequestCount < MAX_OPEN_REQUEST_COUNT) {
-      batches.add(takeTokens(queuedBatches.firstKey()));
+      batches.add(takeTokens(1));
       openRequestCount++;
     }
     scheduleSend();
@@ -130,7 +127,7 @@ final class StandbyPoller {
     if (!needsOverflowRequest()) {
       return Optional.empty();
     }
-    Map<String, Poll> batch = takeTokens(queuedBatches.lastKey());
+    Map<String, Poll> batch = takeTokens(queuedBatches.size());
     overflowRequestCount++;
     scheduleSend();
     return Optional.of(batch);
@@ -144,12 +141,12 @@ final class StandbyPoller {
     queuedBatches.values().removeIf(Map::isEmpty);
   }
 
-  /** Removes the oldest tokens up to {@code lastKey} that fit into one request. */
-  private Map<String, Poll> takeTokens(BatchKey lastKey) {
+  /** Removes the tokens of the first {@code batchCount} batches that fit into one request. */
+  private Map<String, Poll> takeTokens(int batchCount) {
     Map<String, Poll> batch = new LinkedHashMap<>();
     int byteCount = 0;
-    Collection<Map<String, Poll>> queues = queuedBatches.headMap(lastKey, true).values();
-    for (Map<String, Poll> queued : queues) {
+    for (BatchKey key : queuedBatches.keySet().stream().limit(batchCount).toList()) {
+      Map<String, Poll> queued = requireNonNull(queuedBatches.remove(key));
       for (Iterator<Map.Entry<String, Poll>> entries = queued.entrySet().iterator();
           entries.hasNext()
               && byteCount + CausalToken.MAX_ENCODED_LENGTH < WaitResult.MAX_BATCH_BYTES; ) {
@@ -158,8 +155,11 @@ final class StandbyPoller {
         byteCount += entry.getKey().length() + 1;
         entries.remove();
       }
+      if (!queued.isEmpty()) {
+        queuedBatches.put(key, queued);
+        break;
+      }
     }
-    queues.removeIf(Map::isEmpty);
     return batch;
   }
 
