@@ -21,5 +21,5 @@ values. Turning off `paranoid_checks` would also hide failed flushes. The cost i
 
 **A partition's last message** gives its next offset. If it is unreadable, only that partition now fails its requests (`queueStartsWithADamagedLastMessage`).
 
-**Still open.** The server exits once, at the first failed compaction (`DamagedTableTest`). A start fails if the checkpoint or a prepare is unreadable, also after `--discard-log-from`
+**Still open.** The server exits once, at the first failed compaction (`DamagedTableTest`). A start fails if the checkpoint is unreadable, or any block that the search for prepares reads (seen on real processes), also after `--discard-log-from`
 has truncated the log as requested. A committed prepare that becomes unreadable keeps its rows locked. Serving without either could give wrong answers.

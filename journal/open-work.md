@@ -28,7 +28,6 @@ None of these is reproduced on a quiet machine.
 - **Replacements:** if one is abandoned after the new instance reached a single standby, which then fails, the other two may stay separated. Status names no ignored peer.
 - **Expiry:** the content of a restored
   delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
-- **Transfers:** a spare of the previous release may take over a log that has dependencies.
 - **Flags:** a copy with its original's host name, address and directory is dated like a
   rollback. Cuts with streams under other names may stay unflagged if the source has already diverged.
 - **Failover:** if a timeline moves from the old standbys to new ones, `promote` on the old ones returns their last cut without a warning. The promoted file

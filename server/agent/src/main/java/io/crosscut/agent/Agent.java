@@ -2,6 +2,7 @@ package io.crosscut.agent;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.connector.source.ServiceHeartbeat;
 import io.crosscut.connector.source.Source;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Role;
@@ -37,6 +38,8 @@ public final class Agent {
   private static final long SPARE_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
 
+  private static final long SERVICE_TIMEOUT_NANOS = MILLISECONDS.toNanos(2000);
+
   /** The lock is kept referenced, because collecting it would release it. */
   private record Ownership(Closeable lock, MarkerJournal journal) {}
 
@@ -44,6 +47,7 @@ public final class Agent {
   private final ClusterConfig config;
   private final AgentConfig self;
   private final SourceAdapter source;
+  private final ServiceHeartbeat heartbeat;
   private final Hello hello;
   private final SourceAccess access;
   private final ReplicaGroups groups;
@@ -51,12 +55,15 @@ public final class Agent {
   private @Nullable Ownership ownership;
   private @Nullable ActiveAgent active;
   private volatile boolean mayHoldLock;
+  private boolean hasTakenOver;
+  private boolean isSpareMissing;
 
   private Agent(
       Platform platform, ClusterConfig config, AgentConfig self, HostIdentity host, Source source) {
     this.platform = platform;
     this.config = config;
     this.self = self;
+    heartbeat = source instanceof ServiceHeartbeat capability ? capability : () -> 0;
     this.source = new SourceAdapter(source);
     this.source.setConfiguredStreams(config.getSource(self.source()).streams());
     hello = Hello.create(config, Role.AGENT, self.name());
@@ -92,6 +99,15 @@ public final class Agent {
     return mayHoldLock;
   }
 
+  /** Returns whether this process was a spare before it became active. */
+  boolean hasTakenOver() {
+    return hasTakenOver;
+  }
+
+  void setSpareMissing(boolean value) {
+    isSpareMissing = value;
+  }
+
   /**
    * Makes the replica groups of {@code edited}, which must list this agent, available. Call it on
    * the event loop.
@@ -124,6 +140,7 @@ public final class Agent {
             if (!firstAttempt) {
               LOGGER.warn("the active process of {} has ended; this spare takes over", self.name());
             }
+            hasTakenOver = !firstAttempt;
             ownership = acquired.get();
             sendReport();
             platform.loop().scheduleRepeatedly(REPORT_INTERVAL_NANOS, this::sendReport);
@@ -201,6 +218,12 @@ public final class Agent {
 
   /** Returns what this process tells the standbys about itself. Call it on the event loop. */
   public AgentReport createReport() {
+    return createOwnReport()
+        .withFailedProcesses(
+            heartbeat.getHeartbeatAgeNanos() > SERVICE_TIMEOUT_NANOS, isSpareMissing);
+  }
+
+  private AgentReport createOwnReport() {
     long roundTripNanos = groups.getCurrentGroup().findRoundTripNanos();
     Optional<String> failure = access.findFailure();
     AgentState unreadyState =

@@ -35,6 +35,8 @@ import org.slf4j.LoggerFactory;
  * its data directory, which outlasts the deletion of the other. It can stop before that, so the
  * spare first asks for the {@link LockHolder}. Killing is the only safe fence: a paused process
  * could otherwise resume in the middle of appending to the marker journal.
+ *
+ * <p>A spare counts heartbeats in a second file, so that the active process can report its absence.
  */
 public final class AgentWatchdog {
   private static final Logger LOGGER = LoggerFactory.getLogger(AgentWatchdog.class);
@@ -60,6 +62,8 @@ public final class AgentWatchdog {
 
   /** Linux reports CPU times in units of 1 / USER_HZ. */
   private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final int MAX_MISSED_SPARE_HEARTBEATS = 100;
 
   private static final int STATE_FIELD_INDEX = 0;
   private static final int USER_TICKS_FIELD_INDEX = 11;
@@ -99,6 +103,9 @@ public final class AgentWatchdog {
   private int blockedCount;
   private long blockedPid;
   private boolean isRegistered;
+  private OptionalLong lastSpareHeartbeat = OptionalLong.empty();
+  private long missedSpareHeartbeatCount;
+  private boolean hasSeenSpare;
 
   public AgentWatchdog(Platform platform, ClusterConfig config, String agentName) {
     this.platform = platform;
@@ -125,7 +132,9 @@ public final class AgentWatchdog {
               }
               if (agent.mayHoldLock()) {
                 sendHeartbeat(isCaughtUp(agent.createReport()));
+                watchSpare(agent);
               } else {
+                sendHeartbeat(getSpareFile(watchedHeartbeatFile), /* isCaughtUp= */ false);
                 watchHeartbeat();
               }
             });
@@ -148,6 +157,22 @@ public final class AgentWatchdog {
     }
   }
 
+  /** A spare is optional, so it is missing only if this process has had one or was one. */
+  private void watchSpare(Agent agent) {
+    long heartbeat = readHeartbeat(getSpareFile(ownHeartbeatFile)).count();
+    boolean isRunning = heartbeat != 0 && heartbeat != lastSpareHeartbeat.orElse(heartbeat);
+    lastSpareHeartbeat = OptionalLong.of(heartbeat);
+    hasSeenSpare |= isRunning;
+    missedSpareHeartbeatCount = isRunning ? 0 : missedSpareHeartbeatCount + 1;
+    agent.setSpareMissing(
+        (hasSeenSpare || agent.hasTakenOver())
+            && missedSpareHeartbeatCount > MAX_MISSED_SPARE_HEARTBEATS);
+  }
+
+  private static Path getSpareFile(Path heartbeatFile) {
+    return Path.of(heartbeatFile + ".spare");
+  }
+
   private boolean isCaughtUp(AgentReport report) {
     return report.state() == AgentState.SHIPPING
         && report.seeding() == null
@@ -155,7 +180,7 @@ public final class AgentWatchdog {
   }
 
   void watchHeartbeat() {
-    Heartbeat heartbeat = readHeartbeat();
+    Heartbeat heartbeat = readHeartbeat(watchedHeartbeatFile);
     missedHeartbeatCount = heartbeat.equals(lastHeartbeat) ? missedHeartbeatCount + 1 : 0;
     lastHeartbeat = heartbeat;
     if (missedHeartbeatCount > MAX_MISSED_HEARTBEATS - MIN_BLOCKED_COUNT) {
@@ -175,9 +200,9 @@ public final class AgentWatchdog {
    * Returns {@code NONE} if the file is absent, as it stays if it is deleted while the process
    * hangs.
    */
-  private Heartbeat readHeartbeat() {
+  private static Heartbeat readHeartbeat(Path file) {
     ByteBuffer heartbeat = ByteBuffer.allocate(Heartbeat.BYTES);
-    try (FileChannel channel = FileChannel.open(watchedHeartbeatFile)) {
+    try (FileChannel channel = FileChannel.open(file)) {
       channel.read(heartbeat, 0);
     } catch (NoSuchFileException absent) {
       return Heartbeat.NONE;
@@ -211,17 +236,21 @@ public final class AgentWatchdog {
         .orElse(false);
   }
 
-  /** Opens the file by name each time, so that it returns after a deletion. */
   void sendHeartbeat(boolean isCaughtUp) {
+    sendHeartbeat(ownHeartbeatFile, isCaughtUp);
+  }
+
+  /** Opens the file by name each time, so that it returns after a deletion. */
+  private void sendHeartbeat(Path file, boolean isCaughtUp) {
     sentHeartbeatCount++;
     caughtUpHeartbeatCount = isCaughtUp ? caughtUpHeartbeatCount + 1 : 0;
     long loopThreadId = caughtUpHeartbeatCount >= MIN_CAUGHT_UP_HEARTBEATS ? readThreadId() : 0;
     try {
-      if (!Files.exists(ownHeartbeatFile)) {
-        PrivateFiles.createDirectories(requireNonNull(ownHeartbeatFile.getParent()));
+      if (!Files.exists(file)) {
+        PrivateFiles.createDirectories(requireNonNull(file.getParent()));
       }
       try (FileChannel channel =
-          FileChannel.open(ownHeartbeatFile, StandardOpenOption.WRITE, StandardOpenOption.CREATE)) {
+          FileChannel.open(file, StandardOpenOption.WRITE, StandardOpenOption.CREATE)) {
         channel.write(
             ByteBuffer.allocate(Heartbeat.BYTES)
                 .putLong(sentHeartbeatCount)

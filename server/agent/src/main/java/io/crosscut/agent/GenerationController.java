@@ -48,6 +48,9 @@ final class GenerationController {
   private @Nullable SourceHistory history;
   private GenerationState state = new Idle();
 
+  /** The finding of the last {@link #prepareJournal}. */
+  private volatile boolean isJournalLost;
+
   GenerationController(
       SourceContext context,
       ReplicaGroups groups,
@@ -218,6 +221,7 @@ final class GenerationController {
     long firstEpoch = generation.firstEpoch();
     // No marker is placed in a directory that contradicts the topology.
     context.source().followTopology();
+    isJournalLost = seed == null && context.createGuard().isJournalLost();
     if (seed != null) {
       context.source().requireStreamsInTopology(seed.streamCount(), firstEpoch);
       checkInvariant(
@@ -232,7 +236,7 @@ final class GenerationController {
       }
       // Not before the generation is committed: a restarted agent would resume the previous one.
       context.source().retainFrom(marker);
-    } else if (context.createGuard().isJournalLost()) {
+    } else if (isJournalLost) {
       return Optional.empty();
     } else if (journal.getGeneration() != firstEpoch) {
       if (!generation.startsEmpty()
@@ -255,7 +259,7 @@ final class GenerationController {
     if (journalEpochs.isEmpty()) {
       return new NeedsSnapshot(
           generation.firstEpoch(),
-          generation.startsEmpty()
+          generation.startsEmpty() || isJournalLost
               ? Generation.Cause.EXISTING_DATA
               : Generation.Cause.SEEDING_INTERRUPTED);
     }
@@ -292,8 +296,8 @@ final class GenerationController {
             () -> OpenSnapshot.open(context, id, needed.firstEpoch(), cause, markers),
             opened -> {
               LOGGER.warn(
-                  "seeding about {} bytes of {} (cause: {}); no cut is saved until two standbys"
-                      + " have them",
+                  "seeding a snapshot of about {} bytes of {}, and the log after it (cause: {}); no"
+                      + " cut is saved until two standbys have both",
                   opened.estimatedBytes(),
                   source.getName(),
                   cause);

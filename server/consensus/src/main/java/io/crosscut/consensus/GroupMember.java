@@ -182,12 +182,12 @@ public final class GroupMember<S> implements Closeable {
     return storage.getGroupId();
   }
 
-  /** Closes the log. The platform's event loop must have stopped. */
   /** Returns whether the group has committed a new command since this member started. */
   public boolean isLogVerified() {
     return isLogVerified;
   }
 
+  /** Closes the log. The platform's event loop must have stopped. */
   @Override
   public void close() throws IOException {
     try (continuity) {

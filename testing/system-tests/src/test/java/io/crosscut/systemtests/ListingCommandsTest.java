@@ -3,10 +3,16 @@ package io.crosscut.systemtests;
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.admin.process.ClusterReadiness;
+import io.crosscut.admin.process.LocalNode;
+import io.crosscut.platform.Role;
 import io.crosscut.systemtests.CrosscutProcess.Result;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -77,7 +83,6 @@ class ListingCommandsTest extends OperatorTestBase {
   }
 
   @Test
-  @KnownBug(ids = "KB83", failure = "state with a dead stand-in")
   void statusIsNotHealthyWithADeadStandin() throws Exception {
     startCluster();
     cluster.killNodes(listNodesNamed(SOURCE));
@@ -88,5 +93,43 @@ class ListingCommandsTest extends OperatorTestBase {
     }
 
     assertThat(states).as("state with a dead stand-in").doesNotContain("healthy");
+    awaitFailedProcesses("[{\"kind\":\"service\",\"name\":\"database-0\"}]");
+    startStoppedNodes();
+    awaitFailedProcesses("[]");
+  }
+
+  @Test
+  void statusIsNotHealthyAfterEitherProcessOfAnAgentHasEnded() throws Exception {
+    startCluster();
+    List<LocalNode> processes = cluster.listNodes(Role.AGENT);
+    for (LocalNode process : processes.reversed()) {
+      Path heartbeatFile =
+          cluster.getConfig().getControlDirectory().resolve(AGENT + ".heartbeat.spare");
+      Files.deleteIfExists(heartbeatFile);
+      ClusterReadiness.startAndAwait(cluster, processes);
+      waitUntil(
+          "the spare has sent 40 heartbeats",
+          () ->
+              heartbeatFile.toFile().length() >= Long.BYTES
+                  && ByteBuffer.wrap(Files.readAllBytes(heartbeatFile)).getLong() >= 40);
+      awaitFailedProcesses("[]");
+
+      cluster.killNodes(List.of(process));
+
+      awaitFailedProcesses("[{\"kind\":\"spare\",\"name\":\"agent-database-0\"}]");
+      assertThat(runCommand("status").parseJson().required("state").asString())
+          .isNotEqualTo("healthy");
+    }
+  }
+
+  private void awaitFailedProcesses(String expectedJson) throws Exception {
+    waitUntil(
+        "failed_processes is " + expectedJson,
+        () ->
+            runCommand("status")
+                .parseJson()
+                .required("failed_processes")
+                .toString()
+                .equals(expectedJson));
   }
 }

@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * The output of {@code promote}, locked against followers and other promotions until it is closed.
  */
 final class PromotedDirectory implements Closeable {
-  private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
-
   private final Path directory;
   private final ClusterConfig production;
   private final FollowedDirectory copy;
@@ -95,7 +93,7 @@ final class PromotedDirectory implements Closeable {
   }
 
   String describeLocation() throws IOException {
-    return Files.readAllLines(HOST_NAME_FILE).getFirst() + ":" + directory.toRealPath();
+    return OutputPaths.describeLocation(directory);
   }
 
   /**
