@@ -559,7 +559,10 @@ public final class Standby {
         return;
       }
       switch (message) {
-        case Frame frame -> acceptFrame(frame);
+        case Frame frame -> {
+          Optional.ofNullable(peers.get(name)).ifPresent(Peer::recordActivity);
+          acceptFrame(frame);
+        }
         case TopologyUpdate(Topology topology) -> writer.adoptTopology(topology);
         case PeerAddresses addresses when peers.containsKey(name) ->
             instances.mergeAddresses(name, addresses);

@@ -58,6 +58,7 @@ public final class Peer implements RepairSource {
   private final TopologySender topologySender = new TopologySender();
   private boolean catchingUp;
   private long stateReceivedAtNanos;
+  private long activeAtNanos;
   private long connectedAtNanos;
   private long connectionId;
   private @Nullable PeerAddresses sentAddresses;
@@ -72,6 +73,7 @@ public final class Peer implements RepairSource {
       BiConsumer<Peer, RepairReply> repairListener) {
     clock = platform.clock();
     stateReceivedAtNanos = clock.getMonotonicNanos();
+    activeAtNanos = stateReceivedAtNanos;
     failedAtNanos = stateReceivedAtNanos;
     connectedAtNanos = stateReceivedAtNanos;
     connectionId = platform.random().nextLong();
@@ -83,6 +85,7 @@ public final class Peer implements RepairSource {
     Consumer<Message> replyListener =
         message -> {
           if (message instanceof RepairReply reply) {
+            recordActivity();
             repairListener.accept(this, reply);
           }
         };
@@ -169,12 +172,27 @@ public final class Peer implements RepairSource {
     long nowNanos = clock.getMonotonicNanos();
     catchingUp = state.catchingUp();
     // A node reports that it is catching up only while cuts are saved without it.
-    if (isUnresponsive()
+    if (isInactive()
         || (hasFailed() && (catchingUp || state.watermark().epoch() == failedAtEpoch))) {
       failedAtNanos = nowNanos;
       failedAtEpoch = state.watermark().epoch();
     }
     stateReceivedAtNanos = nowNanos;
+    activeAtNanos = nowNanos;
+  }
+
+  /**
+   * Records that frames have arrived from the node. Congestion can delay its state, which is no
+   * failure (rule 7). Only {@link #acceptState} ends an inactivity, because it records the failure.
+   */
+  public void recordActivity() {
+    if (!isInactive()) {
+      activeAtNanos = clock.getMonotonicNanos();
+    }
+  }
+
+  private boolean isInactive() {
+    return clock.getMonotonicNanos() - activeAtNanos > STATE_TIMEOUT_NANOS;
   }
 
   /**
@@ -196,9 +214,9 @@ public final class Peer implements RepairSource {
             || (hasFailed() && forwarder.getDelayNanos() > Repairer.TARGET_FORWARDING_DELAY_NANOS));
   }
 
-  /** Returns whether the node is unresponsive, or has not caught up since it last was. */
+  /** Returns whether the node is inactive, or has not caught up since it last was. */
   private boolean hasFailed() {
-    return isUnresponsive() || clock.getMonotonicNanos() - failedAtNanos < FAILURE_EXPIRY_NANOS;
+    return isInactive() || clock.getMonotonicNanos() - failedAtNanos < FAILURE_EXPIRY_NANOS;
   }
 
   /** Returns whether no state was accepted for {@code STATE_TIMEOUT_NANOS}. */
