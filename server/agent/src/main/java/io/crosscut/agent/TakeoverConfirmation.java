@@ -117,7 +117,8 @@ final class TakeoverConfirmation {
     return dataDirectory.resolve(takeover.formatFileName());
   }
 
-  private boolean isOwnService(LastWriter writer) {
+  /** Returns whether this process replaces {@code writer} without a confirmation. */
+  boolean isOwnService(LastWriter writer) {
     return findTakeover(writer.location(), writer.host()).isEmpty();
   }
 

@@ -549,8 +549,12 @@ final class WriterElection {
   }
 
   private boolean isRelocated() {
-    List<String> locations = witnesses.streamPredecessors().map(LastWriter::location).toList();
-    return !hasBeenWriter && !locations.isEmpty() && !locations.contains(process.location);
+    List<LastWriter> writers = witnesses.streamPredecessors().toList();
+    return !hasBeenWriter && !writers.isEmpty() && writers.stream().noneMatch(this::hasOwnLocation);
+  }
+
+  private boolean hasOwnLocation(LastWriter writer) {
+    return writer.location().equals(process.location) && takeover.isOwnService(writer);
   }
 
   private boolean isContested() {

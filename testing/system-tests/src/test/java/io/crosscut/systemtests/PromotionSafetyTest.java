@@ -11,6 +11,7 @@ import io.crosscut.bench.local.ClusterPlan;
 import io.crosscut.bench.local.HostCounts;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.local.Workspace;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ConfigFiles;
@@ -95,6 +96,37 @@ class PromotionSafetyTest {
 
     assertThat(CrosscutProcess.runDump(directory, directory.resolve("replacement")))
         .contains("second-timeline");
+  }
+
+  @Test
+  void configurationOfALaterTimelineIsRefused() throws Exception {
+    startProduction(cluster.getDirectory(), UnaryOperator.identity());
+    configFile = Files.copy(configFile, configFile.resolveSibling("later.toml"));
+    editConfig(text -> "timeline = 3\n" + text.replaceAll("(?m)^timeline = .*$", ""));
+
+    assertFailure(promoteTo(warmDirectory), 2, "these standbys have only timeline 1");
+  }
+
+  @Test
+  @KnownBug(ids = "KB239", failure = "exit code of a promotion on the former standbys")
+  void formerStandbysOfATimelineDoNotPromoteIt() throws Exception {
+    Path clusterDirectory = cluster.getDirectory();
+    startProduction(clusterDirectory, UnaryOperator.identity());
+    String formerConfig = Files.readString(configFile);
+    cluster.killNodes(cluster.listNodes());
+    startProduction(
+        clusterDirectory, text -> text.replaceAll("(data_directory = .*standby-\\d)", "$1-new"));
+    saveObject("on-the-new-standbys");
+    cluster.killNodes(cluster.listNodes());
+
+    editConfig(_ -> formerConfig);
+    cluster = workspace.openRestoredCluster(clusterDirectory);
+    cluster.startNodes(cluster.listNodes(Role.STANDBY));
+    waitUntil("the catalog has a leader", () -> runCommand("acknowledge").exitCode() == 0);
+
+    assertThat(promoteTo(warmDirectory).exitCode())
+        .as("exit code of a promotion on the former standbys")
+        .isNotZero();
   }
 
   @Test

@@ -95,6 +95,9 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
       implements LogOperation {
     /** The {@code floorLimit} of a lease that keeps its cut like a hold. */
     public static final long NO_FLOOR_LIMIT = Long.MAX_VALUE;
+
+    /** The {@code purpose} for which the catalog reserves leases. */
+    public static final String PROMOTION_PURPOSE = "promote";
   }
 
   /** Removes a lease. */

@@ -26,6 +26,10 @@ final class OperationValidator {
   static final int MAX_HOLD_COUNT = 256;
 
   private static final int MAX_LEASE_COUNT = 256;
+
+  /** More than one, because the lease of a killed promotion lasts a minute. */
+  private static final int RESERVED_PROMOTION_LEASE_COUNT = 16;
+
   private static final int MAX_PURPOSE_LENGTH = 256;
 
   /** Reserves bytes for the other fields of a command. */
@@ -114,7 +118,10 @@ final class OperationValidator {
     }
     long ownedLeaseCount =
         view.leases().stream().filter(grant -> !CatalogStateMachine.isGraceLease(grant)).count();
-    if (ownedLeaseCount >= MAX_LEASE_COUNT && view.findLease(lease.id()).isEmpty()) {
+    int reservedCount =
+        lease.purpose().equals(PutLease.PROMOTION_PURPOSE) ? RESERVED_PROMOTION_LEASE_COUNT : 0;
+    if (ownedLeaseCount >= MAX_LEASE_COUNT + reservedCount
+        && view.findLease(lease.id()).isEmpty()) {
       return createRefusal(
           "the limit of "
               + MAX_LEASE_COUNT

@@ -26,20 +26,30 @@ class LeaseLimitTest {
     }
     applyCommand(
         new CatalogCommand.Tick(0, RETENTION_MS, FLOOR_EPOCH, List.of(), FLOOR_EPOCH, 0L, 0));
-    assertThat(findLeaseRefusal()).as("refusal before the releases").isEmpty();
+    assertThat(findLeaseRefusal("restore")).as("refusal before the releases").isEmpty();
 
     for (long epoch : state.retention().heldEpochs()) {
       applyCommand(
           new CatalogCommand.Execute(0, new ReleaseHold(epoch, state.version(), RETENTION_MS)));
     }
 
-    assertThat(findLeaseRefusal()).as("refusal of the only restore's lease").isEmpty();
+    assertThat(findLeaseRefusal("restore")).as("refusal of the only restore's lease").isEmpty();
+  }
+
+  @Test
+  void restoresDoNotExhaustTheLeasesOfAPromotion() throws IOException {
+    for (long id = 1; id <= 256; id++) {
+      applyCommand(new CatalogCommand.Execute(0, new PutLease(id, FLOOR_EPOCH, null, "restore")));
+    }
+
+    assertThat(findLeaseRefusal("restore")).as("refusal of a further restore").isPresent();
+    assertThat(findLeaseRefusal(PutLease.PROMOTION_PURPOSE)).as("refusal of a promotion").isEmpty();
   }
 
   /** The validation of a lease does not use the {@link CatalogHost}. */
-  private Optional<Outcome> findLeaseRefusal() {
+  private Optional<Outcome> findLeaseRefusal(String purpose) {
     return OperationValidator.findRejection(
-        new PutLease(Long.MAX_VALUE, FLOOR_EPOCH, null, "restore"),
+        new PutLease(Long.MAX_VALUE, FLOOR_EPOCH, null, purpose),
         state.createView(),
         null,
         RETENTION_MS);

@@ -91,6 +91,7 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
   @Test
   void olderImageOnAnotherMachineReportsNoBreakDespiteItsHostName() {
     assertImageReportsNoBreak(createOtherMachineIdentity());
+    assertFinalCutIsUnflagged();
   }
 
   private HostIdentity createOtherMachineIdentity() {
@@ -245,7 +246,10 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
   @Test
   void idleOlderImageReportsNoBreakWhileTheSourceIsDown() {
     assertImageReportsNoBreak(PrimaryRegion.createHostIdentity(CLONE));
+    assertFinalCutIsUnflagged();
+  }
 
+  private void assertFinalCutIsUnflagged() {
     operator.promoteTimeline();
     awaitPromotion();
     simulation.runFor(FAULT_DURATION);

@@ -2,14 +2,16 @@ package io.crosscut.systemtests.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.agent.HostIdentity;
 import io.crosscut.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Runs one {@link SourceCopy} at a time. The checker makes no allowance for it, so a copy with the
- * source's host name is stopped before it may rightly replace a source that has reached no witness
- * for the grace period. An image with another host name runs without that limit.
+ * source's {@link HostIdentity} is stopped before it may rightly replace a source that has reached
+ * no witness for the grace period. An image with another host name or MAC address runs without that
+ * limit.
  */
 final class SourceCopyFaults {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
@@ -55,11 +57,16 @@ final class SourceCopyFaults {
       return superviseCopy(source, copy, true, /* mayReplaceSource= */ false);
     }
     boolean keepsHostName = system.simulation.getRandom().nextBoolean();
-    copy.startAgent(keepsHostName ? system.getPrimary().getHost(source).getName() : name);
+    String hostName = keepsHostName ? system.getPrimary().getHost(source).getName() : name;
+    boolean keepsIdentity = keepsHostName && system.simulation.getRandom().nextBoolean();
+    copy.startAgent(
+        keepsIdentity
+            ? PrimaryRegion.createHostIdentity(hostName)
+            : new HostIdentity(hostName, List.of("mac-" + name)));
     // Two copies at one location share a break, so only the first is certain to be reported.
     boolean takesRequests =
         (!keepsHostName || copyCount == 1) && system.simulation.getRandom().nextBoolean();
-    return superviseCopy(source, copy, takesRequests, keepsHostName);
+    return superviseCopy(source, copy, takesRequests, keepsIdentity);
   }
 
   /** Returns null if a copy is running. */

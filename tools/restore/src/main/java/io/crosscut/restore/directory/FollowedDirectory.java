@@ -1,5 +1,6 @@
 package io.crosscut.restore.directory;
 
+import io.crosscut.protocol.message.DecisionProtocol.PutLease;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.admin.CatalogClient;
@@ -105,7 +106,7 @@ final class FollowedDirectory implements Closeable {
       throws IOException {
     Restorer opened = getRestorer(catalog);
     RestorePlan plan;
-    try (Lease lease = decisions.acquireLease(epoch, "promote")) {
+    try (Lease lease = decisions.acquireLease(epoch, PutLease.PROMOTION_PURPOSE)) {
       lease.watchProgress(requireNonNull(deltas)::getReadCount);
       plan = catalog.planRestore(epoch);
       opened.applyCut(plan);

@@ -192,6 +192,13 @@ public record Promoter(
               + (timeline - 1)
               + "; correct or omit --from-timeline");
     }
+    if (watermark.epoch() > 0 && timeline - 1 > watermark.timeline() && previous.isEmpty()) {
+      throw new UsageException(
+          ("the configuration has timeline %d, but these standbys have only timeline %d; name the"
+               + " standbys of timeline %1$d in the [[standby]] tables, or use the configuration of"
+               + " timeline %2$d")
+              .formatted(timeline - 1, watermark.timeline()));
+    }
     catalog.requireAllGroups();
     if (view.findPromotion(timeline).isPresent()) {
       return;
