@@ -17,7 +17,7 @@ without `--from-timeline`, unless the operator adds `--accept-timeline-loss`. Th
 **Cost.** Replacing a directory that was lost before its first saved cut needs one more option.
 
 **Not covered.** If one timeline was backed up first to the old standbys and then to a whole new set, the old ones have cuts of it. To them
-that equals a lost primary, and they promote their newest cut. This was reasoned, not run.
+that equals a lost primary, and they promote their newest cut ([KB239](kb239-former-standbys-promote.md)).
 
 **An independent test of the fix** mixed up the files and the standbys of two backups. Timeline 1's file with timeline 2's standbys is refused with
-exit code 2. Timeline 3's file with the first standbys promotes nothing, but fails only after `--timeout`, and advises a repetition that cannot help.
+exit code 2. Timeline 3's file with the first standbys showed [KB240](kb240-file-of-a-later-timeline.md).

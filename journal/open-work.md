@@ -19,7 +19,7 @@ No fix has been built for KB9, KB21, KB36, KB60 and KB105; most have a file here
 | KB211 | `ScaleTest` applies its bound of 1.5 times only without dependencies, and 3 times with them |
 | KB71, KB73 | Partly lifted: a second catalog disk is lost after a fence, and a hole is excused only in a segment that was damaged or torn. No loss follows file damage, and no promotion the loss of every copy |
 | KB68 for sources, part of KB75 | Lifted: the seeds inject one unnoticed disk rollback of a source without an earlier loss, and excuse no `UNPROVEN` after a seeding. An unnoticed snapshot with memory is not injected |
-| KB70 for copies with the source's host name and for several at once, KB74 to KB81 | Open: the simulator and `bench` still avoid or excuse these faults ([test-changes.md](test-changes.md)) |
+| KB70 for copies with the source's host name and MAC address, and for several at once, KB74 to KB81 | Open: the simulator and `bench` still avoid or excuse these faults ([test-changes.md](test-changes.md)) |
 
 ## Leads
 
@@ -28,12 +28,10 @@ None of these is reproduced on a quiet machine.
 - **Replacements:** if one is abandoned after the new instance reached a single standby, which then fails, the other two may stay separated. Status names no ignored peer.
 - **Expiry:** the content of a restored
   delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
-- **Flags:** a copy with its original's host name, address and directory is dated like a
+- **Flags:** a copy with its original's host name, addresses and directory is dated like a
   rollback. Cuts with streams under other names may stay unflagged if the source has already diverged.
-- **Failover:** if a timeline moves from the old standbys to new ones, `promote` on the old ones returns their last cut without a warning. The promoted file
-  drops `link_address`. 256 leases may block `promote`. A follower may exit when its own backup moves to empty standbys.
-  `recover` with one wiped and one lagging standby may leave nothing to promote. Most refusals before the fence leave `follow` stopped. `promote` with the file of a
-  later timeline waits for its timeout, and then advises a repetition that cannot help (seen once).
+- **Failover:** a follower may exit when its own backup moves to empty standbys.
+  Most refusals before the fence leave `follow` stopped.
 - **Standbys:** nobody has crossed epoch 65,536
   on real processes.
 - **Sources and clients:** One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.

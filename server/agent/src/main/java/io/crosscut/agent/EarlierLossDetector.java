@@ -27,6 +27,9 @@ import java.util.stream.Collectors;
 final class EarlierLossDetector {
   private static final long QUERY_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  /** A busy standby also answers without verdicts, so one such query decides nothing. */
+  private static final int MAX_UNAVAILABLE_COUNT = 3;
+
   private final Clock clock;
   private final ReplicaGroups groups;
 
@@ -36,6 +39,7 @@ final class EarlierLossDetector {
   /** The losses that need a report unless the standbys find them in the cut. */
   private final Set<LostWrites> suspectedLosses = new HashSet<>();
 
+  private final Map<LostWrites, Integer> unavailableCounts = new HashMap<>();
   private List<LostWrites> queriedLosses = List.of();
   private ProofQuery query = new ProofQuery(0, 0, List.of());
   private long requestId;
@@ -66,9 +70,11 @@ final class EarlierLossDetector {
     Set<LostWrites> currentLosses = new HashSet<>(losses);
     decisions.keySet().retainAll(currentLosses);
     suspectedLosses.retainAll(currentLosses);
+    unavailableCounts.keySet().retainAll(currentLosses);
     losses.stream().filter(loss -> isSuspected(loss, history)).forEach(suspectedLosses::add);
     if (clock.getMonotonicNanos() - nextQueryAtNanos >= 0) {
       nextQueryAtNanos = clock.getMonotonicNanos() + QUERY_INTERVAL_NANOS;
+      decideLossesOfUnavailableCut();
       sendQuery(losses, history);
     }
     return losses.stream()
@@ -76,7 +82,20 @@ final class EarlierLossDetector {
         .collect(Collectors.toSet());
   }
 
-  /** Takes the cuts in turn, because one that has expired gets no answer. */
+  /** Treats a proof from before an expired cut like one without a fingerprint (rule 19). */
+  private void decideLossesOfUnavailableCut() {
+    if (!query.isCutUnavailable(groups)) {
+      return;
+    }
+    for (LostWrites loss : queriedLosses) {
+      if (unavailableCounts.merge(loss, 1, Integer::sum) >= MAX_UNAVAILABLE_COUNT) {
+        decisions.putIfAbsent(
+            loss, suspectedLosses.contains(loss) && loss.proofEpoch() <= query.epoch());
+      }
+    }
+  }
+
+  /** Takes the cuts in turn, because one may get no answer. */
   private void sendQuery(List<LostWrites> losses, SourceHistory history) {
     Map<Long, List<LostWrites>> lossesByCut = new TreeMap<>();
     for (LostWrites loss : losses) {

@@ -1,6 +1,7 @@
 package io.crosscut.agent;
 
 import io.crosscut.connector.source.Proof;
+import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
@@ -41,6 +42,14 @@ record ProofQuery(long requestId, long epoch, List<Proof> proofs) {
       }
     }
     return verdicts;
+  }
+
+  /** Returns whether two nodes have answered, and none has verdicts, as for an expired cut. */
+  boolean isCutUnavailable(ReplicaGroups groups) {
+    List<Verdicts> answers =
+        listLinks(groups).stream().flatMap(link -> link.findVerdicts(requestId).stream()).toList();
+    return answers.size() >= ClusterConfig.QUORUM
+        && answers.stream().allMatch(answer -> answer.verdicts().isEmpty());
   }
 
   /** Returns the greatest {@link Verdicts#cutPosition} of the answers, or 0. */

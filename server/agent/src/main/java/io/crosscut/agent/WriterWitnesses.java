@@ -111,7 +111,8 @@ final class WriterWitnesses {
   }
 
   private static boolean isOfBoot(LastWriter writer, UUID bootId) {
-    return writer.host() instanceof WriterHost host && host.bootId().equals(bootId);
+    WriterHost host = writer.host();
+    return host != null && host.bootId().equals(bootId);
   }
 
   Stream<WriterVote> streamVotes() {

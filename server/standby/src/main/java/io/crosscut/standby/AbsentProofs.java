@@ -1,10 +1,15 @@
 package io.crosscut.standby;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
+import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.standby.EvidenceFile.AbsentProof;
+import io.crosscut.standby.store.DurableState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -12,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +39,9 @@ final class AbsentProofs {
   // Only a source that this node stores gets a verdict, which bounds the keys.
   private final Map<SourceKey, SequencedSet<Proof>> unknownProofs = new HashMap<>();
   private final Map<SourceKey, SequencedSet<Proof>> unverifiedProofs = new HashMap<>();
+
+  /** A watermark from after each proof was stored. */
+  private final Map<AbsentProof, Long> storedEpochs = new HashMap<>();
 
   AbsentProofs(EvidenceFile file) {
     this.file = file;
@@ -69,6 +78,42 @@ final class AbsentProofs {
     return authentic.isEmpty()
         ? List.copyOf(unverifiedProofs.getOrDefault(source, Collections.emptySortedSet()))
         : authentic;
+  }
+
+  /**
+   * Deletes the proofs that were stored before an operator acknowledged their break. A service with
+   * an old or empty disk would report them again.
+   */
+  void removeAcknowledgedProofs(SourceHistory source, DurableState state) {
+    List<AbsentProof> stored = listStoredProofs(new SourceKey(source.timeline(), source.getName()));
+    if (stored.isEmpty()) {
+      return;
+    }
+    List<CutFlags.Flag> flags =
+        CutFlags.create(state.getTopology(), state.getRetention()).flags().stream()
+            .filter(
+                flag ->
+                    flag.historyBreak().isFromCopy()
+                        && source.breaks().contains(flag.historyBreak()))
+            .toList();
+    Set<AbsentProof> remaining = new LinkedHashSet<>(file.getContent().proofs());
+    for (AbsentProof absent : stored) {
+      long storedEpoch =
+          storedEpochs.computeIfAbsent(
+              absent, _ -> Math.max(absent.proof().epoch(), state.getWatermark().epoch()));
+      long closedEpoch = Math.max(absent.proof().savedEpoch(), source.getFirstEpoch() - 1);
+      if (flags.stream()
+          .anyMatch(
+              flag ->
+                  flag.historyBreak().lastClosedEpoch() <= closedEpoch
+                      && requireNonNullElse(flag.lastFlaggedEpoch(), 0L) > storedEpoch)) {
+        remaining.remove(absent);
+      }
+    }
+    storedEpochs.keySet().retainAll(remaining);
+    if (remaining.size() < file.getContent().proofs().size()) {
+      file.setProofs(List.copyOf(remaining));
+    }
   }
 
   private List<AbsentProof> listStoredProofs(SourceKey source) {

@@ -184,6 +184,12 @@ final class AgentService {
 
     @Override
     public List<Proof> listAbsentProofs(Hello agent) {
+      findSourceOf(agent)
+          .ifPresent(
+              source ->
+                  evidence
+                      .getAbsentProofs()
+                      .removeAcknowledgedProofs(source, writer.getDurableState()));
       return findSourceOf(agent)
           .map(source -> evidence.getAbsentProofs().listProofs(source.timeline(), source.getName()))
           .orElse(List.of());

@@ -46,7 +46,8 @@ final class RollbackDetector {
   }
 
   void recordState(String peerName, PeerState state) {
-    if (state.clockReading() instanceof ClockReading reading) {
+    ClockReading reading = state.clockReading();
+    if (reading != null) {
       offsetsByPeer.put(peerName, computeOffset(reading));
     }
   }
@@ -63,7 +64,7 @@ final class RollbackDetector {
       return false;
     }
     ClockOffset previous = offsetsByPeer.get(peerName);
-    return previous == null || !previous.bootId().equals(reading.bootId())
+    return (previous == null || !previous.bootId().equals(reading.bootId()))
         ? !isThirdNodeResponsive
         : computeOffset(reading).nanos() - previous.nanos() > TOLERANCE_NANOS;
   }

@@ -268,6 +268,27 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
     assertImageReportsNoBreak(PrimaryRegion.createHostIdentity(databaseHost.getName()));
   }
 
+  @Test
+  @KnownBug(ids = "KB256", failure = "breaks after the return of the intact source")
+  void sourceWithdrawsTheBreakOfAStoppedImageAtItsLocation() {
+    SourceCopy image = bootClone(copyDisk(database));
+    databaseHost.losePower();
+    image.startAgent(databaseHost.getName());
+    system.runUntil(
+        "the image has reported a break",
+        () -> getHistory(database).isCurrentGenerationBroken(),
+        TIMEOUT);
+    image.stop();
+    simulation.runFor(FAULT_DURATION);
+
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+    simulation.runFor(TIMEOUT);
+
+    assertThat(getHistory(database).breaks())
+        .as("breaks after the return of the intact source")
+        .isEmpty();
+  }
+
   private void assertImageReportsNoBreak(HostIdentity identity) {
     SourceCopy image = bootClone(copyDisk(database));
     databaseHost.losePower();

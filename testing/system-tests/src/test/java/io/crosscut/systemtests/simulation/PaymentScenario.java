@@ -19,6 +19,7 @@ import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.simulation.SimulatedProcess;
 import io.crosscut.standin.StandinConfig;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -94,6 +95,14 @@ abstract class PaymentScenario extends Scenario {
     databaseHost.rollBackDisk(oldDisk);
     region.nodes.forEach(SimulatedNode::startIfStopped);
     simulation.runFor(FAULT_DURATION);
+  }
+
+  /** Reboots the database with {@code oldDisk}, and runs until a cut follows its reseed. */
+  void rollBackAndReseed(SimulatedDisk.Snapshot oldDisk) throws IOException {
+    rollBackSource(region, database, oldDisk);
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+    reseedWhenDiverged(database);
+    assertThat(tryAwaitNewCut()).as("a cut follows the reseed").isTrue();
   }
 
   Write writeRecord(

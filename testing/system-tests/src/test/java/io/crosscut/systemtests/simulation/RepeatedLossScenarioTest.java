@@ -3,6 +3,8 @@ package io.crosscut.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.simulation.SimulatedClusters;
+import io.crosscut.simulation.SimulatedDisk;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,22 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
     awaitPromotion();
     simulation.runFor(TIMEOUT);
     assertThat(getFlags().listUnacknowledged()).isEmpty();
+  }
+
+  @Test
+  void laterRollbackDoesNotReopenAnAcknowledgedBreak() throws IOException {
+    sendsDependencies = true;
+    database.receivesEvidence = true;
+    SimulatedDisk.Snapshot oldDisk = copyDisk(database);
+    writePayment(bootClone(oldDisk).getService());
+    acknowledgeBreaks();
+
+    rollBackAndReseed(oldDisk);
+    simulation.runFor(TIMEOUT);
+
+    assertThat(getFlags().listUnacknowledged())
+        .singleElement()
+        .matches(flag -> !flag.historyBreak().isFromCopy());
   }
 
   private void runFirstIncident() {

@@ -1,6 +1,5 @@
 package io.crosscut.restore.directory;
 
-import io.crosscut.protocol.message.DecisionProtocol.PutLease;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.admin.CatalogClient;
@@ -10,6 +9,7 @@ import io.crosscut.admin.RestorePlan;
 import io.crosscut.admin.decision.DecisionClient;
 import io.crosscut.admin.decision.Lease;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.message.DecisionProtocol.PutLease;
 import io.crosscut.restore.Restorer;
 import java.io.Closeable;
 import java.io.IOException;
