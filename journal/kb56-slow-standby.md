@@ -29,6 +29,10 @@ Worst loss window in ms of simulation seeds 1 to 8, measured before the last cha
 | 2.5 MB/s outbound | 394, 385, 457, 364, 364, 367, 380, 418 | The same |
 | Empty disk and 1 MB/s, at a load of 4 MB/s | 828, 681, 653, 660, 656, 908, 645, 706 | 180, 160, 176, 176, 181, 180, 177, 181 |
 
+On real processes, `slow-standbys.toml --scale 0.25 --no-restore` passed three of three runs of c32e0d1a on a quiet machine with 32 cores. The worst windows were 723, 662 and
+583 ms, all in the first second of the first cap. The p99 was 229, 166 and 203 ms, and the link carried 1.005 to 1.015 bytes for each payload byte. One run of a shorter
+schedule at a load average of about 190 failed with 8.3 s; its cuts were 2 s old before the first fault.
+
 ## Tests
 
 `StandbyBandwidthScenarioTest.oneSlowStandbyKeepsTheLossWindowUnderOneSecond` was an expected failure. `SlowStandbyScenarioTest` allows 1 s again.

@@ -50,7 +50,7 @@ None of these is reproduced on a quiet machine.
 | `burst.toml` and `stragglers.toml` on one virtual disk | Miss their limits [when the disk slows](burst-page-cache.md); pass on tmpfs. The stand-ins write each small object twice, which is the next traffic to remove |
 | `burst.toml` on real TCP | One of three runs reached 1.24 times the bound |
 | `burst-resets.toml` | An agent's memory grew to 515 MB, against a limit of 458 |
-| `slow-standbys.toml` | The start of a cap raises the simulated window to about 650 ms, against a target of 300 ([KB56](kb56-slow-standby.md)) |
+| `slow-standbys.toml` | The start of a cap raises the window to 583 to 723 ms at a quarter of the peak, against a target of 300 ([KB56](kb56-slow-standby.md)) |
 | A second standby fails during the first one's repair | No cut until the repair ends |
 | Catch-up at 95% of the link | 94.6 and 97.9% emulated; 95% on real TCP |
 | Compaction adds at most 10% to the p99 | +3% in `bounded-disk.toml`; +25 to 50% near the peak on one disk ([compaction-throughput.md](compaction-throughput.md)) |
