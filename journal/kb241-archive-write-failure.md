@@ -12,4 +12,5 @@
 
 **Cost.** Up to 1.1 MB of memory while writes fail.
 
-**What remains** belongs to [KB61](kb61-seeded-write-unproven.md): a service that ends before any repetition has succeeded still leaves a gap.
+**What remains** belongs to [KB61](kb61-seeded-write-unproven.md): a service that ends before any repetition has succeeded still leaves a gap. An independent test
+on real processes filled the disk during an outage of the standbys. With an idle service, all four earlier tokens were confirmed after the seeding. Under writes the service exited, and three were `UNPROVEN`.
