@@ -10,4 +10,5 @@
 
 **Test.** `RepeatedLossScenarioTest.laterRollbackDoesNotReopenAnAcknowledgedBreak`.
 
-**Cost and limit.** No cost. By the code, a client that itself presents such a proof to the new disk still renews the break, because a clone's further write looks the same.
+**Cost and limit.** No cost. A client that itself presents such a proof to the new disk still renews the break, because the agent cannot tell it from a clone's further write.
+An independent test of the fix showed this: `oldProofOfAClientDoesNotReopenAnAcknowledgedBreak` is an expected failure, and passes without the rollback. No fix was attempted.

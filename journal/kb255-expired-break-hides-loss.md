@@ -11,4 +11,5 @@
 **Test.** `ExpiredBreakScenarioTest`.
 
 **Cost and limit.** As in [KB15](kb15-later-break-hides-loss.md), an old token can flag closed cuts. The flag takes about 4 s, and a client or a wait must present the proof to the service. An image
-from between the old break's last closed cut and its reseed still counts as part of that break.
+from between the old break's last closed cut and its reseed still counts as part of that break, whether or not the cut has expired: its proof does not precede that cut.
+An independent test of the fix showed this: `RepeatedLossScenarioTest.writeToAnImageFromWithinAnAcknowledgedBreakIsFlagged` is an expected failure, and passes without the rollback. No fix was attempted.

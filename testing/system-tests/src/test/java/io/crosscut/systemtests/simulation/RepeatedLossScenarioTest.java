@@ -2,6 +2,7 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
@@ -101,6 +102,48 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
     assertThat(getFlags().listUnacknowledged())
         .singleElement()
         .matches(flag -> !flag.historyBreak().isFromCopy());
+  }
+
+  @Test
+  @KnownBug(ids = "KB253", failure = "unacknowledged breaks after the old proof")
+  void oldProofOfAClientDoesNotReopenAnAcknowledgedBreak() throws IOException {
+    sendsDependencies = true;
+    database.receivesEvidence = true;
+    SimulatedDisk.Snapshot oldDisk = copyDisk(database);
+    writePayment(bootClone(oldDisk).getService());
+    acknowledgeBreaks();
+
+    rollBackAndReseed(oldDisk);
+    presentProof(row);
+    simulation.runFor(TIMEOUT);
+
+    assertThat(getFlags().listUnacknowledged())
+        .as("unacknowledged breaks after the old proof")
+        .noneMatch(flag -> flag.historyBreak().isFromCopy());
+  }
+
+  @Test
+  @KnownBug(ids = "KB255", failure = UNCLOSED_CUTS)
+  void writeToAnImageFromWithinAnAcknowledgedBreakIsFlagged() throws IOException {
+    sendsDependencies = true;
+    database.receivesEvidence = true;
+    SimulatedDisk.Snapshot oldDisk = copyDisk(database);
+    writeRow();
+    simulation.runFor(FAULT_DURATION);
+    // The image's last marker follows the break's last closed cut.
+    disconnectHosts(region.hosts, SimulatedClusters.STANDBYS);
+    simulation.runFor(SECOND);
+    writeRow();
+    SourceCopy image = bootClone(copyDisk(database));
+    databaseHost.losePower();
+    simulation.getNetwork().healAll();
+    rollBackAndReseed(oldDisk);
+    acknowledgeBreaks();
+
+    writePayment(image.getService());
+    presentProof(row);
+
+    assertCutsAreClosedOrFlagged();
   }
 
   private void runFirstIncident() {
