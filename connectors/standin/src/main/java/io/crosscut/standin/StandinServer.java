@@ -23,6 +23,7 @@ import io.crosscut.standin.service.DatabaseService;
 import io.crosscut.standin.service.ObjectService;
 import io.crosscut.standin.service.QueueService;
 import io.crosscut.standin.service.Service;
+import io.crosscut.standin.service.UsageDetector;
 import io.crosscut.standin.store.BlobFiles;
 import io.crosscut.standin.store.StateStore;
 import io.crosscut.standin.store.StoredEpochKey;
@@ -94,13 +95,17 @@ public final class StandinServer implements Closeable {
                 config, name, clock, disk, controlBlocks, store, layout.createApplier(store)));
     CommitLog log = pipeline.getLog();
     timeline.awaitEvidence(log);
+    UsageDetector usage =
+        new UsageDetector(
+            () -> this.config.findAgentOf(name).isPresent(),
+            () -> log.isConfirmedOn(config.getTimeline()));
     Service service =
         resources.add(
             switch (ServiceType.fromConfig(standin)) {
               case DATABASE ->
                   new DatabaseService(
-                      layout.streams(), serviceDirectory, store, clock, log::readClock);
-              case QUEUE -> new QueueService(standin, store, clock);
+                      layout.streams(), serviceDirectory, store, clock, log::readClock, usage);
+              case QUEUE -> new QueueService(standin, store, clock, usage);
               case OBJECTS -> new ObjectService(store, new BlobFiles(disk, directory));
             });
     FrameLoop loop = resources.add(new FrameLoop("standin-io"));

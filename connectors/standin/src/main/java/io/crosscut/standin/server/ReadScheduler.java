@@ -66,8 +66,8 @@ final class ReadScheduler implements Closeable {
       return;
     }
     int frameBytes = request.arguments().getSize();
-    if (read instanceof ConditionalRead conditional
-        && !conditional.signal().hasReached(conditional.minValue())) {
+    ConditionalRead conditional = ConditionalRead.findUnmetCondition(read);
+    if (conditional != null) {
       // A waiter keeps only its decoded key.
       addWaiter(
           new Waiter(
@@ -108,6 +108,10 @@ final class ReadScheduler implements Closeable {
               + waiters.size()
               + " of them from this client; wait for replies before sending more");
     }
+    startWait(waiter);
+  }
+
+  private void startWait(Waiter waiter) {
     waiters.add(waiter);
     waiter.timeout = waitingReads.scheduleTimeout(waiter.read.timeoutMs(), waiter);
     if (!waiter.read.signal().addWaiter(waiter.read.minValue(), waiter)) {
@@ -119,7 +123,12 @@ final class ReadScheduler implements Closeable {
     if (waiters.remove(waiter)) {
       requireNonNull(waiter.timeout).cancel(false);
       waiter.read.signal().removeWaiter(waiter.read.minValue(), waiter);
-      queueRead(new RunnableRead(waiter.sequence, waiter.read, waiter.byteCount, true));
+      ConditionalRead next = ConditionalRead.findUnmetCondition(waiter.read.read());
+      if (next != null && !isClosed && waiter.read.signal().hasReached(waiter.read.minValue())) {
+        startWait(new Waiter(waiter.sequence, next, waiter.byteCount));
+      } else {
+        queueRead(new RunnableRead(waiter.sequence, waiter.read, waiter.byteCount, true));
+      }
     }
   }
 

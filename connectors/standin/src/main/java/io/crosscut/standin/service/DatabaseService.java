@@ -42,6 +42,7 @@ public final class DatabaseService implements Service {
 
   private final StateStore store;
   private final Supplier<HybridTimestamp> logClock;
+  private final UsageDetector usage;
   private final TransactionTable transactions;
   private volatile Routing routing;
   private ServiceDirectory recoveryDirectory;
@@ -60,10 +61,12 @@ public final class DatabaseService implements Service {
       ServiceDirectory directory,
       StateStore store,
       Clock clock,
-      Supplier<HybridTimestamp> logClock)
+      Supplier<HybridTimestamp> logClock,
+      UsageDetector usage)
       throws IOException {
     this.store = store;
     this.logClock = logClock;
+    this.usage = usage;
     routing = Routing.create(streams, directory);
     transactions = new TransactionTable(clock, store, streams.size());
     recoveryDirectory = directory;
@@ -79,6 +82,7 @@ public final class DatabaseService implements Service {
   public long executeWrite(
       int streamIndex, Request request, BooleanSupplier isClientActive, MutationWriter mutations)
       throws IOException {
+    usage.recordRequest();
     FrameReader arguments = request.arguments();
     switch (request.operation()) {
       case WRITE_ROWS -> writeRows(streamIndex, arguments, mutations);
@@ -171,6 +175,7 @@ public final class DatabaseService implements Service {
 
   @Override
   public Read prepareRead(int streamIndex, Request request) {
+    usage.recordRequest();
     return switch (request.operation()) {
       case GET_ROW -> {
         RowKey row = new RowKey(streamIndex, request.arguments().readKey());
@@ -213,6 +218,9 @@ public final class DatabaseService implements Service {
 
   @Override
   public void runMaintenance(RecordAppender appender) {
+    if (!usage.isInUse()) {
+      return;
+    }
     Routing current = routing;
     if (!current.directory().equals(recoveryDirectory)) {
       // A new client also accepts another server's changed address.

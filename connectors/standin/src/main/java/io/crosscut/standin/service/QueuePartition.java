@@ -2,7 +2,6 @@ package io.crosscut.standin.service;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.OptionalLong;
 
 /**
  * The offsets of one queue partition. The commit thread changes them; any thread reads the
@@ -12,8 +11,16 @@ final class QueuePartition {
   /** Every message below {@code endOffset} was published by {@code monotonicNanos}. */
   private record AgeSample(long monotonicNanos, long endOffset) {}
 
+  /** A sealed server writes no trim record, and still serves reads. */
+  private static final int TRIM_TIMEOUT_MS = 5_000;
+
   private final Deque<AgeSample> ageSamples = new ArrayDeque<>();
   private final ProgressSignal endSignal;
+  private final ProgressSignal startSignal;
+
+  /** The end of the expired messages. It exceeds {@link #startOffset} until they are trimmed. */
+  private volatile long expiredEndOffset;
+
   private long startOffset;
   private long endOffset;
   private volatile long committedStartOffset;
@@ -24,6 +31,8 @@ final class QueuePartition {
     this.endOffset = endOffset;
     committedStartOffset = startOffset;
     committedEndOffset = endOffset;
+    expiredEndOffset = startOffset;
+    startSignal = new ProgressSignal(startOffset);
     endSignal = new ProgressSignal(endOffset);
   }
 
@@ -43,30 +52,41 @@ final class QueuePartition {
   void finishCommit() {
     committedStartOffset = startOffset;
     committedEndOffset = endOffset;
+    startSignal.raiseValue(startOffset);
     endSignal.raiseValue(endOffset);
   }
 
   /**
    * Defers {@code read} until a retained message at or after {@code offset} is committed, or the
-   * timeout.
+   * timeout. Before that, it waits for the trim record of any expired messages.
    */
   Service.Read deferUntilMessage(Service.Read read, long offset, int timeoutMs) {
-    long firstOffset = Math.clamp(offset, committedStartOffset, Long.MAX_VALUE - 1);
-    return timeoutMs == 0
-        ? read
-        : new ConditionalRead(read, endSignal, firstOffset + 1, timeoutMs, read);
+    long minStartOffset = expiredEndOffset;
+    long firstOffset = Math.clamp(offset, minStartOffset, Long.MAX_VALUE - 1);
+    Service.Read poll =
+        timeoutMs == 0
+            ? read
+            : new ConditionalRead(read, endSignal, firstOffset + 1, timeoutMs, read);
+    return startSignal.hasReached(minStartOffset)
+        ? poll
+        : new ConditionalRead(poll, startSignal, minStartOffset, TRIM_TIMEOUT_MS, read);
   }
 
-  /** Notes the present end, and returns the new start offset if messages have become too old. */
-  OptionalLong expireMessages(long nowNanos, long retentionNanos) {
-    if (endOffset > (ageSamples.isEmpty() ? startOffset : ageSamples.getLast().endOffset())) {
+  /** Notes the present end, and returns whether expired messages are untrimmed. */
+  boolean expireMessages(long nowNanos, long retentionNanos) {
+    if (endOffset > (ageSamples.isEmpty() ? expiredEndOffset : ageSamples.getLast().endOffset())) {
       ageSamples.add(new AgeSample(nowNanos, endOffset));
     }
-    long previousStartOffset = startOffset;
     while (!ageSamples.isEmpty()
         && nowNanos - ageSamples.getFirst().monotonicNanos() >= retentionNanos) {
-      startOffset = ageSamples.removeFirst().endOffset();
+      expiredEndOffset = ageSamples.removeFirst().endOffset();
     }
-    return startOffset > previousStartOffset ? OptionalLong.of(startOffset) : OptionalLong.empty();
+    return expiredEndOffset > startOffset;
+  }
+
+  /** Returns the new start offset. */
+  long trimExpiredMessages() {
+    startOffset = expiredEndOffset;
+    return startOffset;
   }
 }

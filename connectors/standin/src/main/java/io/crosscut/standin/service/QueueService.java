@@ -37,18 +37,24 @@ public final class QueueService implements Service {
 
   private final StateStore store;
   private final Clock clock;
+  private final UsageDetector usage;
   private final OptionalLong retentionNanos;
   private final List<QueuePartition> partitions = new CopyOnWriteArrayList<>();
   private final BitSet changedPartitions = new BitSet();
+
+  /** The partitions with expired messages that have no trim record yet. */
+  private final BitSet expiredPartitions = new BitSet();
 
   /** The partitions whose offsets were unreadable. Only the constructor changes it. */
   private final Map<Integer, String> errorsByStreamIndex = new HashMap<>();
 
   private long nextExpiryNanos;
 
-  public QueueService(StandinConfig standin, StateStore store, Clock clock) throws IOException {
+  public QueueService(StandinConfig standin, StateStore store, Clock clock, UsageDetector usage)
+      throws IOException {
     this.store = store;
     this.clock = clock;
+    this.usage = usage;
     Double retentionS = standin.retentionS();
     retentionNanos =
         retentionS == null ? OptionalLong.empty() : OptionalLong.of((long) (retentionS * 1e9));
@@ -90,6 +96,7 @@ public final class QueueService implements Service {
   @Override
   public long executeWrite(
       int streamIndex, Request request, BooleanSupplier isClientActive, MutationWriter mutations) {
+    usage.recordRequest();
     requireKnownOffsets(streamIndex, request);
     FrameReader arguments = request.arguments();
     QueuePartition partition = partitions.get(streamIndex);
@@ -121,6 +128,7 @@ public final class QueueService implements Service {
 
   @Override
   public Read prepareRead(int streamIndex, Request request) {
+    usage.recordRequest();
     requireKnownOffsets(streamIndex, request);
     FrameReader arguments = request.arguments();
     return switch (request.operation()) {
@@ -175,9 +183,23 @@ public final class QueueService implements Service {
         .writeLong(endOffset);
   }
 
-  /** Ages are measured on the monotonic clock, so a step of the wall clock expires nothing. */
   @Override
   public void runMaintenance(RecordAppender appender) throws IOException {
+    expireMessages();
+    if (!usage.isInUse()) {
+      return;
+    }
+    for (int streamIndex : expiredPartitions.stream().toArray()) {
+      ByteWriter record = new ByteWriter();
+      new MutationWriter(record).trim(partitions.get(streamIndex).trimExpiredMessages());
+      appender.appendRecord(streamIndex, record.asByteBuffer());
+      changedPartitions.set(streamIndex);
+    }
+    expiredPartitions.clear();
+  }
+
+  /** Ages are measured on the monotonic clock, so a step of the wall clock expires nothing. */
+  private void expireMessages() {
     long nowNanos = clock.getMonotonicNanos();
     if (retentionNanos.isEmpty() || nowNanos - nextExpiryNanos < 0) {
       return;
@@ -185,13 +207,8 @@ public final class QueueService implements Service {
     nextExpiryNanos =
         nowNanos + retentionNanos.getAsLong() / AGE_SAMPLES_PER_RETENTION - MAX_SAMPLE_DELAY_NANOS;
     for (int streamIndex = 0; streamIndex < partitions.size(); streamIndex++) {
-      OptionalLong startOffset =
-          partitions.get(streamIndex).expireMessages(nowNanos, retentionNanos.getAsLong());
-      if (startOffset.isPresent()) {
-        ByteWriter record = new ByteWriter();
-        new MutationWriter(record).trim(startOffset.getAsLong());
-        appender.appendRecord(streamIndex, record.asByteBuffer());
-        changedPartitions.set(streamIndex);
+      if (partitions.get(streamIndex).expireMessages(nowNanos, retentionNanos.getAsLong())) {
+        expiredPartitions.set(streamIndex);
       }
     }
   }

@@ -9,6 +9,7 @@ import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.log.MappedControlBlockDirectory;
 import io.crosscut.standin.service.QueueService;
 import io.crosscut.standin.service.Service;
+import io.crosscut.standin.service.UsageDetector;
 import io.crosscut.standin.store.LogApplier;
 import io.crosscut.standin.store.SessionStore;
 import io.crosscut.standin.store.StateStore;
@@ -45,7 +46,8 @@ public final class SessionChurn {
                 new MappedControlBlockDirectory(config.getControlDirectory()),
                 store,
                 new LogApplier(store, false));
-        Service service = new QueueService(standin, store, clock)) {
+        Service service =
+            new QueueService(standin, store, clock, new UsageDetector(() -> false, () -> false))) {
       ByteBuffer frame =
           Request.startFrame(Operation.PUBLISH, HybridTimestamp.ZERO, standin.streams().get(1))
               .writeKey("key")

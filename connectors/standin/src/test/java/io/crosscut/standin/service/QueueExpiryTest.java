@@ -42,7 +42,11 @@ final class QueueExpiryTest {
             retentionMs / 1000.0);
     try (StateStore store = StateStore.open(directory, true);
         QueueService queue =
-            new QueueService(config, store, simulation.getHost("queue").getClock())) {
+            new QueueService(
+                config,
+                store,
+                simulation.getHost("queue").getClock(),
+                new UsageDetector(() -> false, () -> false))) {
       List<ByteBuffer> trimRecords = new ArrayList<>();
       queue.runMaintenance((_, record) -> trimRecords.add(record));
       ByteBuffer frame =
