@@ -13,6 +13,8 @@ to the same node again.
 
 - `ThirdCopyTracker` measures for how long a node has lacked frames of *both* peers. That *receiving delay* counts against the receiver, and is subtracted from the
   forwarders' delays. Forwarding continues while the node is left out, so the measurement needs no frame that a cut waits for.
+  It counts only once it exceeds the time that the peers needed for that frame. Without that condition, three equally slow disks made one node a slow receiver for good,
+  and `TightDiskScenarioTest` had 92% of its samples under 1 s instead of 99%.
 - `ReplicaGroup` leaves out a slow receiver before any other node. Of several, it takes the one that is furthest behind, so a short stall of a healthy node
   does not send frames to the slow one.
 - A retransmission goes to another node if there is one.

@@ -64,14 +64,18 @@ final class ThirdCopyTracker {
                         nowNanos - frame.replicatedAtNanos() - receivingDelayNanos)));
   }
 
-  /** Returns for how long the receiver has lacked frames of both of its peers. */
+  /**
+   * Returns for how long the receiver has lacked frames of both of its peers; 0 until that exceeds
+   * the time that the peers needed, because all three disks may be equally slow.
+   */
   private long computeReceivingDelayNanos(long nowNanos) {
     StandbyLink firstForwarder = null;
     // The frames are ordered by replicatedAtNanos.
     for (SentFrame frame : frames) {
       if (!frame.forwarder().equals(receiver) && !frame.forwarder().equals(firstForwarder)) {
         if (firstForwarder != null) {
-          return nowNanos - frame.replicatedAtNanos();
+          long delayNanos = nowNanos - frame.replicatedAtNanos();
+          return delayNanos > frame.replicatedAtNanos() - frame.sentAtNanos() ? delayNanos : 0;
         }
         firstForwarder = frame.forwarder();
       }
