@@ -141,6 +141,16 @@ final class StandbyBandwidthScenarioTest extends Scenario {
   private void assertEachByteCrossesTheLinkOnce() {
     // The margin covers headers, claims and reports.
     assertThat(measureLinkBytesPerPayloadByte()).as(LINK_BYTES).isLessThan(1.1);
+
+    // A delta that an agent reads again has new frames, which the first ratio counts as payload.
+    PrimaryRegion region = system.getPrimary();
+    double writtenBytes =
+        region.sources.stream()
+            .flatMap(source -> source.getLineage().writes.stream())
+            .mapToLong(write -> write.mutations.length)
+            .sum();
+    long linkBytes = simulation.getNetwork().getSentBytes(region.hosts, SimulatedClusters.STANDBYS);
+    assertThat(linkBytes / writtenBytes).as("link bytes for each written byte").isLessThan(1.1);
   }
 
   /** Counts only the payload that was sent, because a backlog would hide retransmissions. */
