@@ -107,9 +107,17 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
    * Has no effect if the timeline already has a promotion.
    *
    * @param unreportedBreaks see {@link Retention.Policy}; absent in the logs of version 1.0.0
+   * @param updatesRetention whether it raises {@link Retention#version}; set by the catalog's
+   *     leader, unless that has protocol 3 or lower
    */
-  record CommitPromotion(Promotion promotion, @Nullable List<HistoryBreak> unreportedBreaks)
-      implements LogOperation {}
+  record CommitPromotion(
+      Promotion promotion, @Nullable List<HistoryBreak> unreportedBreaks, boolean updatesRetention)
+      implements LogOperation {
+    /** Creates an operator's request. */
+    public CommitPromotion(Promotion promotion, @Nullable List<HistoryBreak> unreportedBreaks) {
+      this(promotion, unreportedBreaks, false);
+    }
+  }
 
   /**
    * Makes one node refuse the timelines below {@code timeline}. Answered by {@link Fenced}.

@@ -8,6 +8,7 @@ import io.crosscut.consensus.GroupMember;
 import io.crosscut.consensus.MemberStatus;
 import io.crosscut.platform.Clock;
 import io.crosscut.protocol.message.DecisionProtocol;
+import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
 import io.crosscut.protocol.message.DecisionProtocol.LeaseGrant;
 import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
 import io.crosscut.protocol.message.DecisionProtocol.Outcome;
@@ -88,7 +89,12 @@ final class CatalogProposer {
     } else if (requests.size() >= MAX_QUEUED_REQUESTS) {
       callback.accept(new Unavailable("has " + requests.size() + " queued catalog requests"));
     } else {
-      requests.add(new Request(operation, callback));
+      LogOperation loggedOperation =
+          operation instanceof CommitPromotion commit
+              ? new CommitPromotion(
+                  commit.promotion(), commit.unreportedBreaks(), /* updatesRetention= */ true)
+              : operation;
+      requests.add(new Request(loggedOperation, callback));
       proposeNextCommand();
     }
   }

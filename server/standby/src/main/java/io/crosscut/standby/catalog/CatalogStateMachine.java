@@ -65,6 +65,7 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
     Set<HistoryBreak> unreportedBreaks =
         new LinkedHashSet<>(retention.getPolicy().unreportedBreaks());
     int recoveryCount = retention.getPolicy().recoveryCount();
+    boolean updatesRetention = false;
     switch (command) {
       case Tick tick -> {
         recoveryCount = Math.max(recoveryCount, tick.recoveryCount());
@@ -96,6 +97,7 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
             && promotions.stream().allMatch(known -> known.timeline() < promotion.timeline())) {
           promotions.add(promotion);
         }
+        updatesRetention = true;
         version = Math.max(version, recovered.version() + 1);
         floorEpoch = recovered.floorEpoch();
         retention =
@@ -167,10 +169,12 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
                       lease.purpose()),
                   timeMs));
       case Execute(_, ReleaseLease release) -> leasesById.remove(release.id());
-      case Execute(_, CommitPromotion(Promotion promotion, List<HistoryBreak> breaks)) -> {
+      case Execute(_, CommitPromotion commit) -> {
+        Promotion promotion = commit.promotion();
         if (state.createView().findPromotion(promotion.timeline()).isEmpty()) {
           promotions.add(promotion);
-          unreportedBreaks.addAll(requireNonNullElse(breaks, List.of()));
+          unreportedBreaks.addAll(requireNonNullElse(commit.unreportedBreaks(), List.of()));
+          updatesRetention = commit.updatesRetention();
         }
       }
     }
@@ -188,8 +192,11 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
             List.copyOf(unreportedBreaks),
             promotions.isEmpty() ? null : promotions.getLast(),
             recoveryCount);
-    if (floorEpoch != retention.floorEpoch()
-        || !policy.equals(retention.getPolicy())
+    // A promotion from a leader of protocol 3 waits for the next change, because all members must
+    // compute the same retention version.
+    if (updatesRetention
+        || floorEpoch != retention.floorEpoch()
+        || !omitPromotion(policy).equals(omitPromotion(retention.getPolicy()))
         || !holdVersions.equals(state.holdVersions())
         || !leasedEpochs.equals(retention.leasedEpochs())) {
       retention =
@@ -206,6 +213,16 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
         promotions,
         tickRetentionMs,
         handledBreakEpochs);
+  }
+
+  private static Policy omitPromotion(Policy policy) {
+    return new Policy(
+        policy.periodMs(),
+        policy.provisionalEpoch(),
+        policy.acknowledgedEpochs(),
+        policy.unreportedBreaks(),
+        null,
+        policy.recoveryCount());
   }
 
   /**
