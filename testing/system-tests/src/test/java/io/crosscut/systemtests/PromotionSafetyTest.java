@@ -206,6 +206,24 @@ class PromotionSafetyTest {
   }
 
   @Test
+  void remediesWorkAfterAMoveAcrossFileSystems() throws Exception {
+    startProduction(cluster.getDirectory(), UnaryOperator.identity());
+    promoteTo(warmDirectory).requireSuccess();
+    cluster.killNodes(cluster.listNodes().stream().filter(LocalNode::isInPrimaryRegion).toList());
+    Files.delete(LocalCluster.getConfigFile(warmDirectory));
+
+    assertThat(readRefusalAfterMove(warmDirectory))
+        .contains("another file system", "an empty directory with --from-timeline 2");
+    Path replacement = directory.resolve("replacement");
+    promoteTo(replacement, "--from-timeline=2", "--accept-timeline-loss").requireSuccess();
+
+    assertThat(readRefusalAfterMove(replacement, "--from-timeline=2"))
+        .contains("crosscut local up --dir " + replacement)
+        .doesNotContain("--from-timeline");
+    startProduction(replacement, UnaryOperator.identity());
+  }
+
+  @Test
   void directoryOfAnEarlierPromotionIsRefusedBeforeTheFence() throws Exception {
     startProduction(cluster.getDirectory(), UnaryOperator.identity());
     promoteTo(warmDirectory).requireSuccess();
@@ -309,6 +327,24 @@ class PromotionSafetyTest {
       client.getObjectStore().upload(key, () -> new ByteArrayInputStream(content)).join();
       CrosscutProcess.awaitSavedCut(catalog, client.getCausalContext().getTimestamp().epoch());
     }
+  }
+
+  /** A move to another file system and back preserves the path, but not the inode number. */
+  private String readRefusalAfterMove(Path outputDirectory, String... options) throws IOException {
+    Path original = Files.move(outputDirectory, directory.resolve("original"));
+    TestFiles.copyDirectory(original, outputDirectory);
+    new SystemDisk().deleteRecursively(original);
+    Result result =
+        CrosscutProcess.runInProcess(
+            Stream.concat(
+                Stream.of(
+                    "promote",
+                    "--no-start",
+                    "--output=" + outputDirectory,
+                    "--config=" + configFile),
+                Stream.of(options)));
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(1);
+    return result.output();
   }
 
   private void assertOtherDirectoryOwnsTimeline(Path outputDirectory) {

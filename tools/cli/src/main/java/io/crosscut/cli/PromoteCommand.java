@@ -6,9 +6,11 @@ import io.crosscut.admin.CutCaveats;
 import io.crosscut.platform.OutputPaths;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.restore.directory.Promoter;
 import io.crosscut.restore.directory.Promoter.Result;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
@@ -117,16 +119,29 @@ final class PromoteCommand extends ClusterCommand implements Callable<Integer> {
     return result.promoted() ? Main.EXIT_SUCCESS : Main.EXIT_FAILURE;
   }
 
+  /** A move to another file system changes the directory's inode number, and thus its owner id. */
+  private String formatOwnershipRemedy(int timeline) {
+    if (Files.exists(outputDirectory.resolve(ConfigFiles.FILE_NAME))) {
+      return "If that directory was moved here, and no other copy has run since, start it with:"
+          + " crosscut local up --dir "
+          + OutputPaths.quoteForShell(outputDirectory);
+    }
+    return "If that directory was renamed, rename it back. If it is lost, or was moved to another"
+        + " file system before its promotion finished, promote an empty directory with"
+        + " --from-timeline "
+        + timeline
+        + ".";
+  }
+
   private String formatReport(Result report) {
     if (!report.promoted()) {
       return String.format(
           Locale.ROOT,
-          "Cut %d was promoted to timeline %d in %s, so nothing was started here.%nIf that"
-              + " directory was moved, move it back. If it is lost, add --from-timeline %d.",
+          "Cut %d was promoted to timeline %d in %s, so nothing was started here.%n%s",
           report.epoch(),
           report.timeline(),
           report.location(),
-          report.timeline());
+          formatOwnershipRemedy(report.timeline()));
     }
     return String.format(
         Locale.ROOT,
