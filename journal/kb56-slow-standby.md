@@ -34,6 +34,7 @@ Worst loss window in ms of simulation seeds 1 to 8, measured before the last cha
 On real processes, `slow-standbys.toml --scale 0.25 --no-restore` passed three of three runs of c32e0d1a on a quiet machine with 32 cores. The worst windows were 723, 662 and
 583 ms, all in the first second of the first cap. The p99 was 229, 166 and 203 ms, and the link carried 1.005 to 1.015 bytes for each payload byte. One run of a shorter
 schedule at a load average of about 190 failed with 8.3 s; its cuts were 2 s old before the first fault.
+With the condition for equally slow disks, three runs of b98430be passed with 718, 711 and 634 ms.
 
 ## Tests
 

@@ -6,9 +6,9 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 ## Open bugs
 
 The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
-file `kbNNN-*.md` here. The next free id is KB230.
+file `kbNNN-*.md` here. The next free id is KB260.
 
-No fix has been built for KB9, KB21, KB36, KB60 and KB105; most have a file here with the reason.
+No fix has been built for KB9, KB21, KB36, KB38, KB41, KB60, KB105, KB239 and KB256; most have a file here with the reason.
 
 ## Checks that are weaker than they should be
 
@@ -16,6 +16,7 @@ No fix has been built for KB9, KB21, KB36, KB60 and KB105; most have a file here
 |---|---|
 | KB68 for standbys, KB72 | Lifted: the seeds inject undetectable standby rollbacks and wide log damage |
 | None | `GroupImage.isFullAfterExpiry` accepts a reseed from 5/8 of a disk instead of 3/4. `PromiseChecker` exempts destroyed cuts below the floor. `SavedCuts` exempts a retention under 8 epochs from rule 20, and accepts any earlier break of the source. `promiseOfAnImageDoesNotCount…` runs without relays. No test checks that `TopologyClient` sends its topology epoch, or asserts `OVERLOADED` for transfers and waiting reads |
+| KB37 | `overlappingRestoresDoNotStopExpiry` now needs full standbys. `LostCopyFaults` also exempts consecutive destroyed cuts from the floor on |
 | KB211 | `ScaleTest` applies its bound of 1.5 times only without dependencies, and 3 times with them |
 | KB71, KB73 | Partly lifted: a second catalog disk is lost after a fence, and a hole is excused only in a segment that was damaged or torn. No loss follows file damage, and no promotion the loss of every copy |
 | KB68 for sources, part of KB75 | Lifted: the seeds inject one unnoticed disk rollback of a source without an earlier loss, and excuse no `UNPROVEN` after a seeding. An unnoticed snapshot with memory is not injected |
@@ -32,8 +33,8 @@ None of these is reproduced on a quiet machine.
   rollback. Cuts with streams under other names may stay unflagged if the source has already diverged.
 - **Failover:** a follower may exit when its own backup moves to empty standbys.
   Most refusals before the fence leave `follow` stopped.
-- **Standbys:** nobody has crossed epoch 65,536
-  on real processes.
+- **`promote --accept-loss-after`:** if another lost cut is saved just before the fence, it may fence and time out, until it is repeated. Afterwards `follow` speaks of
+  another backup, and `restore` calls a dropped cut never saved. A later `promote` into the old warm copy replaces the dropped writes without a warning. All but the first were seen twice.
 - **Sources and clients:** One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps because of KB241.
 - **Others:** a warm copy stores no backup id. `--from-timeline` on standbys with only part of that timeline.
@@ -52,7 +53,7 @@ None of these is reproduced on a quiet machine.
 | `burst.toml` and `stragglers.toml` on one virtual disk | Miss their limits [when the disk slows](burst-page-cache.md); pass on tmpfs. The stand-ins write each small object twice, which is the next traffic to remove |
 | `burst.toml` on real TCP | One of three runs reached 1.24 times the bound |
 | `burst-resets.toml` | An agent's memory grew to 515 MB, against a limit of 458 |
-| `slow-standbys.toml` | The start of a cap raises the window to 583 to 723 ms at a quarter of the peak, against a target of 300 ([KB56](kb56-slow-standby.md)) |
+| `slow-standbys.toml` | The start of a cap raises the window to 634 to 718 ms at a quarter of the peak, against a target of 300 ([KB56](kb56-slow-standby.md)) |
 | A second standby fails during the first one's repair | No cut until the repair ends |
 | Catch-up at 95% of the link | 94.6 and 97.9% emulated; 95% on real TCP |
 | Compaction adds at most 10% to the p99 | +3% in `bounded-disk.toml`; +25 to 50% near the peak on one disk ([compaction-throughput.md](compaction-throughput.md)) |
