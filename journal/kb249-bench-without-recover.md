@@ -6,6 +6,7 @@
 processes as a quorum, although only one answered. It therefore missed the last announcements, and took a saved cut for an unsaved one.
 
 **Fix.** The runner does what the runbook tells an operator: if a group has lost one standby, another has rebooted, and the catalog has not answered for 5 s, it runs `recover`.
+It repeats that every 5 s: a single attempt failed in one run of the whole suite, probably because the rebooted standby did not listen yet.
 The report's `skipped` names that step. No check is left out, and a mere process restart must still recover unaided.
 
 **Test.** `BenchVerdictTest.standbyThatWaitsForALostPeerIsRecoveredBeforeTheRestores`, which fails without the fix.

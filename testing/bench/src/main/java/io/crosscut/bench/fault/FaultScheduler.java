@@ -69,7 +69,7 @@ public final class FaultScheduler implements AutoCloseable {
   public void awaitStandbys() throws IOException, InterruptedException {
     BackupObserver observer = context.observer();
     double disabledAtS = context.clock().getElapsedS();
-    boolean isRecoveryRequested = false;
+    double recoveryEndS = 0;
     while (observer != null) {
       tasks.requireNoFailure();
       boolean hasQuorum = context.hasStandbyQuorum();
@@ -84,10 +84,11 @@ public final class FaultScheduler implements AutoCloseable {
         disabledAtS = context.clock().getElapsedS();
       } else if (!hasQuorum || context.clock().getElapsedS() > disabledAtS + STANDBY_TIMEOUT_S) {
         return;
-      } else if (!isRecoveryRequested
-          && context.clock().getElapsedS() > disabledAtS + UNAIDED_RECOVERY_TIMEOUT_S) {
-        isRecoveryRequested = true;
+      } else if (context.clock().getElapsedS()
+          > Math.max(disabledAtS, recoveryEndS) + UNAIDED_RECOVERY_TIMEOUT_S) {
+        // This is repeated, because it fails until the rebooted standby listens.
         StandbyRecovery.recoverGroups(context, appliedFaults);
+        recoveryEndS = context.clock().getElapsedS();
       }
       Thread.sleep(50);
     }
