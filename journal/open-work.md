@@ -40,6 +40,8 @@ None of these is reproduced on a quiet machine.
 - **Others:** a warm copy stores no backup id. `--from-timeline` on standbys with only part of that timeline.
 - **Connectors and scans:** `SourceInspection` ignores a single `SourceDivergedException` of `readTail`. A scan that waits for one transfer may omit a later transfer's row, yet return a write that depends on it.
 - **Damaged stand-ins:** status is `healthy` beside `state/damaged`, and a `reseed` then stops all cuts. Such a store's value files kept growing. A follower that was ended by SIGTERM stays in `lagging_followers`.
+- **The test command** takes over 25 minutes on 32 cores; the system tests first wait 5 minutes for those of the stand-ins. At a load average of 100, one `verify` of `LifeCycleTest`
+  got no answer from any standby within 3.5 s. That timeout includes the command's first TLS handshakes.
 - **Tests:** the statistical P5 checks of `BenchTest` fail at load averages of about 80 and above ([write-stall.md](write-stall.md)). Emulated power loss never
   reaches a [reused log segment](segment-reuse.md).
 
