@@ -16,6 +16,7 @@ fork more likely, and network namespaces need privileges. Neither was built. Eac
 
 Two tests of `BenchTest` compare write latencies during and outside faults, and that check [has failed](write-stall.md) on a busy
 machine. For the runs below they ran alone at the end. That precaution was [reverted](test-changes.md#restoring-the-lost-strictness).
+`BenchTest` now runs alone again, with unchanged limits: beside only the other forks, at a load average of about 70, it counted 95 stalled writes.
 
 ## Result
 
