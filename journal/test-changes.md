@@ -340,3 +340,9 @@ Excluding the schedule in the injector was rejected, because it would change oth
 still fails. That is a remaining limit of the product, listed in [open-work.md](open-work.md).
 
 Second reading, without a run: accepted. The excuse needs both losses, a damaged journal counts as having the record, and the replacement is checked from then on.
+
+## `BenchTest` runs alone again
+
+This replaces the revert above. Beside the other forks, one of four runs counted 95 stalled writes. Load from those forks is the inferred cause; the run was not diagnosed.
+No limit, workload or assertion changed. A second reader judged the latency check at least as sensitive, since saturated CPUs raise its limit to 250 ms. That reader
+also noted two losses: a stall that appears only under contention is not excluded, and the class's other checks no longer run under contention.
