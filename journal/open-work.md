@@ -31,13 +31,10 @@ None of these is reproduced on a quiet machine.
   delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
 - **Flags:** a copy with its original's host name, addresses and directory is dated like a
   rollback. Cuts with streams under other names may stay unflagged if the source has already diverged.
-- **Failover:** a follower may exit when its own backup moves to empty standbys.
-  Most refusals before the fence leave `follow` stopped.
-- **`promote --accept-loss-after`:** if another lost cut is saved just before the fence, it may fence and time out, until it is repeated. Afterwards `follow` speaks of
-  another backup, and `restore` calls a dropped cut never saved. A later `promote` into the old warm copy replaces the dropped writes without a warning. All but the first were seen twice.
+- **Failover:** most refusals before the fence leave `follow` stopped.
 - **Sources and clients:** One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps because of KB241.
-- **Others:** a warm copy stores no backup id. `--from-timeline` on standbys with only part of that timeline.
+- **Others:** `--from-timeline` on standbys with only part of that timeline.
 - **Connectors and scans:** `SourceInspection` ignores a single `SourceDivergedException` of `readTail`. A scan that waits for one transfer may omit a later transfer's row, yet return a write that depends on it.
 - **Damaged stand-ins:** status is `healthy` beside `state/damaged`, and a `reseed` then stops all cuts. Such a store's value files kept growing. A follower that was ended by SIGTERM stays in `lagging_followers`.
 - **The test command** takes over 25 minutes on 32 cores; the system tests first wait 5 minutes for those of the stand-ins. At a load average of 100, one `verify` of `LifeCycleTest`

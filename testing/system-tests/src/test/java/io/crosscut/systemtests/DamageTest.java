@@ -180,7 +180,10 @@ class DamageTest extends ClusterTestBase {
     Path output = workspace.createRestoreDirectory();
     assertThat(runPromote(output, catalog.getStatus().savedEpoch() - 1).errorOutput())
         .contains("is not lost");
-    destroyNewestCutAndKillAgents();
+    Path warmDirectory = output.resolveSibling("warm");
+    byte[] value = saveRowToDestroy();
+    createWarmCopy(warmDirectory);
+    destroyValueAndKillAgents(value);
     assertThat(runCommand("verify").exitCode()).isEqualTo(1);
     long intactEpoch = catalog.getStatus().restorable().lastEpoch();
 
@@ -198,6 +201,35 @@ class DamageTest extends ClusterTestBase {
     assertThat(runCommand("wait", "--token", client.getCausalContext().exportToken()).exitCode())
         .isEqualTo(3);
     assertThat(CrosscutProcess.runDump(output.getParent(), output)).contains("\"kept\"");
+
+    assertWarmCopyIsRefused(
+        warmDirectory, "promote", "--no-start", "--from-timeline=2", "--accept-timeline-loss");
+    assertWarmCopyIsRefused(warmDirectory, "follow");
+  }
+
+  private void assertWarmCopyIsRefused(Path warmDirectory, String... arguments) {
+    Result result =
+        runCommand(
+            Stream.concat(Stream.of(arguments), Stream.of("--output=" + warmDirectory)).toArray());
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(2);
+    assertThat(result.errorOutput()).contains("last copy of its writes");
+  }
+
+  private void createWarmCopy(Path warmDirectory) throws Exception {
+    CrosscutProcess follower =
+        new CrosscutProcess(
+            warmDirectory.getParent(),
+            "follow",
+            "--config",
+            cluster.getConfigFile(),
+            "--output",
+            warmDirectory);
+    try {
+      waitUntil("the follower reports a cut", () -> follower.readOutput().contains("At cut"));
+    } finally {
+      follower.getHandle().destroyForcibly();
+      follower.getHandle().onExit().join();
+    }
   }
 
   private Result runPromote(Path output, long intactEpoch) {
@@ -206,10 +238,18 @@ class DamageTest extends ClusterTestBase {
   }
 
   private void destroyNewestCutAndKillAgents() throws Exception {
+    destroyValueAndKillAgents(saveRowToDestroy());
+  }
+
+  private byte[] saveRowToDestroy() throws Exception {
     // Longer than a block, because direct I/O writes the last block of the log again.
     byte[] value = generateBytes(20_000);
     client.getDatabase().put("destroyed", value).join();
     awaitEarlierWrites();
+    return value;
+  }
+
+  private void destroyValueAndKillAgents(byte[] value) throws Exception {
     cluster.killNodes(cluster.listNodes(Role.AGENT));
     for (LocalNode standby : cluster.listNodes(Role.STANDBY)) {
       waitUntil(standby.name() + " has the row", () -> damageValue(standby, value));

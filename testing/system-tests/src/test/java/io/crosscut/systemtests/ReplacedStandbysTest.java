@@ -3,12 +3,15 @@ package io.crosscut.systemtests;
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.codec.Json;
 import io.crosscut.platform.system.PortReservation;
+import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -60,6 +63,30 @@ class ReplacedStandbysTest extends OperatorTestBase {
 
     waitUntil("the follower has exited", () -> !follower.getHandle().isAlive());
     assertThat(follower.awaitResult().exitCode()).as(follower.readErrorOutput()).isEqualTo(2);
+  }
+
+  /** Both backups start with an empty source, so they have the same sequence id. */
+  @Test
+  void warmCopyOfAnotherBackupWithTheSameGenerationIsRefused() throws Exception {
+    createCluster(Map.of(), 500);
+    startStoppedNodes();
+    Path warmDirectory = directory.resolve("warm");
+    CrosscutProcess follower =
+        startProcess("follow", "--config", cluster.getConfigFile(), "--output", warmDirectory);
+    waitUntil("the follower reports a cut", () -> !follower.readOutput().isEmpty());
+    follower.getHandle().destroyForcibly();
+    follower.getHandle().onExit().join();
+    long copyEpoch = readSavedEpoch();
+    cluster.killNodes(cluster.listNodes());
+    for (LocalNode node : listNodesWithoutSpares()) {
+      new SystemDisk().deleteRecursively(node.dataDirectory());
+    }
+    editConfig(tree -> tree.put("epoch_interval_ms", 50));
+    startStoppedNodes();
+    waitUntil("the second backup passes the copy", () -> readSavedEpoch() > copyEpoch);
+
+    assertThat(runCommand("promote", "--no-start", "--output=" + warmDirectory).errorOutput())
+        .contains("has data of another backup");
   }
 
   /** Gives all standby tables free addresses and empty data directories. */

@@ -174,7 +174,7 @@ public final class CatalogClient implements Closeable {
   }
 
   /** See {@link WatermarkReader#getBackupId}. */
-  long getBackupId() {
+  public long getBackupId() {
     return backupId.get();
   }
 

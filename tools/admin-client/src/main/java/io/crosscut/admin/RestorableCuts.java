@@ -102,7 +102,7 @@ public record RestorableCuts(
           savedEpochs.contains(epoch)
               ? " has expired"
               : epoch > savedEpochs.findFirstPresent(0) && epoch < savedEpochs.getLast()
-                  ? " is in a gap and was never saved"
+                  ? " is in a gap: it was never saved, or a promotion has dropped it"
                   : " is not saved"
                       + (confirmed ? "" : " as far as the only answering standby knows");
       throw new UsageException("cut " + epoch + cause + "; choose a cut from " + epochs);

@@ -14,6 +14,7 @@ import io.crosscut.restore.Follower;
 import io.crosscut.restore.Restorer;
 import io.crosscut.restore.directory.FollowerControl;
 import io.crosscut.restore.directory.RestoreDirectory;
+import io.crosscut.restore.directory.WarmCopyGuard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,7 +77,11 @@ final class FollowCommand extends ClusterCommand implements Callable<Integer> {
       control.lockForFollower(directory);
       Restorer restorer = directory.createRestorer(catalog, deltas);
       try (RestoreProgress progress = new RestoreProgress("Catching up", restorer, reportOption)) {
-        new Follower(catalog, restorer, new Reporter(catalog, restorer, lease, progress))
+        new Follower(
+                catalog,
+                restorer,
+                new WarmCopyGuard(catalog, directory, restorer)::requireContinuedHistory,
+                new Reporter(catalog, restorer, lease, progress))
             .followUntil(control::isStopRequested);
       }
     }

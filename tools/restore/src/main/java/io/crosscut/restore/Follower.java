@@ -4,7 +4,6 @@ import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.DataUnavailableException;
 import io.crosscut.admin.RestorePlan;
 import io.crosscut.admin.TaskScope;
-import io.crosscut.admin.WatermarkReader;
 import io.crosscut.platform.Futures;
 import io.crosscut.platform.UsageException;
 import java.io.IOException;
@@ -33,6 +32,12 @@ public final class Follower {
     void onUnavailable(String cause);
   }
 
+  /** Throws unless the standbys' cuts may be applied to the target. */
+  @FunctionalInterface
+  public interface HistoryCheck {
+    void requireContinuedHistory() throws IOException;
+  }
+
   /** Bounds what a promotion must apply again after the follower was killed. */
   private static final Duration SYNC_INTERVAL = Duration.ofSeconds(1);
 
@@ -40,6 +45,7 @@ public final class Follower {
 
   private final CatalogClient catalog;
   private final Restorer restorer;
+  private final HistoryCheck historyCheck;
   private final Listener listener;
 
   private long appliedEpoch;
@@ -47,9 +53,11 @@ public final class Follower {
   private long syncDeadlineNanos = System.nanoTime();
   private long maxApplyNanos;
 
-  public Follower(CatalogClient catalog, Restorer restorer, Listener listener) {
+  public Follower(
+      CatalogClient catalog, Restorer restorer, HistoryCheck historyCheck, Listener listener) {
     this.catalog = catalog;
     this.restorer = restorer;
+    this.historyCheck = historyCheck;
     this.listener = listener;
   }
 
@@ -87,6 +95,7 @@ public final class Follower {
 
   private void applyNewestCut() throws IOException {
     Optional<RestorePlan> plan = awaitPlan();
+    historyCheck.requireContinuedHistory();
     if (plan.isPresent()) {
       long startNanos = System.nanoTime();
       restorer.applyCut(plan.get());
@@ -97,25 +106,18 @@ public final class Follower {
 
   /** Returns the plan of the newest announced cut; empty if no new one is announced in time. */
   private Optional<RestorePlan> awaitPlan() throws IOException {
-    WatermarkReader.Reading reading;
     try {
       long epoch = catalog.awaitSavedEpochAbove(appliedEpoch, SYNC_INTERVAL);
       if (epoch > appliedEpoch) {
         return Optional.of(catalog.planRestore(epoch));
       }
-      reading = catalog.readWatermark();
-      if (!reading.confirmed()) {
+      if (!catalog.readWatermark().confirmed()) {
         throw new IOException("only one standby answers, so no newer cut can be confirmed");
       }
     } catch (InterruptedIOException e) {
       throw e;
     } catch (IOException | UsageException e) {
       throw new DataUnavailableException(e.getMessage(), e);
-    }
-    if (reading.watermark().epoch() < appliedEpoch) {
-      throw new UsageException(
-          "the copy is at cut %d, but these standbys have saved only cut %d, so they have another backup; follow them into a new directory"
-              .formatted(appliedEpoch, reading.watermark().epoch()));
     }
     return Optional.empty();
   }

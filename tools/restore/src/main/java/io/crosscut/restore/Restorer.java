@@ -4,6 +4,7 @@ import io.crosscut.admin.DataUnavailableException;
 import io.crosscut.admin.DeltaReader;
 import io.crosscut.admin.RestorePlan;
 import io.crosscut.admin.RestorePlan.SourcePlan;
+import io.crosscut.admin.SavedHistory;
 import io.crosscut.admin.TaskScope;
 import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.restore.SourceWriter;
@@ -11,6 +12,7 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Futures;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.protocol.topology.SourceHistory;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -107,6 +109,39 @@ public final class Restorer {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns a source of the target with data that no cut of {@code history} has or had. Applying a
+   * cut would delete that data.
+   */
+  public Optional<String> findSourceOutside(SavedHistory history) throws IOException {
+    for (String name : target.listSourceNames()) {
+      if (hasDataOutside(name, history)) {
+        return Optional.of(name);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean hasDataOutside(String sourceName, SavedHistory history) throws IOException {
+    Optional<SourceHistory> source =
+        history.topology().sources().reversed().stream()
+            .filter(known -> known.getName().equals(sourceName))
+            .findFirst();
+    try {
+      return source.isEmpty()
+          || SourceProgress.readFrom(target.openSource(source.get().definition()))
+              .filter(
+                  progress ->
+                      history.topology().findGeneration(progress.sequence()).isEmpty()
+                          || progress.isAfter(
+                              history.findNewestEpoch(progress.sequence().timeline())))
+              .isPresent();
+    } catch (CorruptDataException _) {
+      // Applying a cut reports or repairs the damage.
+      return false;
+    }
   }
 
   /** Applies what the target lacks of a cut, without making it durable. */

@@ -173,6 +173,8 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
         Promotion promotion = commit.promotion();
         if (state.createView().findPromotion(promotion.timeline()).isEmpty()) {
           promotions.add(promotion);
+          // The final cut may lack the repair that the acknowledgement of a dropped cut refers to.
+          acknowledgedEpochs.tailSet(promotion.finalWatermark().epoch(), false).clear();
           unreportedBreaks.addAll(requireNonNullElse(commit.unreportedBreaks(), List.of()));
           updatesRetention = commit.updatesRetention();
         }

@@ -46,16 +46,17 @@ final class OperationValidator {
           "the request has " + byteCount + " bytes; the limit is " + MAX_OPERATION_BYTES);
     }
     return switch (operation) {
-      case PlaceHold hold -> validateHold(hold.epoch(), view.retention(), host);
+      case PlaceHold hold -> validateHold(hold.epoch(), view, host);
       case PutLease lease -> validateLease(lease, view, host);
       case CommitPromotion commit -> validatePromotion(commit.promotion(), view);
       case SetRetention request -> validateRetention(request.periodMs(), configuredRetentionMs);
-      case AcknowledgeBreaks request -> requireAnnounced(request.epoch(), host);
+      case AcknowledgeBreaks request -> requireAnnounced(request.epoch(), view, host);
       case ReadCatalog _, ReleaseHold _, ReleaseLease _ -> Optional.empty();
     };
   }
 
-  private static Optional<Outcome> validateHold(long epoch, Retention retention, CatalogHost host) {
+  private static Optional<Outcome> validateHold(long epoch, CatalogView view, CatalogHost host) {
+    Retention retention = view.retention();
     if (isExpired(epoch, retention)) {
       return refuseExpiredCut(epoch, retention);
     }
@@ -66,7 +67,7 @@ final class OperationValidator {
               + MAX_HOLD_COUNT
               + " holds is reached; remove one with 'crosscut cuts release'");
     }
-    return requireAnnounced(epoch, host);
+    return requireAnnounced(epoch, view, host);
   }
 
   /**
@@ -82,9 +83,19 @@ final class OperationValidator {
                     + ", so copy the edited file to every standby"));
   }
 
-  private static Optional<Outcome> requireAnnounced(long epoch, CatalogHost host) {
+  private static Optional<Outcome> requireAnnounced(
+      long epoch, CatalogView view, CatalogHost host) {
+    // The watermark of host has the dropped cuts until it adopts the committed promotion.
+    boolean isDropped =
+        view.promotions().stream()
+            .anyMatch(
+                promotion ->
+                    promotion.timeline() > host.getWatermark().timeline()
+                        && epoch > promotion.finalWatermark().epoch());
     // The other two nodes can announce a cut before the leader learns of it.
-    return epoch <= host.getAnnouncedEpoch() && host.getWatermark().savedEpochs().contains(epoch)
+    return !isDropped
+            && epoch <= host.getAnnouncedEpoch()
+            && host.getWatermark().savedEpochs().contains(epoch)
         ? Optional.empty()
         : Optional.of(new Unavailable("does not know cut " + epoch + " as saved"));
   }
@@ -127,7 +138,7 @@ final class OperationValidator {
               + MAX_LEASE_COUNT
               + " leases is reached; wait until a restore or follow ends");
     }
-    return isLikeHold ? requireAnnounced(lease.cutEpoch(), host) : Optional.empty();
+    return isLikeHold ? requireAnnounced(lease.cutEpoch(), view, host) : Optional.empty();
   }
 
   private static Optional<Outcome> validatePromotion(Promotion promotion, CatalogView view) {

@@ -16,6 +16,7 @@ import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.topology.Generation;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -124,18 +126,7 @@ final class DamageScenarioTest extends Scenario {
 
   @Test
   void promotionContinuesFromTheNewestIntactCut() {
-    startSystem(SystemParameters.DEFAULT, ClusterLayout.ONE_GROUP, 5);
-    system.getPrimary().hosts.forEach(name -> simulation.getHost(name).losePower());
-    // A restart writes a checkpoint.
-    for (String standby : system.getLayout().listStandbys()) {
-      system.getNode(standby).getProcess().kill();
-      system.getNode(standby).startIfStopped();
-      simulation.runFor(Duration.ofSeconds(1));
-    }
-    long epoch = system.checker.getSavedEpoch();
-    destroyFrame(1, frame -> !frame.sequence().isBase() && frame.set().getEpoch() == epoch);
-    system.runUntil(
-        "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
+    long epoch = destroyNewestCutsAndPrimary(1);
 
     operator.promoteNewestIntactCut();
     simulation.runFor(TIMEOUT);
@@ -146,6 +137,39 @@ final class DamageScenarioTest extends Scenario {
     assertThat(system.checker.getAnnouncedEpoch()).isGreaterThan(epoch);
     assertThat(system.checker.getAnnouncedWatermark().savedEpochs().contains(epoch)).isFalse();
     awaitIntactBackup();
+  }
+
+  @Test
+  void promotionAlsoDropsALostCutThatWasSavedAfterItsCheck() {
+    long epoch = destroyNewestCutsAndPrimary(2);
+
+    system.checker.droppedCuts = IntervalSet.ofRange(epoch - 1, epoch);
+    List<Promotion> promotions = new ArrayList<>();
+
+    operator
+        .getOperator()
+        .promoteTimeline(IntervalSet.ofRange(epoch - 1, epoch - 1), promotions::add);
+    system.runUntil("the promotion is committed", () -> !promotions.isEmpty(), TIMEOUT);
+
+    assertThat(promotions.getFirst().finalWatermark().epoch()).isEqualTo(epoch - 2);
+  }
+
+  /** Returns the newest saved cut. */
+  private long destroyNewestCutsAndPrimary(int cutCount) {
+    startSystem(SystemParameters.DEFAULT, ClusterLayout.ONE_GROUP, 5);
+    system.getPrimary().hosts.forEach(name -> simulation.getHost(name).losePower());
+    // A restart writes a checkpoint.
+    for (String standby : system.getLayout().listStandbys()) {
+      system.getNode(standby).getProcess().kill();
+      system.getNode(standby).startIfStopped();
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    long epoch = system.checker.getSavedEpoch();
+    destroyFrame(
+        1, frame -> !frame.sequence().isBase() && frame.set().getEpoch() == epoch - cutCount + 1);
+    system.runUntil(
+        "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
+    return epoch;
   }
 
   /** The restarted agent finds no standby with all deltas from before the move. */

@@ -3,6 +3,7 @@ package io.crosscut.admin.decision;
 import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.admin.WatermarkReader;
 import io.crosscut.platform.Futures;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -52,8 +53,8 @@ public final class DecisionSession {
    *
    * @param seal null unless the switchover is planned
    * @param timeout the limit for each step
-   * @param droppedCuts the newest saved cuts, which are lost. The promotion omits them unless a
-   *     later cut is saved before the fence
+   * @param droppedCuts the newest saved cuts, which are lost. The promotion omits them and any
+   *     later lost cuts, unless an intact cut is saved before the fence
    */
   public record PromotionRequest(
       int timeline,
@@ -153,7 +154,9 @@ public final class DecisionSession {
             view ->
                 view.findPromotion(timeline).isPresent()
                     ? CompletableFuture.completedFuture(view)
-                    : fenceQuorum(request).thenCompose(nodes -> commitFinalCut(request, nodes)))
+                    : fenceQuorum(request)
+                        .thenCompose(this::dropLaterLostCuts)
+                        .thenCompose(nodes -> commitFinalCut(request, nodes)))
         .thenCompose(
             view ->
                 callNodes(
@@ -196,6 +199,29 @@ public final class DecisionSession {
                 fencedProcessIds.addAll(nodes.stream().map(Fenced::processId).toList())
                     ? fenceCatalog(fence, timeout, fencedProcessIds)
                     : CompletableFuture.completedFuture(nodes));
+  }
+
+  /** Cuts that were saved between the operator's check and the fence can need the lost data too. */
+  private CompletableFuture<FencedNodes> dropLaterLostCuts(FencedNodes nodes) {
+    IntervalSet laterCuts =
+        nodes
+            .getFinalWatermark()
+            .savedEpochs()
+            .subtract(IntervalSet.ofRange(0, nodes.droppedCuts().getLast()));
+    if (nodes.droppedCuts().isEmpty() || laterCuts.isEmpty()) {
+      return CompletableFuture.completedFuture(nodes);
+    }
+    return new WatermarkReader(
+            platform, hello, requireNonNull(standbysByGroup.get(ClusterConfig.CATALOG_GROUP)))
+        .readWatermark(laterCuts.getLast(), LOG_TIMEOUT)
+        .thenApply(
+            reading ->
+                laterCuts.subtract(reading.getLostCuts().getEpochs()).isEmpty()
+                    ? new FencedNodes(
+                        nodes.catalogNodes(),
+                        nodes.otherNodes(),
+                        nodes.droppedCuts().unite(laterCuts))
+                    : nodes);
   }
 
   private CompletableFuture<CatalogView> commitFinalCut(

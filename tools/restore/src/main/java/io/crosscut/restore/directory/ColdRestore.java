@@ -58,6 +58,7 @@ public record ColdRestore(
       if (selectEpoch() != epoch || directory.readAppliedCut().isPresent()) {
         throw directory.createRefusal("was changed by another restore; run the command again");
       }
+      directory.bindToBackup(catalog.getBackupId());
       Restorer restorer = directory.createRestorer(catalog, deltas);
       try (Closeable _ = listener.showProgress("Restoring cut " + epoch, restorer)) {
         String digest = restorer.restoreCut(plan, directory.getTemporaryFile(), readsBack);

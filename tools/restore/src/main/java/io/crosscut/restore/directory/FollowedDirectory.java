@@ -105,6 +105,7 @@ final class FollowedDirectory implements Closeable {
   private RestorePlan applyCut(CatalogClient catalog, DecisionClient decisions, long epoch)
       throws IOException {
     Restorer opened = getRestorer(catalog);
+    new WarmCopyGuard(catalog, directory, opened).requireContinuedHistory();
     RestorePlan plan;
     try (Lease lease = decisions.acquireLease(epoch, PutLease.PROMOTION_PURPOSE)) {
       lease.watchProgress(requireNonNull(deltas)::getReadCount);

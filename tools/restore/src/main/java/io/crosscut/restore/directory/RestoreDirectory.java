@@ -124,8 +124,26 @@ public final class RestoreDirectory implements Closeable {
   /** Records what the locked directory is for, unless an earlier run has done so. */
   void initializeState(RestoreState.@Nullable Request request) throws IOException {
     if (readState().isEmpty()) {
-      new RestoreState(clusterId, request, null).writeTo(disk, directory);
+      new RestoreState(clusterId, request, null, 0).writeTo(disk, directory);
     }
+  }
+
+  /**
+   * Stores {@code backupId} unless it is 0, and refuses data of another backup. Two backups of one
+   * cluster can use the same sequence ids and epochs for different data.
+   */
+  void bindToBackup(long backupId) throws IOException {
+    RestoreState state = readState().orElseThrow();
+    if (backupId == 0 || backupId == state.backupId()) {
+      return;
+    }
+    if (state.backupId() != 0 && !openTarget().listSourceNames().isEmpty()) {
+      throw createRefusal(
+          "has data of another backup than these standbys; correct the [[standby]] tables, or"
+              + " choose a new directory");
+    }
+    new RestoreState(clusterId, state.request(), state.finalCut(), backupId)
+        .writeTo(disk, directory);
   }
 
   public Restorer createRestorer(CatalogClient catalog, DeltaClient deltas) throws IOException {
@@ -145,7 +163,8 @@ public final class RestoreDirectory implements Closeable {
 
   /** Records that every source has durably applied {@code cut}. */
   void writeAppliedCut(AppliedCut cut) throws IOException {
-    new RestoreState(clusterId, readState().orElseThrow().request(), cut).writeTo(disk, directory);
+    RestoreState state = readState().orElseThrow();
+    new RestoreState(clusterId, state.request(), cut, state.backupId()).writeTo(disk, directory);
     hasWrittenAppliedCut = true;
   }
 
@@ -154,7 +173,8 @@ public final class RestoreDirectory implements Closeable {
     RestoreState state = readState().orElseThrow();
     AppliedCut cut = requireNonNull(state.finalCut());
     if (!cut.breaks().equals(breaks)) {
-      new RestoreState(clusterId, state.request(), cut.withBreaks(breaks)).writeTo(disk, directory);
+      new RestoreState(clusterId, state.request(), cut.withBreaks(breaks), state.backupId())
+          .writeTo(disk, directory);
     }
   }
 

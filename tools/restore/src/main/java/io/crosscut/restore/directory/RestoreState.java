@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param request null for a warm copy
  * @param finalCut set once every source has durably applied that cut. Nothing is applied after
  *     that, because resolving transactions makes the state differ from the cut
+ * @param backupId the backup that the data is from; 0 if that is unknown
  */
-record RestoreState(UUID clusterId, @Nullable Request request, @Nullable AppliedCut finalCut) {
+record RestoreState(
+    UUID clusterId, @Nullable Request request, @Nullable AppliedCut finalCut, long backupId) {
   static final String FILE_NAME = "restore.state";
   private static final FileFormat FORMAT = new FileFormat("XRST", 2, 1);
 
