@@ -298,6 +298,14 @@
       </build>
     </profile>
     <profile>
+      <!-- Separates the output of Maven runs that scripts/test starts concurrently. -->
+      <id>named-build</id>
+      <activation><property><name>buildName</name></property></activation>
+      <build>
+        <directory>${project.basedir}/target/${buildName}</directory>
+      </build>
+    </profile>
+    <profile>
       <!-- The formatter check and Error Prone on all code, and NullAway on the main sources. -->
       <id>checks</id>
       <properties>

@@ -15,6 +15,7 @@
   <properties>
     <!-- scripts/test derives it from the cores and the memory. -->
     <systemTests.forkCount>1</systemTests.forkCount>
+    <systemTests.failIfNoTests>false</systemTests.failIfNoTests>
   </properties>
 
   <dependencies>
@@ -55,6 +56,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>${systemTests.forkCount}</forkCount>
+          <failIfNoTests>${systemTests.failIfNoTests}</failIfNoTests>
           <runOrder>alphabetical</runOrder>
           <environmentVariables>
             <!-- No fork can then take the ports of another fork's stopped cluster. -->

@@ -25,13 +25,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 
-@Tag("latency")
 class BenchTest {
   private static final String SKIPPED_ON_SATURATED_CPUS = "write_stall check of waits below 250 ms";
 
   @TempDir Path directory;
 
   @Test
+  @Tag("latency")
   void faultsAreAppliedMeasuredAndSurvived() throws Exception {
     Path workloadFile =
         SmallWorkload.writeFile(
@@ -110,6 +110,7 @@ class BenchTest {
   }
 
   @Test
+  @Tag("latency")
   void networkClockAndDiskFaultsTakeEffectAndAreSurvived() throws Exception {
     Path workloadFile =
         SmallWorkload.writeFile(

@@ -59,9 +59,11 @@ final class CrosscutProcess {
                     .toList())
             .redirectOutput(outputFile.toFile())
             .redirectError(errorFile.toFile());
-    builder.environment().remove("CROSSCUT_BUILD");
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    builder.environment().put("CROSSCUT_CLASSPATH", System.getProperty("java.class.path"));
+    // scripts/test names a build of the same sources, which has the start-up cache.
+    if (System.getenv("CROSSCUT_BUILD") == null) {
+      builder.environment().put("CROSSCUT_CLASSPATH", System.getProperty("java.class.path"));
+    }
     builder.environment().put("CROSSCUT_JAVA_OPTIONS", "-Djava.io.tmpdir=" + scratchDirectory);
     process = builder.start();
   }
