@@ -37,7 +37,6 @@ final class TokenRules {
   /** Returns empty if the result depends on whether the newest cut has the token's proofs. */
   Optional<WaitResult> findResultWithoutProofs() {
     int timeline = token.timeline();
-    long epoch = findTokenEpoch();
     if (history.startsAfter(timeline)) {
       return Optional.of(
           new WaitResult(
@@ -46,10 +45,37 @@ final class TokenRules {
                   + timeline
                   + ", which these standbys never backed up; ask the standbys of that timeline"));
     }
-    boolean isCovered = savedEpoch >= Math.max(1, epoch);
-    if (!isCovered && history.hasEnded(timeline)) {
-      return Optional.of(createLostResult("the token's epoch " + epoch + " will never be saved"));
+    if (!followsFinalCut()) {
+      return findUnconfirmedResult();
     }
+    return canProofsConfirm() ? Optional.empty() : Optional.of(createLostEpochResult());
+  }
+
+  private boolean isEpochSaved() {
+    return savedEpoch >= Math.max(1, findTokenEpoch());
+  }
+
+  /**
+   * The final cut can still have all writes of such a token, because a service's epoch also
+   * advances while it is sealed or only read. Only the proofs can show that.
+   */
+  private boolean followsFinalCut() {
+    return !isEpochSaved() && history.hasEnded(token.timeline());
+  }
+
+  private boolean canProofsConfirm() {
+    return !token.proofs().isEmpty()
+        && token.proofs().stream().allMatch(proof -> findSavedSource(proof.source()).isPresent())
+        && !history.hasExpired(savedEpoch)
+        && findUnconfirmedResult().filter(result -> result.state() != State.PENDING).isEmpty();
+  }
+
+  /**
+   * Returns empty unless the history withholds a confirmation whatever the proofs' verdicts are.
+   */
+  private Optional<WaitResult> findUnconfirmedResult() {
+    int timeline = token.timeline();
+    long epoch = findTokenEpoch();
     List<SourceHistory> sources =
         history.topology().sources().stream()
             .filter(source -> source.timeline() >= timeline && !source.breaks().isEmpty())
@@ -78,7 +104,7 @@ final class TokenRules {
                     + "' has lost acknowledged writes, and no wait ends before 'crosscut reseed'"));
       }
     }
-    if (!isCovered) {
+    if (!isEpochSaved() && !history.hasEnded(timeline)) {
       return Optional.of(
           createPendingResult(
               "timeline " + timeline + " has no saved cut from epoch " + epoch + " on yet"));
@@ -115,6 +141,13 @@ final class TokenRules {
 
   /** Returns the result, given the newest cut's verdict on each of the token's proofs. */
   WaitResult evaluateVerdicts(List<Verdict> verdicts) {
+    if (followsFinalCut() && verdicts.contains(Verdict.ABSENT)) {
+      return createLostEpochResult();
+    }
+    return findUnconfirmedResult().orElseGet(() -> combineVerdicts(verdicts));
+  }
+
+  private WaitResult combineVerdicts(List<Verdict> verdicts) {
     WaitResult result = createResult(State.SAVED, "the token is in saved cut " + savedEpoch);
     for (int index = 0; index < verdicts.size(); index++) {
       WriteProof proof = token.proofs().get(index);
@@ -215,6 +248,10 @@ final class TokenRules {
                     .findFirst()
                     .map(next -> source.timeline() != token.timeline() || epoch < next.firstEpoch())
                     .orElse(history.hasEnded(source.timeline())));
+  }
+
+  private WaitResult createLostEpochResult() {
+    return createLostResult("the token's epoch " + findTokenEpoch() + " will never be saved");
   }
 
   private WaitResult createLostResult(String consequence) {

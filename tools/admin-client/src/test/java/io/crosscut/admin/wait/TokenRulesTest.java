@@ -42,6 +42,10 @@ class TokenRulesTest {
   private long proofEpochOffset;
   private boolean isComplete = true;
   private Verdict verdict = Verdict.MATCHES;
+
+  /** For a token above the newest cut, whose write that cut normally lacks. */
+  private Verdict unsavedEpochVerdict = Verdict.ABSENT;
+
   private String proofSource = "db";
 
   @ParameterizedTest
@@ -61,6 +65,33 @@ class TokenRulesTest {
 
     saveCuts(2, 1, 10);
     assertThat(listStates(1, 5, 11)).as("a final cut").containsExactly(expectedState, State.LOST);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, MATCHES, SAVED", "true, UNKNOWN, UNPROVEN", "false, MATCHES, LOST"})
+  void proofsDecideAboutAReadAfterTheFinalCut(
+      boolean isTokenComplete, Verdict cutVerdict, State expectedState) {
+    isComplete = isTokenComplete;
+    unsavedEpochVerdict = cutVerdict;
+    addTimeline(1, List.of(1L), List.of());
+    saveCuts(1, 1, 10);
+    assertThat(listStates(1, 11)).doesNotContain(State.SAVED);
+
+    saveCuts(2, 1, 10);
+    assertThat(listStates(1, 11)).containsExactly(expectedState);
+  }
+
+  @Test
+  void lostOrFlaggedFinalCutConfirmsNoLaterRead() {
+    addTimeline(1, List.of(1L), List.of());
+    saveCuts(2, 1, 10);
+    lost = new LostCuts(Map.of("db", IntervalSet.ofRange(8, 10)));
+    unsavedEpochVerdict = Verdict.MATCHES;
+    assertThat(listStates(1, 11)).containsExactly(State.PENDING);
+
+    lost = LostCuts.NONE;
+    overdueBreaks = List.of(HistoryBreak.createFromCopy("db", 1, 4, "claim"));
+    assertThat(listStates(1, 11)).containsExactly(State.UNPROVEN);
   }
 
   @Test
@@ -314,6 +345,17 @@ class TokenRulesTest {
     Topology topology =
         sources.isEmpty() ? Topology.NONE : new Topology(sources.getLast().timeline(), 1, sources);
     WriteProof proof = new WriteProof(proofSource, 100, 1, epoch + proofEpochOffset, 0, 0, 1);
+    SavedHistory history =
+        new SavedHistory(
+            watermark,
+            topology,
+            retention,
+            lost,
+            CutFlags.create(topology, retention)
+                .addOverdueBreaks(overdueBreaks)
+                .addPendingBreaks(pendingBreaks));
+    Verdict cutVerdict =
+        proof.epoch() > history.findNewestEpoch(timeline) ? unsavedEpochVerdict : verdict;
     TokenRules rules =
         new TokenRules(
             new CausalToken(
@@ -322,16 +364,9 @@ class TokenRulesTest {
                 new HybridTimestamp(epoch, 0, 0),
                 isComplete,
                 List.of(proof)),
-            new SavedHistory(
-                watermark,
-                topology,
-                retention,
-                lost,
-                CutFlags.create(topology, retention)
-                    .addOverdueBreaks(overdueBreaks)
-                    .addPendingBreaks(pendingBreaks)));
+            history);
     return rules
         .findResultWithoutProofs()
-        .orElseGet(() -> rules.evaluateVerdicts(List.of(verdict)));
+        .orElseGet(() -> rules.evaluateVerdicts(List.of(cutVerdict)));
   }
 }
