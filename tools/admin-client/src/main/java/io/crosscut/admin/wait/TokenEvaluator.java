@@ -10,6 +10,7 @@ import io.crosscut.client.wait.WaitResult;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Futures;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -107,7 +108,11 @@ public final class TokenEvaluator {
 
   private void sendQueries(SourceKey source, Set<Proof> proofs) {
     for (List<Proof> page :
-        proofs.stream().gather(Gatherers.windowFixed(MAX_PROOFS_PER_QUERY)).toList()) {
+        proofs.stream()
+            // A standby then reads each delta's index once.
+            .sorted(Comparator.comparingLong(Proof::position))
+            .gather(Gatherers.windowFixed(MAX_PROOFS_PER_QUERY))
+            .toList()) {
       CompletableFuture<List<Verdict>> answer =
           reader.checkProofs(
               history.topology().findSource(source.timeline(), source.name()).orElseThrow(),

@@ -1,5 +1,6 @@
 package io.crosscut.admin.wait;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.admin.CatalogClient;
@@ -21,6 +22,8 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +32,31 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TokenWaiter implements Closeable {
   private record Wait(
-      List<CausalToken> tokens, long deadlineNanos, CompletableFuture<List<WaitResult>> result) {
+      List<CausalToken> tokens,
+      long deadlineNanos,
+      CompletableFuture<List<WaitResult>> result,
+      AtomicReference<List<WaitResult>> lastResults)
+      implements EvaluationQueue.Entry {
+    @Override
+    public int countProofs() {
+      return tokens.stream().mapToInt(token -> token.proofs().size()).sum();
+    }
+
+    @Override
+    public boolean isDone() {
+      return result.isDone();
+    }
+
+    /** The running evaluation can take as long as the timeout of its queries. */
+    void endIfOverdue() {
+      List<WaitResult> results = requireNonNull(lastResults.get());
+      if (!results.isEmpty() && System.nanoTime() - deadlineNanos >= 0) {
+        result.complete(results);
+      }
+    }
+
     void offerResults(List<WaitResult> results) {
+      lastResults.set(results);
       if (results.stream().anyMatch(offered -> offered.state() != State.PENDING)
           || System.nanoTime() - deadlineNanos >= 0) {
         result.complete(results);
@@ -48,14 +74,22 @@ public final class TokenWaiter implements Closeable {
   private final UUID clusterId;
   private final BlockingQueue<Wait> arrivals = new LinkedBlockingQueue<>();
   private final Thread thread;
+  private final EvaluationQueue<Wait> evaluationQueue = new EvaluationQueue<>();
+  private final Semaphore evaluationSignals = new Semaphore(0);
+  private final Thread evaluationThread;
 
-  /** The history whose successor the thread is waiting for; null at any other time. */
-  private volatile @Nullable SavedHistory currentHistory;
+  /** At least as new as the history for which any wait was queued. */
+  private volatile @Nullable SavedHistory latestHistory;
+
+  /** Whether the thread is waiting for the successor of {@link #latestHistory}. */
+  private volatile boolean isFollowingCatalog;
 
   /** Creates a waiter that closes {@code catalog} when it is closed. */
   public TokenWaiter(CatalogClient catalog, UUID clusterId) {
     this.catalog = catalog;
     this.clusterId = clusterId;
+    evaluationThread =
+        Thread.ofPlatform().name("token-evaluator").daemon().start(this::serveEvaluations);
     thread = Thread.ofPlatform().name("token-waiter").daemon().start(this::serveWaits);
   }
 
@@ -88,12 +122,16 @@ public final class TokenWaiter implements Closeable {
     if (tokens.isEmpty() || tokens.size() < encodedTokens.size()) {
       return CompletableFuture.completedFuture(refusals);
     }
-    Wait wait = new Wait(tokens, System.nanoTime() + timeout.toNanos(), new CompletableFuture<>());
+    Wait wait =
+        new Wait(
+            tokens,
+            System.nanoTime() + timeout.toNanos(),
+            new CompletableFuture<>(),
+            new AtomicReference<>(List.of()));
     arrivals.add(wait);
-    // The thread drains the arrivals after each later change of this field.
-    SavedHistory history = currentHistory;
-    if (history != null) {
-      evaluateWaits(List.of(wait), history);
+    // The thread drains the arrivals after each later read of the catalog.
+    if (isFollowingCatalog) {
+      queueEvaluations(List.of(wait));
     }
     return wait.result();
   }
@@ -144,49 +182,80 @@ public final class TokenWaiter implements Closeable {
     SavedHistory history = SavedHistory.readFrom(catalog);
     try {
       while (true) {
-        currentHistory = history;
+        latestHistory = history;
+        isFollowingCatalog = true;
         arrivals.drainTo(waits);
+        waits.forEach(Wait::endIfOverdue);
         waits.removeIf(wait -> wait.result().isDone());
         if (waits.isEmpty()) {
           return;
         }
-        evaluateWaits(waits, history);
+        queueEvaluations(waits);
         history =
             SavedHistory.readFrom(
                 catalog, catalog.awaitWatermarkAbove(history.watermark().epoch(), POLL_INTERVAL));
       }
     } finally {
-      currentHistory = null;
+      isFollowingCatalog = false;
+    }
+  }
+
+  private void queueEvaluations(List<Wait> waits) {
+    evaluationQueue.addWaits(waits);
+    evaluationSignals.release();
+  }
+
+  private void serveEvaluations() {
+    try {
+      while (true) {
+        evaluationSignals.acquire();
+        evaluationSignals.drainPermits();
+        evaluateWaits(evaluationQueue.takeWaits(), requireNonNull(latestHistory));
+      }
+    } catch (InterruptedException _) {
+      // This waiter was closed.
     }
   }
 
   private void evaluateWaits(List<Wait> waits, SavedHistory history) {
     Iterator<CompletableFuture<WaitResult>> evaluations =
-        TokenEvaluator.evaluateTokens(
-                waits.stream().flatMap(wait -> wait.tokens().stream()).toList(),
-                history,
-                catalog.getProofReader())
+        evaluateTokens(waits.stream().flatMap(wait -> wait.tokens().stream()).toList(), history)
             .iterator();
     for (Wait wait : waits) {
-      List<CompletableFuture<WaitResult>> results =
-          wait.tokens().stream().map(_ -> evaluations.next()).toList();
       var _ =
-          Futures.collectResults(results)
+          Futures.collectResults(wait.tokens().stream().map(_ -> evaluations.next()).toList())
               .thenAccept(wait::offerResults)
-              .exceptionally(
-                  failure -> {
-                    wait.result().completeExceptionally(failure);
-                    return null;
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      wait.result().completeExceptionally(failure);
+                    }
+                    evaluationQueue.finishEvaluation(wait);
+                    boolean hasMissedCut =
+                        requireNonNull(latestHistory).watermark().epoch()
+                            > history.watermark().epoch();
+                    queueEvaluations(hasMissedCut ? List.of(wait) : List.of());
                   });
     }
   }
 
-  /** Stops the thread. Unfinished waits are never completed. */
+  private List<CompletableFuture<WaitResult>> evaluateTokens(
+      List<CausalToken> tokens, SavedHistory history) {
+    try {
+      return TokenEvaluator.evaluateTokens(tokens, history, catalog.getProofReader());
+    } catch (RuntimeException e) {
+      return Collections.nCopies(tokens.size(), CompletableFuture.failedFuture(e));
+    }
+  }
+
+  /** Stops the threads. Unfinished waits are never completed. */
   @Override
   public void close() {
     thread.interrupt();
+    evaluationThread.interrupt();
     try (catalog) {
       thread.join();
+      evaluationThread.join();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
