@@ -309,6 +309,18 @@ final class ServerSession implements Closeable {
   }
 
   private void runConnections() {
+    while (true) {
+      try {
+        connectWhilePending();
+        return;
+      } catch (OutOfMemoryError heapFull) {
+        // No other thread would serve this session after the application has freed its heap.
+        LockSupport.parkNanos(MILLISECONDS.toNanos(RECONNECT_DELAY_MS));
+      }
+    }
+  }
+
+  private void connectWhilePending() {
     while (continueIfPending()) {
       try (SocketChannel socket = SocketChannel.open()) {
         completeHandshake(socket.socket());
@@ -362,8 +374,15 @@ final class ServerSession implements Closeable {
                 }
                 SentRequest sent = removeRequest(channel, reply.sequence());
                 if (sent != null) {
-                  observer.observeReply(reply, sent.request().scope());
-                  handleReply(sent.request(), sent.isWriteAtOrBefore(lastResentSequence), reply);
+                  try {
+                    observer.observeReply(reply, sent.request().scope());
+                    handleReply(sent.request(), sent.isWriteAtOrBefore(lastResentSequence), reply);
+                  } catch (OutOfMemoryError e) {
+                    // The request is no longer resent.
+                    failWithUnknownOutcome(
+                        sent.request(), "replied while this process had no free heap");
+                    throw e;
+                  }
                 }
                 return true;
               }));

@@ -46,7 +46,7 @@ public final class FrameChannel implements Closeable {
   private final FrameLoop loop;
   private final SocketChannel socket;
   private final SelectionKey key;
-  private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
   // The loop uses these while the key is interested in reads, and otherwise receiveFrames does.
   private final ByteBuffer input;
@@ -104,7 +104,7 @@ public final class FrameChannel implements Closeable {
       } else {
         started.end().complete(null);
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
       closeWithCause(e);
     }
     return started.end();
@@ -151,7 +151,7 @@ public final class FrameChannel implements Closeable {
           setInterest(SelectionKey.OP_WRITE, isSocketFull);
         }
       }
-    } catch (IOException | CancelledKeyException e) {
+    } catch (IOException | CancelledKeyException | OutOfMemoryError e) {
       closeWithCause(e);
     }
     if (writtenBytes > 0) {
@@ -221,7 +221,7 @@ public final class FrameChannel implements Closeable {
           current.end().complete(null);
         }
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
       closeWithCause(e);
     }
   }
@@ -319,7 +319,7 @@ public final class FrameChannel implements Closeable {
     }
   }
 
-  private void closeWithCause(Exception cause) {
+  private void closeWithCause(Throwable cause) {
     failure.compareAndSet(null, cause);
     try {
       socket.close();

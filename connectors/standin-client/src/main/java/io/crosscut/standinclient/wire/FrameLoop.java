@@ -68,8 +68,8 @@ public final class FrameLoop implements Closeable {
   }
 
   private void runPasses() {
-    try {
-      while (true) {
+    while (selector.isOpen()) {
+      try {
         long suspendedNanos = suspendedUntilNanos - System.nanoTime();
         if (suspendedNanos <= 0) {
           awaitChannels();
@@ -78,11 +78,14 @@ public final class FrameLoop implements Closeable {
         for (int count = unflushedChannels.size(); count > 0; count--) {
           unflushedChannels.remove().flushFrames();
         }
+      } catch (ClosedSelectorException closed) {
+        // The loop has ended.
+      } catch (OutOfMemoryError heapFull) {
+        // The application can free its heap, and all its clients share this thread.
+        LockSupport.parkNanos(MIN_PASS_INTERVAL_NANOS);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
-    } catch (ClosedSelectorException closed) {
-      // The loop has ended.
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

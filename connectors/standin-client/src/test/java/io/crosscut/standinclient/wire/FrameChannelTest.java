@@ -26,6 +26,10 @@ class FrameChannelTest {
   @BeforeEach
   void connectPeer() throws IOException {
     loop = new FrameLoop("test-io");
+    openChannel();
+  }
+
+  private void openChannel() throws IOException {
     try (ServerSocketChannel listener =
         ServerSocketChannel.open()
             .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
@@ -78,6 +82,23 @@ class FrameChannelTest {
     peer.sendFrames(
         List.of(ByteBuffer.allocate(Integer.BYTES).putInt(0, Limits.MAX_FRAME_BYTES + 1)));
     assertThatThrownBy(() -> reception.get(30, SECONDS)).hasMessageContaining("frame length");
+  }
+
+  @Test
+  void fullHeapClosesOneChannelAndKeepsTheLoop() throws Exception {
+    Future<Void> failed =
+        channel.receiveFrames(
+            frame -> {
+              throw new OutOfMemoryError("injected");
+            });
+    peer.sendFrames(List.of(createFrame(0, 0)));
+    assertThatThrownBy(() -> failed.get(30, SECONDS)).hasCauseInstanceOf(OutOfMemoryError.class);
+
+    peer.close();
+    openChannel();
+    Future<Void> reception = channel.receiveFrames(frame -> frame.readInt() != 1);
+    peer.sendFrames(List.of(createFrame(1, 0)));
+    assertThat(reception).succeedsWithin(30, SECONDS);
   }
 
   private static ByteBuffer createFrame(int index, int valueBytes) {
