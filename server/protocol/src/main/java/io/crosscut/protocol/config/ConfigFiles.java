@@ -74,23 +74,31 @@ public final class ConfigFiles {
   }
 
   /** Jackson's TOML generator writes tables inline only, on one line. */
-  private static void appendTable(StringBuilder text, String prefix, JsonNode table) {
+  static void appendTable(StringBuilder text, String prefix, JsonNode table) {
     StringBuilder subtables = new StringBuilder();
     table.forEachEntry(
         (key, value) -> {
+          // An empty array at the top would exclude the tables that an operator adds.
+          boolean isOmitted =
+              value.isNull() || (prefix.isEmpty() && value.isArray() && value.isEmpty());
           if (value.isObject()) {
-            appendTable(subtables.append("\n[" + prefix + key + "]\n"), prefix + key + ".", value);
-          } else if (value.path(0).isObject()) {
+            String name = prefix + formatKey(key);
+            appendTable(subtables.append("\n[" + name + "]\n"), name + ".", value);
+          } else if (!value.isEmpty() && value.valueStream().allMatch(JsonNode::isObject)) {
+            String name = prefix + formatKey(key);
             value.forEach(
                 element ->
-                    appendTable(
-                        subtables.append("\n[[" + prefix + key + "]]\n"),
-                        prefix + key + ".",
-                        element));
-          } else if (!value.isNull() && !(value.isArray() && value.isEmpty())) {
+                    appendTable(subtables.append("\n[[" + name + "]]\n"), name + ".", element));
+          } else if (!isOmitted) {
             text.append(TomlFiles.MAPPER.writeValueAsString(Map.of(key, value)));
           }
         });
     text.append(subtables);
+  }
+
+  /** Quotes {@code key} if TOML requires it. */
+  private static String formatKey(String key) {
+    String assignment = TomlFiles.MAPPER.writeValueAsString(Map.of(key, 0));
+    return assignment.substring(0, assignment.lastIndexOf(" = "));
   }
 }
