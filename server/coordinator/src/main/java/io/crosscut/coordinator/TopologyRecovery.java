@@ -57,12 +57,49 @@ final class TopologyRecovery {
           known.timeline() == timeline ? entriesByName.remove(known.getName()) : null;
       merged.add(versions == null ? known : selectExtension(known, base.epoch(), versions, config));
     }
+    List<SourceHistory> additions = new ArrayList<>();
     for (List<ReportedSource> versions : entriesByName.values()) {
       selectAddition(base.timeline() < timeline, versions, config)
           .filter(source -> source.getFirstEpoch() > base.epoch())
-          .ifPresent(merged::add);
+          .ifPresent(additions::add);
     }
+    if (base.timeline() < timeline && !additions.isEmpty()) {
+      additions.addAll(rebuildUnprovenSources(additions, reports, config));
+      List<String> reportedNames = List.copyOf(entriesByName.keySet());
+      // The reported order keeps the result equal to a correct report.
+      additions.sort(
+          Comparator.comparingLong(SourceHistory::getFirstEpoch)
+              .thenComparing(
+                  source -> reportedNames.indexOf(source.getName()), Integer::compareUnsigned));
+    }
+    merged.addAll(additions);
     return merged;
+  }
+
+  /**
+   * Returns the configured sources that {@code proven} lacks, from the timeline's first epoch. No
+   * standby has this timeline, so no cut has them otherwise. A source that two agents omit is a
+   * later edit of {@code config}.
+   */
+  private static List<SourceHistory> rebuildUnprovenSources(
+      List<SourceHistory> proven, List<Report> reports, ClusterConfig config) {
+    SourceHistory first =
+        Collections.min(proven, Comparator.comparingLong(SourceHistory::getFirstEpoch));
+    return DefineSources.fromConfig(config).sources().stream()
+        .map(
+            definition -> SourceHistory.create(definition, first.timeline(), first.getFirstEpoch()))
+        .filter(
+            source -> proven.stream().noneMatch(other -> other.getName().equals(source.getName())))
+        .filter(source -> countOmittingAgents(source, reports) < 2)
+        .toList();
+  }
+
+  private static long countOmittingAgents(SourceHistory source, List<Report> reports) {
+    return reports.stream()
+        .filter(report -> report.topology.findSource(source.timeline(), source.getName()).isEmpty())
+        .map(Report::agent)
+        .distinct()
+        .count();
   }
 
   private static SourceHistory selectExtension(
@@ -94,7 +131,9 @@ final class TopologyRecovery {
             .filter(
                 entry ->
                     isFirstTopology
-                        ? isConfigured(config, entry.source.agent(), entry.source.getName())
+                        ? isOwnEntry(entry)
+                            && entry.source.getFirstEpoch() <= Math.max(1, entry.topologyEpoch)
+                            && isConfigured(config, entry.agent, entry.source.getName())
                         : isUnchangedDefinition(config, entry.source))
             .sorted(Comparator.comparing(entry -> !isOwnEntry(entry)));
     return Stream.concat(proven, configured).map(ReportedSource::source).findFirst();

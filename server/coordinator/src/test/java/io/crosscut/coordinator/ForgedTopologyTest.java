@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
@@ -106,7 +105,6 @@ final class ForgedTopologyTest {
   }
 
   @Test
-  @KnownBug(ids = "KB49", failure = "breaks in the first topology")
   void agentCannotChangeAnotherSourceInTheFirstTopology() {
     CoordinatorCluster cluster = new CoordinatorCluster(1, 100);
     cluster.gapsAllowed = true;
@@ -118,6 +116,24 @@ final class ForgedTopologyTest {
     assertThat(cluster.agents.get("agent-1").topology.sources())
         .as("breaks in the first topology")
         .allMatch(source -> source.breaks().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void agentCannotOmitAnotherSourceFromTheFirstCuts(boolean addsSourceLater) {
+    CoordinatorCluster cluster = new CoordinatorCluster(1, 100);
+    cluster.gapsAllowed = true;
+    Topology forged = Topology.fromConfig(SimulatedClusters.createConfig(1, 1, 100));
+    if (addsSourceLater) {
+      forged = forged.applyChange(DefineSources.fromConfig(cluster.config), 1, 20);
+    }
+
+    sendAsAgent(cluster, List.of(new WriterStatus(true), new TopologyUpdate(forged)));
+    cluster.runUntilEpochsOpen(30);
+
+    assertThat(cluster.standbys.values())
+        .extracting(standby -> standby.topology.sources())
+        .containsOnly(Topology.fromConfig(cluster.config).sources());
   }
 
   @Test
