@@ -32,6 +32,7 @@ import io.crosscut.connector.source.UploadListing.Upload;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.ResourceStack;
+import io.crosscut.standin.backlog.PersistedSnapshot;
 import io.crosscut.standin.backlog.SnapshotPin;
 import io.crosscut.standin.backlog.StateReader;
 import io.crosscut.standin.log.ControlBlock;
@@ -202,6 +203,7 @@ public final class StandinSource
   public SourceSnapshot openSnapshot() throws IOException {
     requireNonNull(topologyCheck).acceptStreamOrder();
     getLog().acceptHistory();
+    SnapshotPin.deleteUnlockedPins(disk, standin.dataDirectory());
     long retainPosition = getLog().getRetainPosition();
     // Nothing may be trimmed until the snapshot's position is known.
     getLog().setRetainPosition(0);
@@ -216,12 +218,41 @@ public final class StandinSource
       pin.writePosition(position);
       retainPosition = Math.min(retainPosition, position);
       neededPosition = position;
-      return new Snapshot(state, fingerprint, resources);
+      return new Snapshot(state, fingerprint, getMapping(), null, pin, resources);
     } catch (IOException | RuntimeException e) {
       resources.close();
       throw e;
     } finally {
       getLog().setRetainPosition(retainPosition);
+    }
+  }
+
+  @Override
+  public @Nullable SourceSnapshot reopenSnapshot(long snapshotId) throws IOException {
+    Optional<SnapshotPin> found = SnapshotPin.reopenPin(disk, standin.dataDirectory(), snapshotId);
+    if (found.isEmpty()) {
+      return null;
+    }
+    ResourceStack resources = new ResourceStack();
+    try {
+      SnapshotPin pin = resources.add(found.get());
+      PersistedSnapshot persisted =
+          pin.readPersistedSnapshot()
+              .orElseThrow(() -> new IOException("the service has deleted snapshot " + snapshotId));
+      StateReader state =
+          resources.add(stateReaders.openReader(standin.dataDirectory(), pin.createDirectory()));
+      if (state.getPosition() != persisted.position()) {
+        throw new IOException(
+            "snapshot %d has position %d, but was persisted at position %d"
+                .formatted(snapshotId, state.getPosition(), persisted.position()));
+      }
+      StreamMapping mapping = new StreamMapping(persisted.topologyIndexes());
+      state.setStreamOrder(mapping.listDirectoryIndexes());
+      return new Snapshot(
+          state, persisted.fingerprint(), mapping, persisted.streamCount(), pin, resources);
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
     }
   }
 
@@ -404,18 +435,45 @@ public final class StandinSource
     private final StateReader state;
     private final long fingerprint;
     private final Closeable resources;
-    private final StreamMapping mapping = getMapping();
+    private final StreamMapping mapping;
+    private final SnapshotPin pin;
+
+    /** Null unless the snapshot is reopened. */
+    private final @Nullable Integer persistedStreamCount;
+
     private boolean isClosed;
 
-    Snapshot(StateReader state, long fingerprint, Closeable resources) {
+    Snapshot(
+        StateReader state,
+        long fingerprint,
+        StreamMapping mapping,
+        @Nullable Integer persistedStreamCount,
+        SnapshotPin pin,
+        Closeable resources) {
       this.state = state;
       this.fingerprint = fingerprint;
+      this.mapping = mapping;
+      this.persistedStreamCount = persistedStreamCount;
+      this.pin = pin;
       this.resources = resources;
     }
 
     @Override
     public Marker getMarker(long epoch) {
-      return getLog().createMarker(epoch, state.getPosition(), fingerprint);
+      return persistedStreamCount == null
+          ? getLog().createMarker(epoch, state.getPosition(), fingerprint)
+          : new LogPosition(state.getPosition(), fingerprint).toMarker(epoch, persistedStreamCount);
+    }
+
+    @Override
+    public void persistSnapshot(long snapshotId, int streamCount) throws IOException {
+      pin.writePersistedSnapshot(
+          new PersistedSnapshot(
+              snapshotId,
+              state.getPosition(),
+              fingerprint,
+              streamCount,
+              mapping.topologyIndexes()));
     }
 
     @Override

@@ -3,9 +3,13 @@ package io.crosscut.standin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -13,6 +17,8 @@ import org.junit.jupiter.api.Test;
 /** A service overwrites a shipped blob that is larger than the free space of its disk. */
 final class SnapshotSpaceTest {
   private static final int BLOB_BYTES = 100 * (int) SimulatedStandin.BACKLOG_LIMIT_BYTES;
+
+  private static final long SNAPSHOT_ID = 7;
 
   private SimulatedStandin standin;
   private UUID blobId;
@@ -37,6 +43,73 @@ final class SnapshotSpaceTest {
     try (SourceSnapshot _ = standin.source.openSnapshot()) {
       assertOverwrittenBlobIsFreed();
     }
+  }
+
+  @Test
+  void overwrittenBlobOfAPersistedSnapshotIsFreed() throws IOException {
+    persistSnapshotAndRestartAgent();
+
+    assertOverwrittenBlobIsFreed();
+  }
+
+  @Test
+  void persistedSnapshotKeepsItsBlobWhileSpaceSuffices() throws IOException {
+    standin.host.getDisk().setCapacityBytes(10L * BLOB_BYTES);
+    persistSnapshotAndRestartAgent();
+
+    standin.writeAndTrim(3);
+    standin.releaseHistory();
+
+    assertThat(standin.listLiveBlobIds()).doesNotContain(blobId);
+    assertThat(standin.listStoredBlobIds()).contains(blobId);
+  }
+
+  @Test
+  void persistedSnapshotThatExceedsTheFreeSpaceIsDeleted() throws IOException {
+    persistSnapshotAndRestartAgent();
+    Path table =
+        standin
+            .directory
+            .resolve("snapshots")
+            .resolve(listSnapshotFiles().getFirst())
+            .resolve("1.sst");
+    AtomicFiles.replace(
+        standin.host.getDisk().openDirectly(), table, ByteBuffer.allocate(BLOB_BYTES / 3));
+
+    standin.flushAndTrim(true);
+
+    assertThat(listSnapshotFiles()).isEmpty();
+  }
+
+  @Test
+  void serviceWithoutAnAgentDeletesAPersistedSnapshot() throws IOException {
+    persistSnapshotAndRestartAgent();
+
+    standin.flushAndTrim(false);
+
+    assertThat(listSnapshotFiles()).isEmpty();
+  }
+
+  @Test
+  void anotherSnapshotDeletesAPersistedOne() throws IOException {
+    persistSnapshotAndRestartAgent();
+    assertThat(standin.source.reopenSnapshot(SNAPSHOT_ID + 1)).isNull();
+    assertThat(listSnapshotFiles()).isEmpty();
+
+    persistSnapshotAndRestartAgent();
+    standin.source.openSnapshot().close();
+    assertThat(listSnapshotFiles()).isEmpty();
+  }
+
+  private void persistSnapshotAndRestartAgent() throws IOException {
+    standin.source.openSnapshot().persistSnapshot(SNAPSHOT_ID, 1);
+    standin.restartAgent();
+    standin.flushAndTrim(true);
+    assertThat(listSnapshotFiles()).isNotEmpty();
+  }
+
+  private List<String> listSnapshotFiles() throws IOException {
+    return standin.host.getDisk().openDirectly().listNames(standin.directory.resolve("snapshots"));
   }
 
   private void assertOverwrittenBlobIsFreed() throws IOException {

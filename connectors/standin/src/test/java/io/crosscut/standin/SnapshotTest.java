@@ -104,6 +104,33 @@ final class SnapshotTest {
   }
 
   @Test
+  void reopenedSnapshotHasItsOriginalStateAfterLaterWrites() throws Exception {
+    StandinSource source = startSource("db-0");
+    sendWrites(index -> client.getDatabase().put(0, "key-" + index, createValue())).join();
+    cluster.restartServer("db-0");
+    try (SourceSnapshot original = source.openSnapshot()) {
+      original.persistSnapshot(7, 2);
+      assertThat(source.reopenSnapshot(7)).as("a snapshot that is in use").isNull();
+      // For other processes, deleting the lock file has the effect of the holder's exit.
+      Files.delete(
+          cluster
+              .getDirectory("db-0")
+              .resolve("snapshots")
+              .resolve(listNames("db-0", "snapshots").getLast()));
+      sendWrites(index -> client.getDatabase().put(0, "key-" + index, createValue())).join();
+      cluster.restartServer("db-0");
+
+      try (SourceSnapshot reopened = cluster.openSource("db-0").reopenSnapshot(7)) {
+        assertThat(reopened.getMarker(1)).isEqualTo(original.getMarker(1));
+        assertThat(StateCopy.readSnapshot(reopened).values)
+            .hasSize(100)
+            .isEqualTo(StateCopy.readSnapshot(original).values);
+      }
+      assertThat(listNames("db-0", "snapshots")).allMatch(name -> name.endsWith(".lock"));
+    }
+  }
+
+  @Test
   void snapshotNeedsNoRunningServiceAndIsExactAfterKills() throws Exception {
     StandinSource source = startSource("queue");
     cluster.stopServer("queue");

@@ -50,7 +50,7 @@ public final class AgentWatchdog {
 
   /**
    * The limit for a process that waits for a processor, or runs while it has not caught up. Its
-   * spare would be as slow, and a takeover adds to the overload and restarts any seeding.
+   * spare would be as slow, and a takeover adds to the overload and interrupts any seeding.
    */
   private static final int MAX_MISSED_HEARTBEATS_WHILE_RUNNABLE = 200;
 

@@ -176,12 +176,20 @@ final class GenerationController {
           openSnapshot(source, needed.cause());
       case Running(RunningGeneration running)
           when running.getFirstEpoch() == generation.firstEpoch() ->
-          running
-              .findReseedCause()
-              .ifPresentOrElse(
-                  cause -> openSnapshot(source, cause), () -> followPlacement(running, source));
+          continueGeneration(running, source);
       default -> prepareGeneration(generation, null);
     }
+  }
+
+  private void continueGeneration(RunningGeneration running, SourceHistory source) {
+    // A second agent of the same service must not take the writer's snapshot.
+    if (election.isElected()) {
+      running.resumeSeeding();
+    }
+    running
+        .findReseedCause()
+        .ifPresentOrElse(
+            cause -> openSnapshot(source, cause), () -> followPlacement(running, source));
   }
 
   private void followPlacement(RunningGeneration running, SourceHistory source) {
@@ -230,6 +238,7 @@ final class GenerationController {
           firstEpoch,
           seed.highestEpoch());
       Marker marker = seed.snapshot().getMarker(firstEpoch - 1);
+      seed.snapshot().persistSnapshot(seed.id(), seed.streamCount());
       // This task is repeated if retainFrom fails.
       if (journal.getGeneration() != firstEpoch) {
         journal.append(List.of(new MarkerEntry(firstEpoch, marker, null, 0)));

@@ -6,12 +6,14 @@ import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.topology.Generation;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot that waits for its generation.
  *
- * @param replacedGeneration the first epoch of the generation during which {@code cause} applied
+ * @param replacedGeneration the first epoch of the generation during which {@code cause} applied; 0
+ *     for a reopened snapshot
  * @param highestEpoch at least the epoch of every record in the snapshot and of every marker so far
  */
 record OpenSnapshot(
@@ -50,6 +52,31 @@ record OpenSnapshot(
           highestEpoch,
           marker.positions().size(),
           snapshot.getEstimatedBytes());
+    } catch (IOException e) {
+      snapshot.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Runs on the source thread. Returns the base of {@code generation}, if the source still has it.
+   */
+  static Optional<OpenSnapshot> reopenSnapshot(SourceAdapter source, Generation generation)
+      throws IOException {
+    SourceSnapshot snapshot = source.reopenSnapshot(generation.snapshotId()).orElse(null);
+    if (snapshot == null) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          new OpenSnapshot(
+              snapshot,
+              generation.snapshotId(),
+              0,
+              generation.cause(),
+              generation.firstEpoch() - 1,
+              snapshot.getMarker(0).positions().size(),
+              snapshot.getEstimatedBytes()));
     } catch (IOException e) {
       snapshot.close();
       throw e;

@@ -4,6 +4,7 @@ import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import io.crosscut.protocol.message.ShippingProtocol.SeedProgress;
 import io.crosscut.protocol.topology.Generation;
@@ -12,9 +13,20 @@ import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange.FinishMove;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Places the markers of one generation, ships its deltas, and ships its base if it is new. */
 final class RunningGeneration {
+  /** The state of {@link #resumeSeeding}. */
+  private enum Resumption {
+    DUE,
+    REOPENING,
+    DONE
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RunningGeneration.class);
+
   /** Long enough for standbys to complete a base from each other's frames. */
   private static final long MISSING_BASE_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
@@ -23,6 +35,11 @@ final class RunningGeneration {
   private final MarkerPlacer placer;
   private final Generation generation;
   private final DeltaRouter router;
+  private final SequenceId base;
+  private final int baseGroup;
+  private final Runnable failureListener;
+  private Resumption resumption;
+  private boolean isClosed;
   private @Nullable Seeder seeder;
   private long missingBaseNanos;
 
@@ -46,15 +63,46 @@ final class RunningGeneration {
     generation = source.generations().getLast();
     router = new DeltaRouter(context, source, journalEpochs.first(), groups, failureListener);
     placer.start(journalEpochs.last());
+    this.failureListener = failureListener;
+    base = source.getCurrentSequence().getSeedBase();
+    baseGroup = source.placement().getGroupAt(generation.firstEpoch());
+    resumption = seed == null && !generation.startsEmpty() ? Resumption.DUE : Resumption.DONE;
     if (seed != null) {
-      seeder =
-          new Seeder(
-              context,
-              source.getCurrentSequence().getSeedBase(),
-              seed,
-              groups.openConnections(source.placement().getGroupAt(generation.firstEpoch())),
-              failureListener);
+      startSeeder(seed);
     }
+  }
+
+  /**
+   * Continues the seeding of an earlier process, if the source still has its snapshot. The frames
+   * depend on the records alone, so those that two standbys have are not sent again. Only the first
+   * call has an effect.
+   */
+  void resumeSeeding() {
+    if (resumption == Resumption.DUE) {
+      resumption = Resumption.REOPENING;
+      context
+          .access()
+          .submit(
+              () -> OpenSnapshot.reopenSnapshot(context.source(), generation),
+              reopened -> {
+                resumption = Resumption.DONE;
+                reopened.ifPresent(this::acceptReopenedSnapshot);
+              },
+              () -> resumption = Resumption.DONE);
+    }
+  }
+
+  private void acceptReopenedSnapshot(OpenSnapshot seed) {
+    if (isClosed || groups.findSavedEpoch() >= getFirstEpoch() || !groups.isConfigured(baseGroup)) {
+      OpenSnapshot.closeSnapshot(context.access(), seed.snapshot());
+    } else {
+      LOGGER.info("resuming the seeding of generation {}", getFirstEpoch());
+      startSeeder(seed);
+    }
+  }
+
+  private void startSeeder(OpenSnapshot seed) {
+    seeder = new Seeder(context, base, seed, groups.openConnections(baseGroup), failureListener);
   }
 
   long getFirstEpoch() {
@@ -113,6 +161,7 @@ final class RunningGeneration {
   }
 
   void close() {
+    isClosed = true;
     placer.stop();
     router.close();
     closeSeeder();
@@ -120,6 +169,7 @@ final class RunningGeneration {
 
   private boolean isBaseMissing() {
     return seeder == null
+        && resumption == Resumption.DONE
         && !generation.startsEmpty()
         && groups.listResponsibleGroups().stream()
             .map(ReplicaGroup::listAcknowledgements)

@@ -219,7 +219,19 @@ final class SourceAdapter {
   }
 
   private SourceSnapshot openUncheckedSnapshot() throws IOException {
-    return new Snapshot(readState("open a snapshot", source::openSnapshot));
+    return new Snapshot(
+        readState("open a snapshot", source::openSnapshot), /* isReopened= */ false);
+  }
+
+  /** A new snapshot can replace the persisted one, so a failure is not retried. */
+  Optional<SourceSnapshot> reopenSnapshot(long snapshotId) {
+    try {
+      return Optional.ofNullable(source.reopenSnapshot(snapshotId))
+          .map(snapshot -> new Snapshot(snapshot, /* isReopened= */ true));
+    } catch (IOException | UncheckedIOException e) {
+      LOGGER.warn("cannot reopen snapshot {} of the source: {}", snapshotId, e.toString());
+      return Optional.empty();
+    }
   }
 
   long getHighestEpoch() throws IOException {
@@ -415,7 +427,7 @@ final class SourceAdapter {
     }
   }
 
-  private record Snapshot(SourceSnapshot snapshot) implements SourceSnapshot {
+  private record Snapshot(SourceSnapshot snapshot, boolean isReopened) implements SourceSnapshot {
     @Override
     public Marker getMarker(long epoch) {
       return snapshot.getMarker(epoch);
@@ -423,13 +435,33 @@ final class SourceAdapter {
 
     @Override
     public long getEstimatedBytes() throws IOException {
-      return readState("measure a snapshot", snapshot::getEstimatedBytes);
+      return readSnapshot("measure a snapshot", snapshot::getEstimatedBytes);
     }
 
     @Override
     public boolean readRecords(int maxBytes, RecordSink sink) throws IOException {
-      return readState(
+      return readSnapshot(
           "read a snapshot", () -> snapshot.readRecords(maxBytes, new BoundedSink(sink)));
+    }
+
+    /**
+     * The service may have been repaired since a reopened snapshot, so its damage causes a reseed.
+     */
+    private <T> T readSnapshot(String operation, Worker.Task<T> call) throws IOException {
+      return isReopened ? callSource(operation, call) : readState(operation, call);
+    }
+
+    /** Only a later process depends on the result, so a failure is not retried. */
+    @Override
+    public void persistSnapshot(long snapshotId, int streamCount) {
+      try {
+        snapshot.persistSnapshot(snapshotId, streamCount);
+      } catch (IOException | UncheckedIOException e) {
+        LOGGER.warn(
+            "cannot persist snapshot {}, so a restart of the agent would repeat the seeding: {}",
+            snapshotId,
+            e.toString());
+      }
     }
 
     /** No later call depends on the result, so a failure is not retried. */

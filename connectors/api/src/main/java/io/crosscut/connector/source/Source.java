@@ -45,6 +45,15 @@ public interface Source extends Closeable {
   SourceSnapshot openSnapshot() throws IOException;
 
   /**
+   * Opens the snapshot that an ended process has passed to {@link SourceSnapshot#persistSnapshot}
+   * with {@code snapshotId}, at its first record; null if it no longer exists. This and {@link
+   * #openSnapshot} delete all other snapshots of ended processes. It accepts no history.
+   */
+  default @Nullable SourceSnapshot reopenSnapshot(long snapshotId) throws IOException {
+    return null;
+  }
+
+  /**
    * Ends each epoch from {@code firstEpoch} to {@code lastEpoch} in every stream. A service with
    * {@link EpochStamping} then opens none of them again, even after a reboot without the agent's
    * directory. The caller makes the result durable before it ships it.

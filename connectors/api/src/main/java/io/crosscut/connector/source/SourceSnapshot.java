@@ -27,4 +27,11 @@ public interface SourceSnapshot extends Closeable {
    * @throws SourceDamagedException if the state fails the service's checksums
    */
   boolean readRecords(int maxBytes, RecordSink sink) throws IOException;
+
+  /**
+   * Optional: keeps this snapshot and its blobs for {@link Source#reopenSnapshot} if the process
+   * ends before {@link #close}. The reopened snapshot must have markers with {@code streamCount}
+   * positions and yield byte-identical records, because standbys combine the frames of both.
+   */
+  default void persistSnapshot(long snapshotId, int streamCount) throws IOException {}
 }

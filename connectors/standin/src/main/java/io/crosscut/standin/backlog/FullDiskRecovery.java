@@ -53,8 +53,7 @@ public final class FullDiskRecovery {
       return;
     }
     ClosedLog.deleteSpareSegments(disk, recovery.logDirectory);
-    // Deletes the snapshots of agents that have ended.
-    var _ = SnapshotPin.collectPositions(disk, directory);
+    SnapshotPin.deleteUnlockedPins(disk, directory);
     try (StateStore store = StateStore.openReadOnly(directory)) {
       UnappliedBlobs unapplied = UnappliedBlobs.readLog(disk, directory, store);
       for (UUID blobId : recovery.blobs.listUploadIds()) {

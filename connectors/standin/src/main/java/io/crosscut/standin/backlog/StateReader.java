@@ -13,10 +13,11 @@ public interface StateReader extends Closeable {
   @FunctionalInterface
   interface Factory {
     /**
-     * Opens a view at or after {@link TrimmableState#readDurablePosition}.
+     * Opens a view at or after {@link TrimmableState#readDurablePosition}, or the view that an
+     * earlier call has left in {@code temporaryDirectory}.
      *
-     * @param temporaryDirectory inside {@code dataDirectory}; its files are deleted after the
-     *     reader is closed or its process has ended
+     * @param temporaryDirectory inside {@code dataDirectory}; its files are deleted with their
+     *     {@link SnapshotPin}
      */
     StateReader openReader(Path dataDirectory, Path temporaryDirectory) throws IOException;
   }

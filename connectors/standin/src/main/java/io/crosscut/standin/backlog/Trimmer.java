@@ -110,6 +110,9 @@ public final class Trimmer {
       log.raiseTrimPosition(position);
     }
     log.deleteTrimmedSegments();
+    if (!hasAgent) {
+      SnapshotPin.deleteUnlockedPins(disk, dataDirectory);
+    }
     deleteObsoleteBlobs();
   }
 

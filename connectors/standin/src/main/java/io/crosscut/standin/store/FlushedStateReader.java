@@ -11,10 +11,12 @@ import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.standin.backlog.StateReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -91,7 +93,9 @@ public final class FlushedStateReader implements StateReader {
   /** See {@link StateReader.Factory#openReader}. */
   public static StateReader open(Path dataDirectory, Path temporaryDirectory) throws IOException {
     RocksDatabase.loadLibrary(temporaryDirectory);
-    linkStore(dataDirectory.resolve(RocksDatabase.DIRECTORY_NAME), temporaryDirectory);
+    if (!Files.exists(temporaryDirectory.resolve(CURRENT_FILE))) {
+      linkStore(dataDirectory.resolve(RocksDatabase.DIRECTORY_NAME), temporaryDirectory);
+    }
     return new FlushedStateReader(
         temporaryDirectory, dataDirectory.resolve(BlobFiles.DIRECTORY_NAME));
   }
@@ -193,7 +197,8 @@ public final class FlushedStateReader implements StateReader {
         linkDataFiles(source, target);
         if (Files.size(copy) == Files.size(manifest)
             && current.equals(Files.readString(source.resolve(CURRENT_FILE)))) {
-          Files.writeString(target.resolve(CURRENT_FILE), current);
+          syncFile(copy);
+          syncFile(Files.writeString(target.resolve(CURRENT_FILE), current));
           return;
         }
       } catch (NoSuchFileException deletedByWriter) {
@@ -206,6 +211,12 @@ public final class FlushedStateReader implements StateReader {
             + " was absent or changed in each of "
             + MAX_LINK_ATTEMPTS
             + " attempts to copy it");
+  }
+
+  private static void syncFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.force(false);
+    }
   }
 
   private static void linkDataFiles(Path source, Path target) throws IOException {

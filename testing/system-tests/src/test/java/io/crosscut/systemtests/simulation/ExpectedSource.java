@@ -241,12 +241,10 @@ final class ExpectedSource {
     firstRolledBackIndex = Long.MAX_VALUE;
   }
 
-  /**
-   * Returns the state after {@code writeCount} writes, with a key that identifies this snapshot.
-   */
-  List<ModelState.Element> takeSnapshot(int writeCount) throws IOException {
+  /** Records a snapshot after {@code writeCount} writes, and returns its index. */
+  int takeSnapshot(int writeCount) {
     snapshots.add(new Lineage.Prefix(lineage, writeCount));
-    return computeState(snapshots.getLast(), snapshots.size() - 1);
+    return snapshots.size() - 1;
   }
 
   /** Returns the index of the snapshot with exactly this content. */

@@ -21,6 +21,8 @@ import java.util.List;
  * continues.
  */
 record FlushedState(int writeCount, Checkpoint checkpoint) {
+  private record StoredSnapshot(FlushedState state, int index) {}
+
   private static final FileFormat FORMAT = new FileFormat("TEST", 1);
   private static final String FILE_NAME = "state";
 
@@ -34,9 +36,24 @@ record FlushedState(int writeCount, Checkpoint checkpoint) {
     AtomicFiles.writeValue(disk, dataDirectory.resolve(FILE_NAME), FORMAT, this);
   }
 
+  /** Opens the snapshot in {@code snapshotDirectory}, and first takes it if there is none. */
+  static StateReader openSnapshot(
+      Disk disk, Path dataDirectory, Path snapshotDirectory, ExpectedSource source)
+      throws IOException {
+    Path file = snapshotDirectory.resolve(FILE_NAME);
+    StoredSnapshot snapshot =
+        AtomicFiles.readValue(disk, file, FORMAT, StoredSnapshot.class).orElse(null);
+    if (snapshot == null) {
+      FlushedState state = read(disk, dataDirectory, source);
+      snapshot = new StoredSnapshot(state, source.takeSnapshot(state.writeCount));
+      AtomicFiles.writeValue(disk, file, FORMAT, snapshot);
+    }
+    return snapshot.state.openReader(
+        ExpectedSource.computeState(source.getSnapshot(snapshot.index), snapshot.index));
+  }
+
   /** The reader yields few records at a time, so that faults can interrupt seeding. */
-  StateReader openReader(ExpectedSource source) throws IOException {
-    List<ModelState.Element> state = source.takeSnapshot(writeCount);
+  private StateReader openReader(List<ModelState.Element> state) {
     Iterator<ModelState.Element> elements = state.iterator();
     return new StateReader() {
       @Override

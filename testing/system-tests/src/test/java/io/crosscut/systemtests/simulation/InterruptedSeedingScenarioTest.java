@@ -3,9 +3,10 @@ package io.crosscut.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.client.HybridTimestamp;
-import io.crosscut.knownbugs.KnownBug;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +34,6 @@ final class InterruptedSeedingScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB41", failure = "announced cut after ten runs of the agent")
   void seedingEndsAlthoughTheAgentRestartsEveryThreeSeconds() {
     long openEpoch = region.findOpenEpoch();
 
@@ -42,6 +42,57 @@ final class InterruptedSeedingScenarioTest extends PaymentScenario {
     assertThat(system.checker.getAnnouncedEpoch())
         .as("announced cut after ten runs of the agent")
         .isGreaterThan(openEpoch);
+  }
+
+  @Test
+  void restartedAgentKeepsTheGenerationAndDeletesTheSnapshot() throws IOException {
+    simulation.runFor(Duration.ofSeconds(2));
+    long topologyEpoch = system.checker.expected.getTopology().epoch();
+
+    restartInTurn(List.of(databaseAgent.name));
+
+    assertSeedingEnds(topologyEpoch);
+  }
+
+  @Test
+  void seedingContinuesAfterAPowerLoss() throws IOException {
+    simulation.runFor(Duration.ofSeconds(2));
+    long topologyEpoch = system.checker.expected.getTopology().epoch();
+
+    databaseHost.losePower();
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+
+    assertSeedingEnds(topologyEpoch);
+  }
+
+  @Test
+  void deletedSnapshotCausesAnotherSeeding() throws IOException {
+    simulation.runFor(Duration.ofSeconds(2));
+    databaseAgent.getProcess().kill();
+    databaseHost
+        .getDisk()
+        .openDirectly()
+        .deleteRecursively(getDatabaseDirectory().resolve("snapshots"));
+
+    databaseAgent.startIfStopped();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(tryAwaitNewCut()).isTrue();
+  }
+
+  private void assertSeedingEnds(long expectedTopologyEpoch) throws IOException {
+    assertThat(tryAwaitNewCut()).isTrue();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(system.checker.expected.getTopology().epoch())
+        .as("epoch of the last topology change")
+        .isEqualTo(expectedTopologyEpoch);
+    RestoreCheck.checkAllStandbys(system, system.checker.getAnnouncedEpoch());
+    assertThat(
+            databaseHost
+                .getDisk()
+                .openDirectly()
+                .listNames(getDatabaseDirectory().resolve("snapshots")))
+        .isEmpty();
   }
 
   /** Writes 4 MB at half the link's rate, and runs until the service has flushed them. */

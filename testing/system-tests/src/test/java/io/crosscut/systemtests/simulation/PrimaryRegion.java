@@ -204,7 +204,8 @@ final class PrimaryRegion {
         source.name,
         platform.clock(),
         platform.disk(),
-        (directory, _) -> FlushedState.read(platform.disk(), directory, source).openReader(source),
+        (directory, snapshotDirectory) ->
+            FlushedState.openSnapshot(platform.disk(), directory, snapshotDirectory, source),
         _ -> controlBlocks);
   }
 
