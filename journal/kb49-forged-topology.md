@@ -23,6 +23,9 @@ repeats its request, and an operator the `topology apply`.
 A source's generations and breaks may now take only about as much space as they leave free, and the seeding that an operator requests is exempt (`TopologyQuotaTest`).
 So a source needs an operator for each seeding after about 35,000 on one timeline.
 
-**What remains trusted.** While coordinators restart, an agent can append streams, generations or a move to its own source. Before a second node has
-a timeline's first topology, one agent's copy defines the configured sources (an expected failure in `ForgedTopologyTest`). Rebuilding them from the
-configuration has not been tried; an omitted source would still look like a later edit of the file. No protocol can save a cut while an agent withholds its source.
+**The first topology.** Before a second node had a timeline's first topology, one agent's copy defined all configured sources. It could add breaks to another source, or omit it
+from the first cuts. Now an agent's word counts only for its own source there too, and the others are rebuilt from the configuration, from the timeline's first epoch. No standby
+has that timeline yet, so no cut contradicts them. A source that two agents omit is a later edit of the file, and is left out. If only one agent has a topology, such an edit is applied, as in a new backup.
+The tests are `agentCannotChangeAnotherSourceInTheFirstTopology`, which was the expected failure, and `agentCannotOmitAnotherSourceFromTheFirstCuts`.
+
+**What remains trusted.** While coordinators restart, an agent can append streams, generations or a move to its own source. No protocol can save a cut while an agent withholds its source.
