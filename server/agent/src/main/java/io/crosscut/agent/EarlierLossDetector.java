@@ -77,9 +77,12 @@ final class EarlierLossDetector {
       decideLossesOfUnavailableCut();
       sendQuery(losses, history);
     }
-    return losses.stream()
-        .filter(loss -> decisions.getOrDefault(loss, false))
-        .collect(Collectors.toSet());
+    return losses.stream().filter(this::needsReport).collect(Collectors.toSet());
+  }
+
+  /** Returns whether the last result of {@link #detectEarlierLosses} had {@code loss}. */
+  boolean needsReport(LostWrites loss) {
+    return decisions.getOrDefault(loss, false);
   }
 
   /** Treats a proof from before an expired cut like one without a fingerprint (rule 19). */
@@ -123,7 +126,8 @@ final class EarlierLossDetector {
    */
   private static boolean isSuspected(LostWrites loss, SourceHistory history) {
     return !loss.isUnconfirmed()
-        && LostWritesReports.findLaterBreak(loss, history)
+        && history
+            .findLaterBreak(loss.proofEpoch())
             .filter(
                 later ->
                     history.generations().stream()
@@ -139,7 +143,8 @@ final class EarlierLossDetector {
    * must decide.
    */
   private Optional<Long> findUnflaggedCut(LostWrites loss, SourceHistory history) {
-    return LostWritesReports.findLaterBreak(loss, history)
+    return history
+        .findLaterBreak(loss.proofEpoch())
         .map(HistoryBreak::lastClosedEpoch)
         .or(
             () ->

@@ -2,6 +2,7 @@ package io.crosscut.agent;
 
 import io.crosscut.connector.source.LostWrites;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.KnownLosses;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
 import java.util.Comparator;
@@ -21,16 +22,21 @@ final class LostWritesReports {
    * Returns the report with the oldest last closed cut among those that are still needed.
    *
    * @param earlierLosses those that a later break does not explain; see {@link EarlierLossDetector}
+   * @param acknowledgedEpoch the newest cut that an operator has acknowledged, or 0
    */
   static Optional<ReportCopy> findReport(
-      List<LostWrites> losses, Set<LostWrites> earlierLosses, SourceHistory history) {
+      List<LostWrites> losses,
+      Set<LostWrites> earlierLosses,
+      SourceHistory history,
+      long acknowledgedEpoch) {
     return losses.stream()
         // An earlier proof precedes the source's first cut on this timeline.
         .filter(loss -> loss.proofEpoch() >= history.getFirstEpoch())
         .filter(
             loss ->
                 earlierLosses.contains(loss)
-                    || (!loss.isUnconfirmed() && findLaterBreak(loss, history).isEmpty()))
+                    || (!loss.isUnconfirmed()
+                        && !isPartOfLaterBreak(loss, history, acknowledgedEpoch)))
         .filter(loss -> findCopyBreak(loss, loss.detectionEpoch(), history).isEmpty())
         .min(Comparator.comparingLong(LostWrites::lastClosedEpoch))
         .map(loss -> createReport(loss, history));
@@ -64,13 +70,32 @@ final class LostWritesReports {
         .max(Comparator.comparingLong(HistoryBreak::lastClosedEpoch));
   }
 
-  /** Returns the first break that ends the generation of {@code loss} or a later one. */
-  static Optional<HistoryBreak> findLaterBreak(LostWrites loss, SourceHistory history) {
-    long generation =
-        history.getGenerationAt(Math.max(loss.proofEpoch(), history.getFirstEpoch())).firstEpoch();
-    return history.breaks().stream()
-        .filter(known -> known.generation() >= generation)
-        .min(Comparator.comparingLong(HistoryBreak::generation));
+  /** Gives each of {@code losses} its first detection, which an old or empty disk has lost. */
+  static List<LostWrites> restoreDetectionEpochs(List<LostWrites> losses, SourceHistory history) {
+    return losses.stream()
+        .map(
+            loss ->
+                loss.withDetectionEpoch(
+                    Math.min(
+                        loss.detectionEpoch(),
+                        KnownLosses.findDetectionEpoch(history, loss.toProof())
+                            .orElse(Long.MAX_VALUE))))
+        .toList();
+  }
+
+  /**
+   * A loss that is first detected after the acknowledgement can be a later write to an image, which
+   * keeps its old epoch.
+   */
+  private static boolean isPartOfLaterBreak(
+      LostWrites loss, SourceHistory history, long acknowledgedEpoch) {
+    boolean isNewEvidence =
+        loss.detectionEpoch() > acknowledgedEpoch
+            && KnownLosses.isWithinBreak(history, loss.toProof());
+    return history
+        .findLaterBreak(loss.proofEpoch())
+        .filter(later -> !isNewEvidence || !history.isAcknowledged(later, acknowledgedEpoch))
+        .isPresent();
   }
 
   private static long getLastClosedEpoch(LostWrites loss, SourceHistory history) {

@@ -60,6 +60,7 @@ final class WriterElection {
   private final Runnable listener;
   private final CopyTracker copies;
   private final EarlierLossDetector earlierLosses;
+  private final LossRecorder lossRecorder;
   private final ForkDetector fork;
   private final VoteWithdrawal withdrawal;
   private final TakeoverConfirmation takeover;
@@ -104,6 +105,7 @@ final class WriterElection {
     clock = context.platform().clock();
     process = groups.getProcess();
     earlierLosses = new EarlierLossDetector(clock, groups);
+    lossRecorder = new LossRecorder(clock);
     fork = new ForkDetector(clock, groups);
     withdrawal = new VoteWithdrawal(clock);
     takeover = new TakeoverConfirmation(context, process);
@@ -241,12 +243,21 @@ final class WriterElection {
     if (history == null) {
       return List.of();
     }
-    List<ReportCopy> reports = listReports(history, false);
+    List<TopologyChange> changes = new ArrayList<>(listReports(history, false));
+    if (priority != Priority.WRITER || inspection == null) {
+      return changes;
+    }
     // The reports come first, so that the cuts that depend on a copy's writes are flagged
     // throughout.
-    return reports.isEmpty() && priority == Priority.WRITER
-        ? copies.findWithdrawal(history, process.location).stream().toList()
-        : reports;
+    if (changes.isEmpty()) {
+      copies.findWithdrawal(history, process.location).ifPresent(changes::add);
+    }
+    List<LostWrites> provenLosses =
+        LostWritesReports.restoreDetectionEpochs(inspection.lostWrites(), history).stream()
+            .filter(loss -> !loss.isUnconfirmed() || earlierLosses.needsReport(loss))
+            .toList();
+    lossRecorder.pollChange(provenLosses, history).ifPresent(changes::add);
+    return changes;
   }
 
   private List<ReportCopy> listReports(SourceHistory source, boolean includesDeferred) {
@@ -256,14 +267,15 @@ final class WriterElection {
         new ArrayList<>(copies.listReports(source, includesDeferred, acknowledgedEpoch));
     // The clients of the writer also present their proofs to an old image, which lacks them.
     if (inspection != null && (priority == Priority.WRITER || source.isCurrentGenerationBroken())) {
-      List<LostWrites> losses = inspection.lostWrites();
+      List<LostWrites> losses =
+          LostWritesReports.restoreDetectionEpochs(inspection.lostWrites(), source);
       LostWritesReports.findReport(
-              losses, earlierLosses.detectEarlierLosses(losses, source), source)
+              losses, earlierLosses.detectEarlierLosses(losses, source), source, acknowledgedEpoch)
           .ifPresent(reports::add);
       witnesses
           .streamVotes()
           .flatMap(vote -> Stream.ofNullable(vote.missingDependency()))
-          .filter(missing -> !missing.isRecordedIn(source))
+          .filter(missing -> !missing.isRecordedIn(source, acknowledgedEpoch))
           .findFirst()
           .ifPresent(missing -> reports.add(missing.createReport(source)));
     }
@@ -478,6 +490,9 @@ final class WriterElection {
   private void recordLoss(SourceInspection result) {
     Marker tail = result.tail();
     for (LastWriter lost : result.lostPredecessors()) {
+      if (process.elected) {
+        lossRecorder.addLostTail(lost);
+      }
       lastIntactEpoch = OptionalLong.of(Math.max(lost.savedEpoch(), lastIntactEpoch.orElse(0)));
       if (forkTail == null) {
         forkTail = tail;

@@ -119,7 +119,7 @@ final class LostWritesReportsTest {
   }
 
   private Optional<ReportCopy> findReport(LostWrites... losses) {
-    return LostWritesReports.findReport(List.of(losses), earlierLosses, getHistory());
+    return LostWritesReports.findReport(List.of(losses), earlierLosses, getHistory(), 0);
   }
 
   private static LostWrites createLoss(long lastClosedEpoch, long proofEpoch, long detectionEpoch) {

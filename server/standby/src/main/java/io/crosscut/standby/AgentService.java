@@ -198,7 +198,11 @@ final class AgentService {
     @Override
     public @Nullable MissingDependency findMissingDependency(Hello agent) {
       return findSourceOf(agent)
-          .map(readService.getMissingDependencies()::findUnrecorded)
+          .map(
+              source ->
+                  readService
+                      .getMissingDependencies()
+                      .findUnrecorded(source, getAcknowledgedEpoch()))
           .orElse(null);
     }
 

@@ -15,6 +15,7 @@ import java.util.Map;
 final class DependencyQuery {
   private final CheckProofs request;
   private final SourceHistory source;
+  private final long acknowledgedEpoch;
   private final int requiredAnswerCount;
   private final Map<String, Long> chainsByAcceptingNode = new HashMap<>();
 
@@ -22,7 +23,13 @@ final class DependencyQuery {
    * One node can store a history that is never saved, so two nodes of another group must agree. In
    * {@code ownGroup}, the hash of the claim ensures that.
    */
-  DependencyQuery(SourceHistory source, long cutEpoch, List<Proof> proofs, int ownGroup) {
+  DependencyQuery(
+      SourceHistory source,
+      long cutEpoch,
+      List<Proof> proofs,
+      int ownGroup,
+      long acknowledgedEpoch) {
+    this.acknowledgedEpoch = acknowledgedEpoch;
     this.source = source;
     request = new CheckProofs(source.getSequenceAt(cutEpoch), cutEpoch, proofs, true);
     requiredAnswerCount = getGroup() == ownGroup ? 1 : ClusterConfig.QUORUM;
@@ -39,7 +46,9 @@ final class DependencyQuery {
 
   void recordAnswer(String node, Verdicts answer) {
     if (answer.verdicts().size() == request.proofs().size()
-        && MissingDependencies.selectUnrecorded(request, answer.verdicts(), source).isEmpty()) {
+        && MissingDependencies.selectUnrecorded(
+                request, answer.verdicts(), source, acknowledgedEpoch)
+            .isEmpty()) {
       chainsByAcceptingNode.put(node, answer.chain());
     }
   }

@@ -23,24 +23,26 @@ final class MissingDependencies {
 
   /** Returns the absent proof of {@code query} with the oldest saved epoch that needs a break. */
   static Optional<MissingDependency> selectUnrecorded(
-      CheckProofs query, List<Verdict> verdicts, SourceHistory source) {
+      CheckProofs query, List<Verdict> verdicts, SourceHistory source, long acknowledgedEpoch) {
     return IntStream.range(0, verdicts.size())
         .filter(index -> verdicts.get(index) == Verdict.ABSENT)
         .mapToObj(index -> new MissingDependency(query.epoch(), query.proofs().get(index)))
-        .filter(missing -> !missing.isRecordedIn(source))
+        .filter(missing -> !missing.isRecordedIn(source, acknowledgedEpoch))
         .min(Comparator.comparingLong(missing -> missing.proof().savedEpoch()));
   }
 
-  void recordVerdicts(CheckProofs query, List<Verdict> verdicts, SourceHistory source) {
-    if (findUnrecorded(source) == null) {
-      selectUnrecorded(query, verdicts, source)
+  void recordVerdicts(
+      CheckProofs query, List<Verdict> verdicts, SourceHistory source, long acknowledgedEpoch) {
+    if (findUnrecorded(source, acknowledgedEpoch) == null) {
+      selectUnrecorded(query, verdicts, source, acknowledgedEpoch)
           .ifPresent(missing -> dependencies.put(createKey(source), missing));
     }
   }
 
-  @Nullable MissingDependency findUnrecorded(SourceHistory source) {
+  @Nullable MissingDependency findUnrecorded(SourceHistory source, long acknowledgedEpoch) {
     return dependencies.computeIfPresent(
-        createKey(source), (_, missing) -> missing.isRecordedIn(source) ? null : missing);
+        createKey(source),
+        (_, missing) -> missing.isRecordedIn(source, acknowledgedEpoch) ? null : missing);
   }
 
   private static SourceKey createKey(SourceHistory source) {

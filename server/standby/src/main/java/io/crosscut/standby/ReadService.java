@@ -261,7 +261,12 @@ public final class ReadService {
                 .getTopology()
                 .findSource(sequence.timeline(), sequence.source())
                 .ifPresent(
-                    source -> missingDependencies.recordVerdicts(query, answer.verdicts(), source));
+                    source ->
+                        missingDependencies.recordVerdicts(
+                            query,
+                            answer.verdicts(),
+                            source,
+                            durableState.getRetention().findAcknowledgedEpoch()));
           }
           verdictListener.onVerdicts(query, answer, () -> callback.accept(answer));
         });

@@ -76,7 +76,7 @@ final class UnreportedBreaks {
 
   /** Returns the newest cut that an operator has acknowledged, or 0. */
   long findAcknowledgedEpoch() {
-    return writer.getRetention().getPolicy().acknowledgedEpochs().stream().reduce(0L, Math::max);
+    return writer.getRetention().findAcknowledgedEpoch();
   }
 
   /** Ignores the claims of other processes, because a copy must not stop the backup (rule 18). */

@@ -25,6 +25,10 @@ public record LostWrites(
     this(lastClosedEpoch, proofEpoch, detectionEpoch, position, fingerprint, false);
   }
 
+  public LostWrites withDetectionEpoch(long epoch) {
+    return new LostWrites(lastClosedEpoch, proofEpoch, epoch, position, fingerprint, isUnconfirmed);
+  }
+
   /** Returns the newest proof, without its MAC. */
   public Proof toProof() {
     return new Proof(position, fingerprint, proofEpoch, lastClosedEpoch, 0);

@@ -131,4 +131,9 @@ public record Retention(
     }
     return restorable.intersect(savedEpochs);
   }
+
+  /** Returns the newest cut that an operator has acknowledged, or 0. */
+  public long findAcknowledgedEpoch() {
+    return getPolicy().acknowledgedEpochs().stream().reduce(0L, Math::max);
+  }
 }

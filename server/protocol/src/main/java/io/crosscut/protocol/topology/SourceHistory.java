@@ -1,10 +1,13 @@
 package io.crosscut.protocol.topology;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.topology.TopologyChange.FinishMove;
+import io.crosscut.protocol.topology.TopologyChange.RecordLosses;
 import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
 import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
 import io.crosscut.protocol.topology.TopologyChange.RequestReseed;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * One source on one timeline.
  *
  * @param streamFirstEpochs for each stream of {@code definition}, the first cut that contains it
+ * @param knownLosses see {@link KnownLosses}; nodes of protocol 3 drop them
  */
 public record SourceHistory(
     int timeline,
@@ -32,7 +36,8 @@ public record SourceHistory(
     List<Generation> generations,
     List<HistoryBreak> breaks,
     State state,
-    Placement placement) {
+    Placement placement,
+    @JsonIgnore List<LostWrites> knownLosses) {
   /** What the agent may do. */
   public enum State {
     ACTIVE,
@@ -41,6 +46,28 @@ public record SourceHistory(
     RESEED_REQUESTED,
     /** Like {@link #RESEED_REQUESTED}, for {@link Generation.Cause#EPOCHS_SKIPPED}. */
     EPOCHS_SKIPPED
+  }
+
+  /** Creates a history without known losses. */
+  public SourceHistory(
+      int timeline,
+      SourceTopology definition,
+      String agent,
+      List<Long> streamFirstEpochs,
+      List<Generation> generations,
+      List<HistoryBreak> breaks,
+      State state,
+      Placement placement) {
+    this(
+        timeline,
+        definition,
+        agent,
+        streamFirstEpochs,
+        generations,
+        breaks,
+        state,
+        placement,
+        List.of());
   }
 
   public static SourceHistory create(SourceDefinition definition, int timeline, long firstEpoch) {
@@ -117,6 +144,24 @@ public record SourceHistory(
         .findFirst();
   }
 
+  /** Returns the first break that ends the generation of {@code epoch} or a later one. */
+  public Optional<HistoryBreak> findLaterBreak(long epoch) {
+    long generation = getGenerationAt(Math.max(epoch, getFirstEpoch())).firstEpoch();
+    return breaks.stream()
+        .filter(known -> known.generation() >= generation)
+        .min(Comparator.comparingLong(HistoryBreak::generation));
+  }
+
+  /**
+   * Returns whether {@code loss} flags no cut after the acknowledged cut {@code acknowledgedEpoch}.
+   */
+  public boolean isAcknowledged(HistoryBreak loss, long acknowledgedEpoch) {
+    return loss.isFromCopy()
+        ? loss.getReportEpoch() < acknowledgedEpoch
+        : getGenerationAt(Math.max(acknowledgedEpoch, getFirstEpoch())).firstEpoch()
+            > loss.generation();
+  }
+
   public Optional<HistoryBreak> findCopyBreak(String detail) {
     return breaks.stream()
         .filter(loss -> loss.isFromCopy() && loss.detail().equals(detail))
@@ -157,7 +202,8 @@ public record SourceHistory(
         generations,
         breaks,
         state,
-        placement.startMove(extended.group()));
+        placement.startMove(extended.group()),
+        knownLosses);
   }
 
   SourceHistory applyChange(SourceChange change, long epoch) {
@@ -181,7 +227,19 @@ public record SourceHistory(
               generations,
               breaks,
               state,
-              placement.finishMove(move, epoch));
+              placement.finishMove(move, epoch),
+              knownLosses);
+      case RecordLosses added ->
+          new SourceHistory(
+              timeline,
+              definition,
+              agent,
+              streamFirstEpochs,
+              generations,
+              breaks,
+              state,
+              placement,
+              KnownLosses.mergeLosses(knownLosses, added.losses()));
       case ReportBreak report ->
           isCurrentGenerationBroken() || report.assignmentEpoch() != placement.getAssignmentEpoch()
               ? this
@@ -241,7 +299,8 @@ public record SourceHistory(
         generations,
         concatenateLists(breaks.stream().filter(loss -> !loss.equals(removed)).toList(), added),
         newState,
-        placement);
+        placement,
+        knownLosses);
   }
 
   private SourceHistory addEvents(
@@ -254,7 +313,8 @@ public record SourceHistory(
         concatenateLists(generations, newGenerations),
         concatenateLists(breaks, newBreaks),
         newState,
-        placement);
+        placement,
+        knownLosses);
   }
 
   private static <T> List<T> concatenateLists(List<T> first, List<T> second) {

@@ -1,5 +1,6 @@
 package io.crosscut.protocol.topology;
 
+import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.protocol.config.ClusterConfig;
 import java.util.List;
@@ -99,6 +100,12 @@ public sealed interface TopologyChange {
         String source, long generation, long lastClosedEpoch, String detail, long replacedEpoch) {
       this(source, generation, lastClosedEpoch, detail, replacedEpoch, 0);
     }
+  }
+
+  /** From the source's agent: adds {@code losses} to {@link SourceHistory#knownLosses}. */
+  record RecordLosses(String source, long generation, List<LostWrites> losses)
+      implements SourceChange {
+    public static final int MIN_PROTOCOL = 4;
   }
 
   /**

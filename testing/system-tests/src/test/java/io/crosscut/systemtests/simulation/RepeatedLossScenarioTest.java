@@ -2,7 +2,6 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One host has writes that the backup lacks in two incidents, with an acknowledgement between. */
 final class RepeatedLossScenarioTest extends PaymentScenario {
@@ -105,7 +105,6 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB253", failure = "unacknowledged breaks after the old proof")
   void oldProofOfAClientDoesNotReopenAnAcknowledgedBreak() throws IOException {
     sendsDependencies = true;
     database.receivesEvidence = true;
@@ -122,10 +121,32 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
         .noneMatch(flag -> flag.historyBreak().isFromCopy());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void writeToAnImageFromWithinAnAcknowledgedBreakIsFlagged(boolean hasDependency)
+      throws IOException {
+    sendsDependencies = hasDependency;
+    SourceCopy image = bootImageOfAcknowledgedBreak();
+
+    writePayment(image.getService());
+    presentProof(row);
+
+    assertCutsAreClosedOrFlagged();
+  }
+
   @Test
-  @KnownBug(ids = "KB255", failure = UNCLOSED_CUTS)
-  void writeToAnImageFromWithinAnAcknowledgedBreakIsFlagged() throws IOException {
+  void dependencyOnAnImageFromWithinAnAcknowledgedBreakIsFlaggedWithoutTheService()
+      throws IOException {
     sendsDependencies = true;
+    SourceCopy image = bootImageOfAcknowledgedBreak();
+    system.getNode(database.name).getProcess().kill();
+
+    writePayment(image.getService());
+
+    assertCutsAreClosedOrFlagged();
+  }
+
+  private SourceCopy bootImageOfAcknowledgedBreak() throws IOException {
     database.receivesEvidence = true;
     SimulatedDisk.Snapshot oldDisk = copyDisk(database);
     writeRow();
@@ -133,17 +154,17 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
     // The image's last marker follows the break's last closed cut.
     disconnectHosts(region.hosts, SimulatedClusters.STANDBYS);
     simulation.runFor(SECOND);
-    writeRow();
+    Write lostRow = writeRow();
     SourceCopy image = bootClone(copyDisk(database));
     databaseHost.losePower();
     simulation.getNetwork().healAll();
     rollBackAndReseed(oldDisk);
     acknowledgeBreaks();
-
-    writePayment(image.getService());
-    presentProof(row);
-
-    assertCutsAreClosedOrFlagged();
+    presentProof(lostRow);
+    assertThat(getFlags().listUnacknowledged())
+        .as("breaks after a proof of the lost tail")
+        .isEmpty();
+    return image;
   }
 
   private void runFirstIncident() {
