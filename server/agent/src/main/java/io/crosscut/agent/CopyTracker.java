@@ -9,6 +9,7 @@ import io.crosscut.connector.source.Position;
 import io.crosscut.platform.Clock;
 import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.JournalEnd;
 import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
@@ -21,6 +22,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -50,6 +52,12 @@ final class CopyTracker {
 
     boolean ranConcurrentlyWithWriter;
 
+    /** It was elected while outdated, and its journal did not end like the writer's. */
+    boolean hasOtherJournal;
+
+    /** It was outdated, and its journal ended like the writer's. */
+    boolean hasSameJournal;
+
     /** The greatest tail that this source lacks; null if there is none. */
     @Nullable Position foreignPosition;
 
@@ -73,12 +81,19 @@ final class CopyTracker {
   }
 
   /** Takes a comparison with the log of the writer. */
-  void recordCompetitor(ComparedClaim compared, SourceHistory history) {
+  void recordCompetitor(
+      ComparedClaim compared, @Nullable JournalEnd ownJournalEnd, SourceHistory history) {
     Candidate candidate = compared.competitor().candidate();
     Position position = compared.tail().positions().getFirst();
     Copy copy = copies.computeIfAbsent(CopyId.fromCandidate(candidate), _ -> new Copy());
     copy.outdated |= candidate.priority().compareTo(Priority.OUTDATED) <= 0;
     copy.ranConcurrentlyWithWriter |= candidate.ranConcurrentlyWithWriter();
+    // A claim of an earlier release has neither a host nor a journal end.
+    if (candidate.priority() == Priority.OUTDATED && candidate.host() != null) {
+      boolean isSameJournal = Objects.equals(candidate.journalEnd(), ownJournalEnd);
+      copy.hasSameJournal |= isSameJournal;
+      copy.hasOtherJournal |= !isSameJournal && candidate.elected();
+    }
     Marker start = candidate.startMarker();
     // Rule 6: every write after a marker is acknowledged with a later epoch.
     long unwrittenEpoch =
@@ -185,6 +200,8 @@ final class CopyTracker {
    * it only in a writer, which lacks nothing.
    */
   Optional<WithdrawBreak> findWithdrawal(SourceHistory history, String ownLocation) {
+    // A diverged source places no marker, so another journal is that of another disk.
+    boolean wasOwnDiskOutdated = copies.values().stream().anyMatch(copy -> copy.hasSameJournal);
     return history
         .findCurrentBreak()
         .filter(_ -> history.state() == SourceHistory.State.DIVERGED)
@@ -198,6 +215,7 @@ final class CopyTracker {
                                     .endsWith(describeReporter(copy.getKey().location()))
                                 // Otherwise it can be an earlier process on the same old disk.
                                 && (copy.getValue().ranConcurrentlyWithWriter
+                                    || (copy.getValue().hasOtherJournal && !wasOwnDiskOutdated)
                                     || !copy.getKey().location().equals(ownLocation))))
         .map(loss -> new WithdrawBreak(loss.source(), loss.generation(), loss.detail()));
   }

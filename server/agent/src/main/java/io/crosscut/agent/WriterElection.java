@@ -450,7 +450,9 @@ final class WriterElection {
       createCandidate()
           .filter(self -> self.tail() != null)
           .ifPresent(self -> takeover.consumeConfirmation(LastWriter.fromCandidate(self, null)));
-      result.competitors().forEach(competitor -> copies.recordCompetitor(competitor, source));
+      result
+          .competitors()
+          .forEach(competitor -> copies.recordCompetitor(competitor, result.journalEnd(), source));
     } else if (isRelocated() && !source.isCurrentGenerationBroken()) {
       fork.compareLog(result, startMarker, savedEpoch, source);
     }

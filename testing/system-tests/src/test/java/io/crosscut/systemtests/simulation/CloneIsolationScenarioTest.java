@@ -7,6 +7,7 @@ import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.agent.HostIdentity;
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
@@ -269,8 +270,29 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB256", failure = "breaks after the return of the intact source")
   void sourceWithdrawsTheBreakOfAStoppedImageAtItsLocation() {
+    replaceImageBySource(runImageUntilItsBreak());
+
+    assertThat(getHistory(database).breaks())
+        .as("breaks after the return of the intact source")
+        .isEmpty();
+    assertThat(tryAwaitNewCut()).as("a cut follows the withdrawal").isTrue();
+  }
+
+  @Test
+  void withdrawalKeepsTheWritesOfAStoppedImageFlagged() {
+    database.receivesEvidence = false;
+    SourceCopy image = runImageUntilItsBreak();
+    writePayment(image.getService());
+    simulation.runFor(SECOND);
+
+    replaceImageBySource(image);
+
+    assertThat(getHistory(database).breaks()).singleElement().matches(HistoryBreak::isFromCopy);
+    assertCutsAreClosedOrFlagged();
+  }
+
+  private SourceCopy runImageUntilItsBreak() {
     SourceCopy image = bootClone(copyDisk(database));
     databaseHost.losePower();
     image.startAgent(databaseHost.getName());
@@ -278,15 +300,14 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
         "the image has reported a break",
         () -> getHistory(database).isCurrentGenerationBroken(),
         TIMEOUT);
+    return image;
+  }
+
+  private void replaceImageBySource(SourceCopy image) {
     image.stop();
     simulation.runFor(FAULT_DURATION);
-
     region.nodes.forEach(SimulatedNode::startIfStopped);
     simulation.runFor(TIMEOUT);
-
-    assertThat(getHistory(database).breaks())
-        .as("breaks after the return of the intact source")
-        .isEmpty();
   }
 
   private void assertImageReportsNoBreak(HostIdentity identity) {
