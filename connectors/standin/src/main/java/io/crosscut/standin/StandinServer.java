@@ -98,7 +98,8 @@ public final class StandinServer implements Closeable {
     UsageDetector usage =
         new UsageDetector(
             () -> this.config.findAgentOf(name).isPresent(),
-            () -> log.isConfirmedOn(config.getTimeline()));
+            () -> log.isConfirmedOn(config.getTimeline()),
+            log::getShippedSavedEpoch);
     Service service =
         resources.add(
             switch (ServiceType.fromConfig(standin)) {

@@ -127,9 +127,7 @@ final class IdleCloneTest {
     assertThat(participant.readTail()).isEqualTo(preparedTail);
   }
 
-  /** A clone of a running server's memory starts in the same state as this one after its read. */
   @Test
-  @KnownBug(ids = "KB257", failure = "tail of the clone after its last request")
   void cloneThatIsIdleAfterARequestWritesNoRecord() throws Exception {
     startQueueClone();
     cloneSource.setSealed(true);
@@ -141,6 +139,55 @@ final class IdleCloneTest {
     assertThat(cloneSource.readTail())
         .as("tail of the clone after its last request")
         .isEqualTo(copiedTail);
+  }
+
+  /** A clone of a running server's memory starts in this state. */
+  @Test
+  void queueThatHasTakenWritesTrimsOnlyWhileItsCutsAreSaved() throws Exception {
+    startQueueClone();
+    cloneSource.confirmHistory();
+    saveCut(1);
+    clone.createClient().getQueue().publish(TOPIC, 0, "second", new byte[1]).join();
+    awaitMaintenance(RETENTION);
+    Marker idleTail = cloneSource.readTail();
+
+    saveCut(2);
+    awaitMaintenance(Duration.ZERO);
+
+    assertThat(cloneSource.readTail()).as("tail after the deferred trim").isNotEqualTo(idleTail);
+  }
+
+  @Test
+  void readOfAnUnlockedRowStartsNoRecovery() throws Exception {
+    prepareRow("db-0", 0);
+    copyServer("db-0");
+    startClone("db-0");
+
+    clone.createClient().getDatabase().get(0, "other").join();
+    awaitMaintenance(RECOVERY_TIMEOUT.plusMillis(500));
+
+    assertThat(cloneSource.readTail()).as("tail of the clone after a read").isEqualTo(copiedTail);
+  }
+
+  @Test
+  @KnownBug(ids = "KB257", failure = "tail of the clone with a copied control block")
+  void databaseWithTheMemoryOfItsOriginalStartsNoRecovery() throws Exception {
+    prepareRow("db-0", 0);
+    copyServer("db-0");
+    startClone("db-0");
+
+    cloneSource.confirmHistory();
+    for (int attempt = 0; attempt < 10 && cloneSource.readTail().equals(copiedTail); attempt++) {
+      awaitMaintenance(RECOVERY_TIMEOUT);
+    }
+
+    assertThat(cloneSource.readTail())
+        .as("tail of the clone with a copied control block")
+        .isEqualTo(copiedTail);
+  }
+
+  private void saveCut(long epoch) {
+    cloneSource.retainUnsavedFrom(new Marker(epoch, copiedTail.positions()));
   }
 
   private void startQueueClone() throws IOException {

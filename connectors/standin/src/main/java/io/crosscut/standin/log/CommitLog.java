@@ -447,6 +447,10 @@ public final class CommitLog implements Closeable {
         && HistoryConfirmation.isConfirmed(control);
   }
 
+  public long getShippedSavedEpoch() {
+    return control.load(Field.SHIPPED_SAVED_EPOCH);
+  }
+
   public int getAdmittedStreamCount() {
     return (int) control.load(Field.ADMITTED_STREAM_COUNT);
   }

@@ -74,7 +74,9 @@ public interface ControlBlock {
     /** 1 once an agent runs that can read the dependencies in a {@link LogBlock}. */
     AGENT_READS_DEPENDENCIES,
     /** The monotonic time of the commit thread's last heartbeat; 0 from an earlier release. */
-    HEARTBEAT_NANOS
+    HEARTBEAT_NANOS,
+    /** Like {@code SAVED_EPOCH}, but only a shipping agent stores it; 0 from an earlier release. */
+    SHIPPED_SAVED_EPOCH
   }
 
   long load(Field field);

@@ -165,6 +165,7 @@ public final class PublishedLog implements Closeable {
 
   public void setSavedEpoch(long epoch) {
     control.store(Field.SAVED_EPOCH, epoch);
+    control.store(Field.SHIPPED_SAVED_EPOCH, epoch);
   }
 
   public void raiseSavedEpoch(long epoch) {

@@ -175,7 +175,14 @@ public final class DatabaseService implements Service {
 
   @Override
   public Read prepareRead(int streamIndex, Request request) {
-    usage.recordRequest();
+    Read read = createRead(streamIndex, request);
+    if (ConditionalRead.findUnmetCondition(read) != null) {
+      usage.recordRequest();
+    }
+    return read;
+  }
+
+  private Read createRead(int streamIndex, Request request) {
     return switch (request.operation()) {
       case GET_ROW -> {
         RowKey row = new RowKey(streamIndex, request.arguments().readKey());

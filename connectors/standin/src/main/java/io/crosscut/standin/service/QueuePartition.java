@@ -48,6 +48,10 @@ final class QueuePartition {
     return committedEndOffset;
   }
 
+  boolean hasExpiredMessages() {
+    return expiredEndOffset > committedStartOffset;
+  }
+
   /** Reveals the offsets and wakes the consumers. */
   void finishCommit() {
     committedStartOffset = startOffset;

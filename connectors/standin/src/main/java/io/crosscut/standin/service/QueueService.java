@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -47,6 +48,9 @@ public final class QueueService implements Service {
 
   /** The partitions whose offsets were unreadable. Only the constructor changes it. */
   private final Map<Integer, String> errorsByStreamIndex = new HashMap<>();
+
+  /** Whether a write, or a read that waits for a trim, has followed the last maintenance. */
+  private final AtomicBoolean isTrimRequested = new AtomicBoolean();
 
   private long nextExpiryNanos;
 
@@ -96,7 +100,7 @@ public final class QueueService implements Service {
   @Override
   public long executeWrite(
       int streamIndex, Request request, BooleanSupplier isClientActive, MutationWriter mutations) {
-    usage.recordRequest();
+    isTrimRequested.setRelease(true);
     requireKnownOffsets(streamIndex, request);
     FrameReader arguments = request.arguments();
     QueuePartition partition = partitions.get(streamIndex);
@@ -128,7 +132,6 @@ public final class QueueService implements Service {
 
   @Override
   public Read prepareRead(int streamIndex, Request request) {
-    usage.recordRequest();
     requireKnownOffsets(streamIndex, request);
     FrameReader arguments = request.arguments();
     return switch (request.operation()) {
@@ -139,10 +142,14 @@ public final class QueueService implements Service {
         Limits.checkRange("offset", offset, 0, Long.MAX_VALUE);
         Limits.checkRange("maxCount", maxCount, 1, Limits.MAX_PAGE_ENTRIES);
         Limits.checkRange("timeout in ms", timeoutMs, 0, Limits.MAX_POLL_TIMEOUT_MS);
-        yield partitions
-            .get(streamIndex)
-            .deferUntilMessage(
+        QueuePartition partition = partitions.get(streamIndex);
+        Read read =
+            partition.deferUntilMessage(
                 reply -> writeMessages(streamIndex, offset, maxCount, reply), offset, timeoutMs);
+        if (partition.hasExpiredMessages()) {
+          isTrimRequested.set(true);
+        }
+        yield read;
       }
       case FETCH_OFFSET -> {
         byte[] key = ReservedKey.GROUP_OFFSET.encodeKey(arguments.readKey());
@@ -186,7 +193,9 @@ public final class QueueService implements Service {
   @Override
   public void runMaintenance(RecordAppender appender) throws IOException {
     expireMessages();
-    if (!usage.isInUse()) {
+    boolean isBackedUp = usage.pollBackupProgress();
+    if (!isTrimRequested.getAndSet(false) && !isBackedUp) {
+      // This may be an idle clone, whose trim record would flag cuts.
       return;
     }
     for (int streamIndex : expiredPartitions.stream().toArray()) {

@@ -47,7 +47,8 @@ public final class SessionChurn {
                 store,
                 new LogApplier(store, false));
         Service service =
-            new QueueService(standin, store, clock, new UsageDetector(() -> false, () -> false))) {
+            new QueueService(
+                standin, store, clock, new UsageDetector(() -> false, () -> false, () -> 0))) {
       ByteBuffer frame =
           Request.startFrame(Operation.PUBLISH, HybridTimestamp.ZERO, standin.streams().get(1))
               .writeKey("key")

@@ -46,7 +46,7 @@ final class QueueExpiryTest {
                 config,
                 store,
                 simulation.getHost("queue").getClock(),
-                new UsageDetector(() -> false, () -> false))) {
+                new UsageDetector(() -> false, () -> false, () -> 0))) {
       List<ByteBuffer> trimRecords = new ArrayList<>();
       queue.runMaintenance((_, record) -> trimRecords.add(record));
       ByteBuffer frame =
