@@ -279,7 +279,28 @@ final class WriterElection {
           .findFirst()
           .ifPresent(missing -> reports.add(missing.createReport(source)));
     }
+    findInvalidCutsReport(source).ifPresent(reports::add);
     return reports;
+  }
+
+  /** Flags the cuts with wrong data that precede a break which was reported for another cause. */
+  private Optional<ReportCopy> findInvalidCutsReport(SourceHistory source) {
+    long lastValidEpoch =
+        Math.max(context.access().getLastValidEpoch(), source.getFirstEpoch() - 1);
+    return source
+        .findCurrentBreak()
+        .filter(current -> process.elected && lastValidEpoch < current.lastClosedEpoch())
+        .map(
+            current ->
+                new ReportCopy(
+                    source.getName(),
+                    current.generation(),
+                    lastValidEpoch,
+                    "its cuts after "
+                        + lastValidEpoch
+                        + " can have wrong data, such as streams under other names",
+                    0))
+        .filter(report -> source.findCopyBreak(report.detail()).isEmpty());
   }
 
   /**

@@ -17,8 +17,10 @@ import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.message.ShippingProtocol.BaseState;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.topology.Generation.Cause;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
+import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
 import io.crosscut.protocol.topology.TopologyChange.RequestReseed;
 import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
@@ -255,6 +257,29 @@ class GenerationControllerTest {
     assertThat(getState()).isEqualTo(AgentState.DIVERGED);
     assertThat(source.openSnapshotCount).isZero();
     assertThat(cluster.changes).noneMatch(StartGeneration.class::isInstance);
+  }
+
+  @Test
+  void reportsInvalidCutsThatPrecedeTheBreakOfAnotherProcess() {
+    startAgent();
+    source.placementFailure = new SourceDivergedException("other stream names", 1);
+    cluster.openEpochs(30);
+    cluster.commitChange(new ReportBreak(SOURCE, 1, 1, 3, "an old disk"));
+    cluster.changes.clear();
+    cluster.openEpochs(4);
+
+    assertThat(cluster.changes)
+        .as("changes after the later break")
+        .singleElement()
+        .isInstanceOf(ReportCopy.class);
+    cluster.commitChange(cluster.changes.iterator().next());
+    cluster.changes.clear();
+    cluster.openEpochs(4);
+
+    assertThat(cluster.getHistory().breaks())
+        .map(HistoryBreak::lastClosedEpoch)
+        .containsExactly(3L, 1L);
+    assertThat(cluster.changes).isEmpty();
   }
 
   @Test
