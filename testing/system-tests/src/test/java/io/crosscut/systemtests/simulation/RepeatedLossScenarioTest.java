@@ -2,6 +2,7 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
@@ -139,6 +140,24 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
       throws IOException {
     sendsDependencies = true;
     SourceCopy image = bootImageOfAcknowledgedBreak();
+    system.getNode(database.name).getProcess().kill();
+
+    writePayment(image.getService());
+
+    assertCutsAreClosedOrFlagged();
+  }
+
+  @Test
+  @KnownBug(ids = "KB255", failure = UNCLOSED_CUTS)
+  void dependencyOnAnImageFromBeforeAnAcknowledgedBreakIsFlaggedWithoutTheService()
+      throws IOException {
+    sendsDependencies = true;
+    database.receivesEvidence = true;
+    SourceCopy image = bootClone(copyDisk(database));
+    SimulatedDisk.Snapshot oldDisk = copyDisk(database);
+    simulation.runFor(FAULT_DURATION);
+    rollBackAndReseed(oldDisk);
+    acknowledgeBreaks();
     system.getNode(database.name).getProcess().kill();
 
     writePayment(image.getService());
