@@ -10,5 +10,8 @@
 
 **Test.** `RepeatedLossScenarioTest.laterRollbackDoesNotReopenAnAcknowledgedBreak`.
 
-**Cost and limit.** No cost. A client that itself presents such a proof to the new disk still renews the break, because the agent cannot tell it from a clone's further write.
-An independent test of the fix showed this: `oldProofOfAClientDoesNotReopenAnAcknowledgedBreak` is an expected failure, and passes without the rollback. No fix was attempted.
+**A second cause,** shown by an independent test of that fix: a client presented such a proof itself. Only the source's disk had recorded when a loss was first detected.
+The writer now copies those records to the topology (`LossRecorder`, `KnownLosses`), and uses the earliest detection. `oldProofOfAClientDoesNotReopenAnAcknowledgedBreak` was an expected failure.
+
+**Cost.** At most one topology change a second while new proofs arrive, and about 10 KiB for a source. A loss counts as new again if 256 newer ones evict it, or if a coordinator
+of protocol 3 has dropped the list and the source's disk is lost before the upgrade ends.

@@ -10,6 +10,16 @@
 
 **Test.** `ExpiredBreakScenarioTest`.
 
-**Cost and limit.** As in [KB15](kb15-later-break-hides-loss.md), an old token can flag closed cuts. The flag takes about 4 s, and a client or a wait must present the proof to the service. An image
-from between the old break's last closed cut and its reseed still counts as part of that break, whether or not the cut has expired: its proof does not precede that cut.
-An independent test of the fix showed this: `RepeatedLossScenarioTest.writeToAnImageFromWithinAnAcknowledgedBreakIsFlagged` is an expected failure, and passes without the rollback. No fix was attempted.
+**Cost.** As in [KB15](kb15-later-break-hides-loss.md), an old token can flag closed cuts.
+
+**A second cause,** shown by an independent test of that fix: an image from between the last closed cut and the reseed counted as part of the break for ever.
+An acknowledged break now covers only the [known losses](kb253-acknowledged-break-reopens.md): the proofs presented by then, and the last writer's tail. Any other proof from that
+time is reported, and a cut that depends on it waits for the report. The same holds for a clone's further writes.
+
+**Tests.** In `RepeatedLossScenarioTest`, `writeToAnImageFromWithinAnAcknowledgedBreakIsFlagged` was an expected failure; the next case needs no service. `KnownLossesTest` has the rules.
+
+**Cost.** A write that the rollback itself lost looks the same if neither a backup node nor the service had heard of it. Its first proof after `acknowledge` flags all cuts since the incident again.
+
+**What remains.** A proof from before the last closed cut normally names a saved write, and only a query of that cut tells. Waiting for that would stall the backup for each old token, so this flag
+takes about 4 s and needs the service (`dependencyOnAnImageFromBeforeAnAcknowledgedBreakIsFlaggedWithoutTheService`, an expected failure). An image with memory keeps its run id, so its proof is
+taken for a known loss while neither its position nor its epoch exceeds that one's.
