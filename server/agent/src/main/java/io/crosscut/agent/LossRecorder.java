@@ -4,16 +4,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.LostWrites;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Clock;
 import io.crosscut.protocol.message.WriterProtocol.JournalEnd;
 import io.crosscut.protocol.message.WriterProtocol.LastWriter;
 import io.crosscut.protocol.topology.KnownLosses;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange.RecordLosses;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Copies the losses that this host knows of to {@link SourceHistory#knownLosses}. */
@@ -22,7 +21,7 @@ final class LossRecorder {
   private static final long MIN_REQUEST_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final Clock clock;
-  private final Set<LostWrites> lostTails = new LinkedHashSet<>();
+  private List<LostWrites> pendingLosses = List.of();
   private long nextRequestAtNanos;
 
   LossRecorder(Clock clock) {
@@ -35,14 +34,36 @@ final class LossRecorder {
     LogPosition tail = LogPosition.fromMarker(writer.tail());
     JournalEnd journalEnd = writer.journalEnd();
     long openEpoch = 1 + (journalEnd == null ? writer.savedEpoch() : journalEnd.epoch());
-    lostTails.add(
+    addLoss(
         new LostWrites(
             writer.savedEpoch(), openEpoch, openEpoch, tail.offset(), tail.fingerprint()));
   }
 
+  /**
+   * Takes the authentic {@code proofs} that a cut lacks. Those from within a break need no check by
+   * the service, which can be down until the break is acknowledged.
+   */
+  void addAbsentProofs(List<Proof> proofs, long detectionEpoch, SourceHistory history) {
+    for (Proof proof : proofs) {
+      if (KnownLosses.isWithinBreak(history, proof)) {
+        addLoss(
+            new LostWrites(
+                proof.savedEpoch(),
+                proof.epoch(),
+                detectionEpoch,
+                proof.position(),
+                proof.fingerprint()));
+      }
+    }
+  }
+
+  private void addLoss(LostWrites loss) {
+    pendingLosses = KnownLosses.mergeLosses(pendingLosses, List.of(loss));
+  }
+
   /** Returns a request if one is due. Call it only in a writer: an old image lacks saved writes. */
   Optional<RecordLosses> pollChange(List<LostWrites> provenLosses, SourceHistory history) {
-    List<LostWrites> losses = Stream.concat(lostTails.stream(), provenLosses.stream()).toList();
+    List<LostWrites> losses = Stream.concat(pendingLosses.stream(), provenLosses.stream()).toList();
     if (losses.isEmpty() || clock.getMonotonicNanos() - nextRequestAtNanos < 0) {
       return Optional.empty();
     }

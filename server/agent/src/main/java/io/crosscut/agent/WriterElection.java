@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Proof;
+import io.crosscut.connector.source.ProofAuthenticator;
 import io.crosscut.platform.Clock;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.marker.MarkerEntry;
@@ -20,6 +21,7 @@ import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
 import io.crosscut.protocol.message.WriterProtocol.WriterHost;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
+import io.crosscut.protocol.topology.KnownLosses;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange;
 import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
@@ -416,6 +418,7 @@ final class WriterElection {
             .flatMap(ballot -> ballot.listAbsentProofs().stream())
             .distinct()
             .toList();
+    recordAbsentProofs(absentProofs, knownSavedEpoch + 1, source);
     long closedEpoch = priority == Priority.WRITER ? 0 : fork.getLastClosedEpoch();
     inspecting = true;
     context
@@ -441,6 +444,27 @@ final class WriterElection {
               }
             },
             () -> inspecting = false);
+  }
+
+  private void recordAbsentProofs(List<Proof> proofs, long detectionEpoch, SourceHistory source) {
+    if (proofs.stream().noneMatch(proof -> KnownLosses.isWithinBreak(source, proof))) {
+      return;
+    }
+    ProofAuthenticator authenticator =
+        new ProofAuthenticator(context.config().clusterId(), source.timeline(), source.getName());
+    context
+        .access()
+        .submitDespiteDivergence(
+            () ->
+                context.source().findEpochKey().stream()
+                    .flatMap(
+                        key ->
+                            proofs.stream()
+                                .filter(
+                                    proof -> authenticator.computeMac(key, proof) == proof.mac()))
+                    .toList(),
+            authentic -> lossRecorder.addAbsentProofs(authentic, detectionEpoch, source),
+            () -> {});
   }
 
   private void applyInspection(
