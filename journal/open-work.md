@@ -8,7 +8,7 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
 file `kbNNN-*.md` here. The next free id is KB260.
 
-No fix has been built for KB9, KB21, KB36, KB38, KB60, KB105, KB239 and KB256; most have a file here with the reason.
+No fix has been built for KB9, KB21, KB36, KB38, KB60, KB105 and KB239; most have a file here with the reason.
 
 ## Checks that are weaker than they should be
 
@@ -30,7 +30,7 @@ None of these is reproduced on a quiet machine.
 - **Expiry:** the content of a restored
   delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
 - **Flags:** a copy with its original's host name, addresses and directory is dated like a
-  rollback. Cuts with streams under other names may stay unflagged if the source has already diverged.
+  rollback.
 - **Failover:** most refusals before the fence leave `follow` stopped.
 - **Sources and clients:** One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps because of KB241.
