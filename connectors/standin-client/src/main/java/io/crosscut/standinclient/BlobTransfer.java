@@ -1,5 +1,7 @@
 package io.crosscut.standinclient;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.crosscut.client.CausalContext;
 import io.crosscut.standinclient.wire.FrameReader;
 import io.crosscut.standinclient.wire.Operation;
@@ -15,12 +17,15 @@ import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 
 /** A blocking upload or download on a connection of its own, with a fixed window of chunks. */
 final class BlobTransfer {
   private static final int CHUNK_BYTES = 256 << 10;
   private static final int WINDOW_CHUNKS = 16;
   private static final int MAX_UPLOAD_ATTEMPTS = 20;
+  private static final int CONNECTION_CHECK_INTERVAL_MS = 2000;
 
   private final Transport transport;
   private final String stream;
@@ -53,12 +58,12 @@ final class BlobTransfer {
           blobId = uploadBlob(session, input);
         }
         checkNotCancelled();
-        return transport
-            .sendWrite(
+        return awaitCommit(
+            session,
+            transport.sendWrite(
                 Operation.COMMIT_UPLOAD,
                 stream,
-                arguments -> arguments.writeKey(key).writeUuid(blobId))
-            .join();
+                arguments -> arguments.writeKey(key).writeUuid(blobId)));
       } catch (CompletionException e) {
         boolean isLost =
             e.getCause() instanceof StandinException failure
@@ -68,6 +73,27 @@ final class BlobTransfer {
         }
       } finally {
         transport.sessions().closeDedicatedSession(session);
+      }
+    }
+  }
+
+  /**
+   * The commit needs the shared connection, which a server refuses while uploads have all its
+   * connections. Releasing this one makes an unapplied commit fail with {@code UPLOAD_LOST}.
+   */
+  private WriteResult awaitCommit(ServerSession session, CompletableFuture<WriteResult> commit) {
+    while (true) {
+      try {
+        return commit.get(CONNECTION_CHECK_INTERVAL_MS, MILLISECONDS);
+      } catch (TimeoutException e) {
+        if (!transport.sessions().getSession(stream).isConnected()) {
+          transport.sessions().closeDedicatedSession(session);
+        }
+      } catch (ExecutionException e) {
+        return commit.join();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return commit.join();
       }
     }
   }

@@ -308,6 +308,10 @@ final class ServerSession implements Closeable {
     sentImports = imports;
   }
 
+  synchronized boolean isConnected() {
+    return connection != null;
+  }
+
   private void runConnections() {
     while (true) {
       try {

@@ -15,6 +15,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Forwards a client's connections to a server, and can drop the replies. */
 final class ReplyDroppingProxy implements Closeable {
@@ -26,6 +27,8 @@ final class ReplyDroppingProxy implements Closeable {
   private Address target;
 
   private volatile boolean dropsReplies;
+  private volatile int maxConnectionCount = Integer.MAX_VALUE;
+  private final AtomicInteger connectionCount = new AtomicInteger();
 
   ReplyDroppingProxy(Address target) throws IOException {
     this.target = target;
@@ -34,6 +37,10 @@ final class ReplyDroppingProxy implements Closeable {
 
   InetSocketAddress getAddress() {
     return (InetSocketAddress) listener.getLocalSocketAddress();
+  }
+
+  void limitConnections(int maxCount) {
+    maxConnectionCount = maxCount;
   }
 
   void dropReplies() {
@@ -59,14 +66,19 @@ final class ReplyDroppingProxy implements Closeable {
   }
 
   private synchronized void startConnection(Socket client) throws IOException {
-    if (target == null) {
+    if (target == null || connectionCount.get() >= maxConnectionCount) {
       client.close();
       return;
     }
     sockets.add(client);
     Socket server = sockets.add(new Socket(target.host(), target.port()));
+    connectionCount.incrementAndGet();
     Thread.startVirtualThread(
-        () -> runUntilClosed(() -> client.getInputStream().transferTo(server.getOutputStream())));
+        () -> {
+          runUntilClosed(() -> client.getInputStream().transferTo(server.getOutputStream()));
+          connectionCount.decrementAndGet();
+          runUntilClosed(server::shutdownOutput);
+        });
     Thread.startVirtualThread(() -> runUntilClosed(() -> forwardReplies(server, client)));
   }
 

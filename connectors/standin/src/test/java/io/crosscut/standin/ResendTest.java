@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -250,6 +251,33 @@ final class ResendTest {
         .hasFieldOrPropertyWithValue("code", Code.NOT_ADMITTED);
     pipelined.sendRequest(3, Operation.OPEN_STREAM, "db/0", arguments -> arguments.writeInt(4));
     assertThat(sendPut(pipelined, 4).failure()).isNull();
+  }
+
+  @Test
+  void uploadReleasesTheLastConnectionForItsCommit() throws IOException {
+    ReplyDroppingProxy limited =
+        resources.add(new ReplyDroppingProxy(getAddress(cluster, "objects")));
+    StandinClient uploader =
+        resources.add(
+            new StandinClient(
+                new ServiceDirectory(
+                    cluster.config.clusterId(),
+                    1,
+                    Map.of("objects/0", limited.getAddress(), "objects/1", limited.getAddress()))));
+    AtomicInteger attemptCount = new AtomicInteger();
+
+    CompletableFuture<WriteResult> upload =
+        uploader
+            .getObjectStore()
+            .upload(
+                "key",
+                () -> {
+                  limited.limitConnections(attemptCount.incrementAndGet());
+                  return new ByteArrayInputStream(new byte[100]);
+                });
+
+    assertThat(upload).succeedsWithin(Duration.ofSeconds(30));
+    assertThat(attemptCount).hasValue(2);
   }
 
   @Test
