@@ -56,3 +56,5 @@ The writes' p50 was 6.4, 6.1 and 6.4 ms against 6.4, 6.5 and 6.5.
 
 **At the full peak** the measuring machine's disk was the limit for both builds, so it decides nothing. In three alternating runs each, the worst window was 3,429, 5,880 and
 2,695 ms at dffd5f36, and 2,039, 9,757 and 3,217 ms at 29393f10, without a violation.
+On tmpfs, it was 2,901, 161 and 164 ms at dffd5f36, and 189, 168 and 172 ms at 794c9a23. In the first of those runs, which failed, the virtual CPUs waited 268 s for their host.
+So the dependencies keep the window under one second.
