@@ -31,7 +31,7 @@ or with a new `/dev/shm`. The request needs protocol 4.
 **Snapshots with memory** restore the proof too. They also end every connection, and the node has then run for less time than a peer's clock shows. `PeerState` now
 carries that clock. At each new connection, `RollbackDetector` closes the gate if both of these hold:
 
-- The node had saved over 1 s of cuts without that peer, or the peer has seen it in a newer state.
+- The node had saved over 1 s of cuts without that peer, or the peer has seen it in a newer state. For a process that has missed time, it suffices that the third node was current.
 - It has missed over 1 s since their last contact, or its process has restarted since and the third node does not report.
 
 It then needs the third node or `recover`, also after a restart. Wall clocks were rejected, because nothing need correct them after a restore. The agents were rejected, because
@@ -39,8 +39,12 @@ a failover has none. In `MemorySnapshotScenarioTest`, three cases fail without t
 
 The cost: while one standby is down, a second is paused or restarted, and the third fails. The first one's return then no longer resumes the backup by itself.
 
-**Limit.** The peer has, within 1 s, exactly the cuts of the snapshot: it failed just then. That remains an expected failure. The two nodes then have the same bytes and messages as
-after all three processes were killed at that moment and two were restarted. Any protocol treats both alike, so closing it means that no restart ever recovers with one peer.
+A peer that failed just at the snapshot was covered later; `runningStandbyWaitsAlthoughThePeerHasEveryCutOfTheSnapshot` fails without that. It costs more: if a standby is paused for over 1.5 s, loses its
+connections, and a peer fails meanwhile, the backup waits for that peer or `recover`. A pause during an earlier outage of that peer needs neither.
+
+**Limit.** The peer failed within 1 s of the snapshot, and the restored process is restarted before they meet, or the third node was down at the snapshot and returned. That remains an expected failure. The two nodes
+then have the same bytes and messages as after a restart or pause without a rollback. Any protocol treats both alike, so closing it means that no restart ever recovers with one peer.
+That was built, by dropping the first condition above. The expected failure passed, and six other scenarios failed, among them `restartWithinOneBootNeedsOnlyOnePeer` and a failover with two intact standbys.
 A running node also answers readers until its first peer connects, and keeps its vote in the catalog log.
 
 **An independent test of the fix** found [KB196](kb196-stale-continuity-record.md) and [KB200](kb200-disk-loss-between-fence-and-commit.md). In five rounds with two groups, each group lost one standby, and the others were rebooted,

@@ -9,3 +9,6 @@ that the age grows, until a break shows the loss. `DependencyScenarioTest` check
 request. The host then returns to a snapshot from before W, or is replaced by an identical copy, and the delayed messages are lost. In a second execution, W's request never arrives, and all else
 is equal. Every remaining process has the same state and input in both, and so reports the same age. A growing age violates P4 in the second
 execution, which is an ordinary reboot, and a small one is too low in the first. The expected failure is in `CloneIsolationScenarioTest`.
+
+**Scope of the proof.** It assumes only P4, P5 and that messages can be delayed, so it covers any protocol. A witness in the primary region does not escape it, because P5 forbids waiting for an unreachable one.
+A copy whose original still runs unseen is covered too: no backup node's input differs. The proof does not cover a copy that a backup node could tell from its original, which is [KB17](kb17-clone-becomes-writer.md).

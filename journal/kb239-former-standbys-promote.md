@@ -1,4 +1,4 @@
-# KB239: `promote` on a timeline's former standbys (open)
+# KB239: `promote` on a timeline's former standbys (partly open)
 
 **Found by** the review of [KB111](kb111-timeline-backed-up-elsewhere.md), and shown on real processes.
 
@@ -9,13 +9,13 @@ saves cuts on three empty standbys, and is then destroyed. In both, the old stan
 that they and the command can read is equal, so any protocol gives one result for both. The first run must be promoted, and the second must not. A new timeline or cluster id
 for the new standbys changes none of these inputs. Asking the primary region helps only while it answers, and a limit on the cut's age refuses both runs.
 
-**Designs that would work.** Each makes the second run impossible or distinguishable, before the new standbys announce their first cut. Neither was built.
+**Fix.** The primary region prevents the second run. Each coordinator stores the backup id of the standbys to which it sends its timeline's topology (`BackupBinding`). Standbys of another
+backup get no topology, and so save no cut. Status says to erase the former standbys and then to create a file, which one coordinator needs. `promote` also
+[refuses a warm copy](kb262-copy-of-another-backup.md) of the new standbys.
 
-| Design | Protocol | Cost |
-|---|---|---|
-| Retirement | Coordinators and sources persist the group id of their catalog log. They accept another one only after the former catalog has committed a retirement, and two of its stores have that. A retired catalog refuses the fence | After a loss of the standby region, production has no backup. An override is safe only if the old disks are really gone |
-| Witness | A register in a third region holds each timeline's catalog group id. A new catalog and `promote` both update it by compare-and-set | A third region, without which no failover succeeds |
+**Test.** `ReplacedStandbysTest.timelineMovesToOtherStandbysOnlyOnceItsBackupIsAbandoned`. `emptyStandbysDoNotCallAPromotedWriteLost` now creates that file, and keeps its assertion.
 
-Retirement needs a new catalog command, which all members must understand before it is logged, stored state on coordinators and sources, and two operator commands.
+**Cost.** After the loss of all three catalog standbys, the backup resumes only once an operator has created the file. Production is unaffected.
 
-**Test.** `PromotionSafetyTest.formerStandbysOfATimelineDoNotPromoteIt`, which is expected to fail.
+**Open.** A coordinator with an empty directory or an earlier release admits any standbys, and nothing checks that the former ones were erased. Closing both needs a register in a third region, without which no failover
+would succeed. `PromotionSafetyTest.formerStandbysOfATimelineDoNotPromoteIt` now replaces the coordinators' directories too, and is expected to fail.

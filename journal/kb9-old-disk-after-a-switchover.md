@@ -11,6 +11,12 @@ The switchover cannot change the copy, so the host has the same bytes and inputs
 It therefore acknowledges the write in both. A lease, or a permission for each boot, refuses it in both, which turns a link outage into an outage of production. Only a fence
 outside the host and the backup helps: stop the old services, or remove their addresses.
 
+The proof also covers a host that can reach the standbys: their answer takes 80 ms, and P5 allows 5.
+
+**A built attempt** was the permission for each boot. `CommitLog.startRun` sealed every admitted source that had a new control block, and the agent unsealed it after two standbys had answered. The
+test of this bug passed. But an intact service refused writes after an ordinary reboot, for all of the 15 s in which its agent was down. That failed the P5 checks in `WriteAvailabilityScenarioTest` and
+`AdmissionTest`, and six cases of `OldSourceDiskScenarioTest`. The change was discarded.
+
 No write that it takes can be confirmed by `wait`, and `stranded` lists them. Its agent seals it on reaching a standby, [also a refused one](kb237-refused-clone-not-sealed.md).
 
 **Test.** `WriteAvailabilityScenarioTest.diskFromBeforeAFinishedSwitchoverTakesNoWriteBeforeItsAgentStarts`, which is expected to fail.

@@ -40,6 +40,7 @@ public final class Coordinator implements Closeable {
   private final Closeable directoryLock;
   private final AgentSubscriptions agents;
   private final WriterRegistry writers;
+  private final BackupBinding binding;
   private final StandbyLinks standbys;
   private final GroupMember<CoordinatorState> member;
   private final OperatorSessions operators;
@@ -56,7 +57,8 @@ public final class Coordinator implements Closeable {
     agents = new AgentSubscriptions(platform.loop(), config.getTimeline(), new AgentListener());
     writers = new WriterRegistry(platform, node.dataDirectory(), new WriterRegistry.Witness() {});
     operators = new OperatorSessions(this::submitChange);
-    standbys = new StandbyLinks(platform, config, self, agents);
+    binding = new BackupBinding(platform.disk(), node.dataDirectory(), config.getTimeline());
+    standbys = new StandbyLinks(platform, config, self, agents, binding);
     Map<String, Address> peers =
         config.coordinators().stream()
             .filter(peer -> !peer.equals(node))
@@ -97,7 +99,8 @@ public final class Coordinator implements Closeable {
         status.state().name().toLowerCase(Locale.ROOT),
         status.term(),
         state.getLastEpoch(),
-        opener == null ? List.of() : opener.getAwaitedStandbys());
+        opener == null ? List.of() : opener.getAwaitedStandbys(),
+        binding.findObstacle().orElse(null));
   }
 
   /** Releases the data directory. The platform's event loop must have stopped. */

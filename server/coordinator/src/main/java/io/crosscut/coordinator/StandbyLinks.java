@@ -55,6 +55,7 @@ final class StandbyLinks {
   }
 
   private final Clock clock;
+  private final BackupBinding binding;
   private final Map<String, Dialer> dialers = new TreeMap<>();
   private final Map<String, StandbyBeacon> beacons = new TreeMap<>();
   private final Map<String, Deque<ClockBound>> clockBounds = new TreeMap<>();
@@ -64,7 +65,13 @@ final class StandbyLinks {
   private Topology reportedTopology = Topology.NONE;
   private Topology publishedTopology = Topology.NONE;
 
-  StandbyLinks(Platform platform, ClusterConfig config, Hello self, AgentSubscriptions agents) {
+  StandbyLinks(
+      Platform platform,
+      ClusterConfig config,
+      Hello self,
+      AgentSubscriptions agents,
+      BackupBinding binding) {
+    this.binding = binding;
     clock = platform.clock();
     for (StandbyConfig standby : config.listStandbys(ClusterConfig.CATALOG_GROUP)) {
       Dialer dialer =
@@ -181,9 +188,10 @@ final class StandbyLinks {
   }
 
   private void updateTopology(String standby, StandbyBeacon beacon) {
-    if (publishedTopology
-        .getVersion()
-        .isNewerThan(new TopologyVersion(beacon.topologyTimeline(), beacon.topologyEpoch()))) {
+    if (binding.tryAdmitStandby(standby, beacon)
+        && publishedTopology
+            .getVersion()
+            .isNewerThan(new TopologyVersion(beacon.topologyTimeline(), beacon.topologyEpoch()))) {
       sendMessage(standby, new TopologyUpdate(publishedTopology));
     }
   }

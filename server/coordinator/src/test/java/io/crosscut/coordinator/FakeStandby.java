@@ -67,7 +67,8 @@ final class FakeStandby {
                                   highestEpoch,
                                   topology.timeline(),
                                   topology.epoch(),
-                                  List.of())));
+                                  List.of(),
+                                  /* backupId= */ 0)));
             });
   }
 }

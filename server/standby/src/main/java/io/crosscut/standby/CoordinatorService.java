@@ -28,6 +28,7 @@ final class CoordinatorService {
   private final StoreWriter writer;
   private final RecoveryGate gate;
   private final GroupService groups;
+  private final BackupIdFile backupIdFile;
   private final Set<CoordinatorSession> sessions = new LinkedHashSet<>();
   private final SubscriptionRelay relay = new SubscriptionRelay();
   private final RecentReports<CoordinatorReport> reports;
@@ -37,7 +38,9 @@ final class CoordinatorService {
       String nodeName,
       StoreWriter writer,
       RecoveryGate gate,
-      GroupService groups) {
+      GroupService groups,
+      BackupIdFile backupIdFile) {
+    this.backupIdFile = backupIdFile;
     this.groups = groups;
     clock = platform.clock();
     this.nodeName = nodeName;
@@ -75,7 +78,8 @@ final class CoordinatorService {
             Math.max(highestEpoch, topology.epoch()),
             topology.timeline(),
             topology.epoch(),
-            groups.listIncompleteGroups(topology));
+            groups.listIncompleteGroups(topology),
+            backupIdFile.getBackupId());
     for (CoordinatorSession session : sessions) {
       if (session.isFenced()) {
         session.connection.close();

@@ -59,14 +59,21 @@ final class RollbackDetector {
   boolean isRollbackSuspected(
       String peerName, PeerState state, NodeState ownState, boolean isThirdNodeResponsive) {
     ClockReading reading = state.clockReading();
-    if (reading == null
-        || !(hasSeenNewerState(state, ownState) || hasMissedCuts(peerName, ownState))) {
+    if (reading == null) {
       return false;
     }
+    boolean isPeerDifferent =
+        hasSeenNewerState(state, ownState) || hasMissedCuts(peerName, ownState);
     ClockOffset previous = offsetsByPeer.get(peerName);
-    return (previous == null || !previous.bootId().equals(reading.bootId()))
-        ? !isThirdNodeResponsive
-        : computeOffset(reading).nanos() - previous.nanos() > TOLERANCE_NANOS;
+    if (previous == null || !previous.bootId().equals(reading.bootId())) {
+      return isPeerDifferent && !isThirdNodeResponsive;
+    }
+    // The peer may have failed at the snapshot, and the third node saved later cuts with this one.
+    boolean wasThirdNodeCurrent =
+        ownState.peerWatermarks().keySet().stream()
+            .anyMatch(name -> !name.equals(peerName) && !hasMissedCuts(name, ownState));
+    return (isPeerDifferent || wasThirdNodeCurrent)
+        && computeOffset(reading).nanos() - previous.nanos() > TOLERANCE_NANOS;
   }
 
   private static boolean hasSeenNewerState(PeerState state, NodeState ownState) {

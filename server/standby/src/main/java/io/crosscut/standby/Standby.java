@@ -222,7 +222,8 @@ public final class Standby {
             scheduler,
             losses,
             new AgentFrameReceiver());
-    coordinators = new CoordinatorService(platform, self.name(), writer, gate, groups);
+    coordinators =
+        new CoordinatorService(platform, self.name(), writer, gate, groups, backupIdFile);
     Hello hello = Hello.create(config, Role.STANDBY, self.name());
     catalog =
         new CatalogService(

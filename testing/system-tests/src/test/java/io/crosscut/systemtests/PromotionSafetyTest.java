@@ -107,6 +107,7 @@ class PromotionSafetyTest {
     assertFailure(promoteTo(warmDirectory), 2, "these standbys have only timeline 1");
   }
 
+  /** No coordinator knows the former backup, so none refuses the new standbys. */
   @Test
   @KnownBug(ids = "KB239", failure = "exit code of a promotion on the former standbys")
   void formerStandbysOfATimelineDoNotPromoteIt() throws Exception {
@@ -115,7 +116,8 @@ class PromotionSafetyTest {
     String formerConfig = Files.readString(configFile);
     cluster.killNodes(cluster.listNodes());
     startProduction(
-        clusterDirectory, text -> text.replaceAll("(data_directory = .*standby-\\d)", "$1-new"));
+        clusterDirectory,
+        text -> text.replaceAll("(data_directory = .*(standby|coordinator)-\\d)", "$1-new"));
     saveObject("on-the-new-standbys");
     cluster.killNodes(cluster.listNodes());
 

@@ -11,9 +11,12 @@ import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.node.ObjectNode;
@@ -34,12 +37,44 @@ class ReplacedStandbysTest extends OperatorTestBase {
 
     workspace.discardCluster(oldPrimary);
     replaceStandbys();
+    cluster.startNodes(cluster.listNodes(Role.STANDBY));
+    Files.createFile(awaitConfirmationPath());
     startStoppedNodes();
     writeAndSaveRow("on-new-standbys");
 
     assertThat(runCommand("wait", "--timeout=1m", tokenOption).errorOutput())
         .as("verdict of the new standbys on a confirmed write")
         .contains("never backed up");
+  }
+
+  @Test
+  void timelineMovesToOtherStandbysOnlyOnceItsBackupIsAbandoned() throws Exception {
+    startCluster();
+    writeAndSaveRow("on-old-standbys");
+    cluster.killNodes(cluster.listNodes(Role.STANDBY));
+    cluster.killNodes(cluster.listNodes(Role.COORDINATOR));
+    replaceStandbys();
+    cluster.startNodes(cluster.listNodes(Role.STANDBY));
+    cluster.startNodes(cluster.listNodes(Role.COORDINATOR));
+    String tokenOption = "--token=" + writeRow("on-new-standbys", new byte[1]);
+
+    Path confirmationFile = awaitConfirmationPath();
+    assertThat(runCommand("wait", "--timeout=3s", tokenOption).exitCode()).isEqualTo(1);
+
+    Files.createFile(confirmationFile);
+    runCommand("wait", "--timeout=3m", tokenOption).requireSuccess();
+    waitUntil(
+        "no coordinator refuses the standbys",
+        () -> !runCommand("status").output().contains("abandon-"));
+  }
+
+  /** Returns the file that status names to abandon the former backup. */
+  private Path awaitConfirmationPath() throws Exception {
+    Matcher matcher = Pattern.compile("create the file ([^\"]+)").matcher("");
+    waitUntil(
+        "a coordinator refuses the standbys",
+        () -> matcher.reset(runCommand("status").output()).find());
+    return Path.of(matcher.group(1));
   }
 
   /** The two epoch intervals keep the separate backup's epochs below the final cut. */

@@ -91,7 +91,12 @@ final class NodeStatusBuilder {
               coordinator.name(),
               Role.COORDINATOR,
               report == null ? NodeStatus.UNREACHABLE : formatState(report),
-              versions.get(coordinator.name())));
+              null,
+              null,
+              null,
+              null,
+              versions.get(coordinator.name()),
+              report == null ? null : report.obstacle()));
     }
     for (SourceStatusBuilder source : sourcesByName.values()) {
       nodes.add(

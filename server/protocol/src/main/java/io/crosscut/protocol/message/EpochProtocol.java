@@ -7,6 +7,7 @@ import io.crosscut.protocol.topology.SourceHistory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages from and to coordinators. Agents connect to coordinators, and coordinators to standbys.
@@ -102,13 +103,15 @@ public sealed interface EpochProtocol extends ProtocolMessage {
    * @param highestEpoch the greatest epoch that the standby knows to have been opened
    * @param incompleteGroups the other groups with a source and a node that {@code highestEpoch} may
    *     omit
+   * @param backupId see {@link SessionProtocol.StoredHistory}; 0 before protocol 4
    */
   record StandbyBeacon(
       ClockReading reading,
       long highestEpoch,
       int topologyTimeline,
       long topologyEpoch,
-      List<Integer> incompleteGroups)
+      List<Integer> incompleteGroups,
+      long backupId)
       implements EpochProtocol {}
 
   /**
@@ -116,11 +119,17 @@ public sealed interface EpochProtocol extends ProtocolMessage {
    *
    * @param state {@code leader}, {@code follower} or {@code recovering}
    * @param awaitedStandbys describes the standbys without which this leader opens no epoch
+   * @param obstacle why this coordinator refuses the standbys, and the remedy
    */
-  record CoordinatorReport(String state, long term, long openEpoch, List<String> awaitedStandbys)
+  record CoordinatorReport(
+      String state,
+      long term,
+      long openEpoch,
+      List<String> awaitedStandbys,
+      @Nullable String obstacle)
       implements EpochProtocol {
     public CoordinatorReport(String state, long term, long openEpoch) {
-      this(state, term, openEpoch, List.of());
+      this(state, term, openEpoch, List.of(), null);
     }
   }
 }

@@ -9,6 +9,7 @@ import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.SimulatedHost;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,7 @@ final class MemorySnapshotScenarioTest extends Scenario {
     assertNoPromotionAfterRollback();
   }
 
+  /** The restart of the process ends the evidence of missed time. */
   @Test
   @KnownBug(ids = "KB2", failure = "a promotion has dropped announced cut|announced cuts went back")
   void promotionWaitsAlthoughThePeerHasEveryCutOfTheSnapshot() throws IOException {
@@ -55,6 +57,31 @@ final class MemorySnapshotScenarioTest extends Scenario {
   @ValueSource(booleans = {false, true})
   void runningStandbyThatHasMissedTimeWaitsForBothPeers(boolean advancesClock) {
     saveCutsWithoutStandby2();
+    assertPausedStandbyWaitsForBothPeers(advancesClock);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runningStandbyWaitsAlthoughThePeerHasEveryCutOfTheSnapshot(boolean advancesClock) {
+    startSystem(SystemParameters.createBuilder().build(), ClusterLayout.ONE_GROUP, 10);
+    system.getNode("standby-2").getProcess().kill();
+    assertPausedStandbyWaitsForBothPeers(advancesClock);
+  }
+
+  @Test
+  void pauseDuringTheOutageOfAnotherStandbyNeedsNoOperator() {
+    saveCutsWithoutStandby2();
+    SimulatedNode victim = system.getNode("standby-1");
+    victim.getProcess().pause();
+    simulation.runFor(FAULT_DURATION);
+    simulation.getNetwork().resetConnections(List.of(victim.name), system.listHosts());
+    victim.getProcess().resume();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(getLossWindow()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  private void assertPausedStandbyWaitsForBothPeers(boolean advancesClock) {
     SimulatedNode victim = system.getNode("standby-1");
     if (advancesClock) {
       victim.getProcess().pause();
