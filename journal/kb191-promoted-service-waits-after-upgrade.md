@@ -13,7 +13,6 @@ editable, so it does not bind the directory, and the agent still checks the mark
 **Tests.** In `PromotedDirectoryTimelineTest`, `directoryInItsPromotionOutputStartsWithoutAnAgentDirectory` and `journaledMarkerEndsABlockedStart` fail without the fix.
 Both cases pass on real processes with directories of dffd5f36, and a directory of timeline 1 is still not served.
 
-**Open (KB194).** A directory that was moved out of its promotion's output, or whose source was added later, still waits if its agent has no marker at the upgrade. No local
-file distinguishes it from the wrong directory of KB108, so the right answer wins. The expected failure is `movedDirectoryStartsWithoutAnAgentDirectory`.
+The rest is [KB194](kb194-moved-directory-waits.md).
 
 **Cost.** An earlier promotion's directory without a timeline is served if its `crosscut.toml` was overwritten with a later one and its agent's directory was emptied. Its source then diverges.

@@ -14,8 +14,10 @@ refused afterwards; the agent then placed markers without the service, and the n
 **Second fix.** `promote` and `restore` write a random `restore_id` into each `[[standin]]` table and its directory's `layout`. A stand-in refuses a restored directory with another
 id or none. `RestoredServicesTest.outputOfAnotherPromotionToTheSameTimelineIsRefused` shows it.
 
-**Open.** If an earlier build made the promotion whose file is in use, neither the file nor a directory names a promotion, so a moved one is accepted.
-The earlier build wrote no link between the two, and the right directory may have been moved and written to as well. So a later build that refuses one refuses both.
-The expected failure is `movedOutputOfAnotherPromotionIsRefused`.
+**Third fix.** Every release leaves the restore's `SourceProgress` in the store, which names the timeline of the restored cut. A directory without a timeline, markers or a file beside it is refused unless that is the
+preceding timeline. `movedOutputOfAnotherPromotionIsRefused` fails without it; its directory now has that record, like a real one.
+
+**Open.** A promotion can skip a timeline that saved no cut, so a file of the configured timeline beside the directory overrides the check. Two promotions of cuts of one timeline are not told apart either.
+The expected failure is `directoryThatWasMovedIntoALaterOutputIsRefused`.
 
 **Cost.** A promoted directory of an earlier build that was moved beside an outdated `crosscut.toml`, and never backed up, starts only once that file is removed. An earlier build cannot read a file with `restore_id`.

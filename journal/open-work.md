@@ -34,7 +34,6 @@ None of these is reproduced on a quiet machine.
 - **Failover:** most refusals before the fence leave `follow` stopped.
 - **Sources and clients:** One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps because of KB241.
-- **Others:** `--from-timeline` on standbys with only part of that timeline.
 - **Connectors and scans:** `SourceInspection` ignores a single `SourceDivergedException` of `readTail`. A scan that waits for one transfer may omit a later transfer's row, yet return a write that depends on it.
 - **Damaged stand-ins:** status is `healthy` beside `state/damaged`, and a `reseed` then stops all cuts. Such a store's value files kept growing. A follower that was ended by SIGTERM stays in `lagging_followers`.
 - **The test command** takes over 25 minutes on 32 cores; the system tests first wait 5 minutes for those of the stand-ins. At a load average of 100, one `verify` of `LifeCycleTest`

@@ -84,9 +84,9 @@ public final class StandinServer implements Closeable {
         DirectoryLayout.recover(disk, standin, config.findAgentOf(name).isPresent());
     TimelineGuard.checkEmptyDirectory(config, standin, layout);
     TimelineGuard timeline = new TimelineGuard(config, standin, disk);
-    timeline.checkOutputTimeline();
     RoutingGuard.updateRouting(disk, directory, layout.streams(), serviceDirectory);
     StateStore store = resources.add(layout.openStore(directory));
+    timeline.checkOutputTimeline(store);
     StoredEpochKey storedKey = new StoredEpochKey(store);
     storedKey.findKey().ifPresent(key -> CommitLog.restoreEpochKey(disk, directory, key));
     WritePipeline pipeline =
@@ -94,7 +94,7 @@ public final class StandinServer implements Closeable {
             new WritePipeline(
                 config, name, clock, disk, controlBlocks, store, layout.createApplier(store)));
     CommitLog log = pipeline.getLog();
-    timeline.awaitEvidence(log);
+    timeline.awaitEvidence(log, store);
     UsageDetector usage =
         new UsageDetector(
             () -> this.config.findAgentOf(name).isPresent(),

@@ -14,6 +14,8 @@ import io.crosscut.protocol.marker.MarkerJournal;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.log.DirectoryOrigin;
+import io.crosscut.standin.store.RestoredStore;
+import io.crosscut.standin.store.StateStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -83,17 +85,28 @@ final class TimelineGuard {
   }
 
   /**
-   * Throws a {@link UsageException} if the directory has no markers, and is in the output of
-   * another promotion. Call it before publishing the log, which an agent reads without the server.
+   * Throws a {@link UsageException} if the directory has no markers, and its location or its cut
+   * indicates another promotion. Call it before publishing the log, which an agent reads without
+   * the server.
    */
-  void checkOutputTimeline() throws IOException {
+  void checkOutputTimeline(StateStore store) throws IOException {
     if (isBound
         || !DirectoryOrigin.isRestored(disk, directory)
         || DirectoryOrigin.readPlacedEpoch(disk, directory) > 0
         || (agent.isPresent() && hasMarkerOfAgent(agent.get().dataDirectory()))) {
       return;
     }
-    int outputTimeline = readOutputTimeline().orElse(identity.timeline());
+    Optional<Integer> adjacentTimeline = readOutputTimeline();
+    int cutTimeline = findCutTimeline(store).orElse(identity.timeline() - 1);
+    if (adjacentTimeline.isEmpty()
+        && identity.timeline() > 1
+        && cutTimeline != identity.timeline() - 1) {
+      throw new UsageException(
+          "data_directory %s has a cut of timeline %d, so it may be the output of another promotion than that to timeline %d; give '%s' the output of that promotion or, if this is it, copy that output's configuration to %s"
+              .formatted(
+                  directory, cutTimeline, identity.timeline(), identity.name(), outputConfigFile));
+    }
+    int outputTimeline = adjacentTimeline.orElse(identity.timeline());
     if (outputTimeline != identity.timeline()) {
       throw new UsageException(
           DataDirectory.describeOtherTimeline(
@@ -104,14 +117,14 @@ final class TimelineGuard {
   }
 
   /** Blocks while the directory may be that of an ended timeline, and its agent can decide that. */
-  void awaitEvidence(CommitLog log) throws IOException {
+  void awaitEvidence(CommitLog log, StateStore store) throws IOException {
     if (isBound || agent.isEmpty()) {
       return;
     }
     Path agentDirectory = agent.get().dataDirectory();
     if (hasMarkerOfAgent(agentDirectory)) {
       bindTimeline();
-    } else if (identity.timeline() > 1 && !isPromotionOutput(agentDirectory)) {
+    } else if (identity.timeline() > 1 && !isPromotionOutput(agentDirectory, store)) {
       LOGGER.warn(
           "nothing proves that data_directory {} belongs to timeline {}; {} serves once its agent"
               + " has compared it with the backup",
@@ -130,12 +143,17 @@ final class TimelineGuard {
    * Returns whether the local files indicate that this timeline's promotion wrote the directory.
    * One of them is editable, so this does not bind it, and the agent still checks its markers.
    */
-  private boolean isPromotionOutput(Path agentDirectory) throws IOException {
+  private boolean isPromotionOutput(Path agentDirectory, StateStore store) throws IOException {
     long placedEpoch = DirectoryOrigin.readPlacedEpoch(disk, directory);
     return DirectoryOrigin.isRestored(disk, directory)
         && (placedEpoch == 0
-            || (readOutputTimeline().equals(Optional.of(identity.timeline()))
+            || ((readOutputTimeline().equals(Optional.of(identity.timeline()))
+                    || findCutTimeline(store).equals(Optional.of(identity.timeline() - 1)))
                 && !contradictsAgentTopology(agentDirectory, placedEpoch)));
+  }
+
+  private static Optional<Integer> findCutTimeline(StateStore store) throws IOException {
+    return RestoredStore.findRestoredCut(store).map(progress -> progress.sequence().timeline());
   }
 
   /** Returns empty unless {@link #outputConfigFile} is a valid configuration of this cluster. */

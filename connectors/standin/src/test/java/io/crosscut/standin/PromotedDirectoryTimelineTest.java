@@ -8,19 +8,24 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.CommittedSource;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.UsageException;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.epoch.StoredTopologies;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.frame.SourceProgress;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.marker.MarkerJournal;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.standin.log.CommitLog;
+import io.crosscut.standin.store.RestoredStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,23 +127,73 @@ final class PromotedDirectoryTimelineTest {
     assertThatCode(() -> startPromotedSource(PLACED_EPOCH + 1)).doesNotThrowAnyException();
   }
 
-  @Test
-  @KnownBug(ids = "KB194", failure = "start of a moved directory blocks")
-  void movedDirectoryStartsWithoutAnAgentDirectory() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"2, false", "1, true"})
+  void movedDirectoryStartsWithoutAnAgentDirectory(int cutTimeline, boolean expectsBlock)
+      throws Exception {
     createPromotedDirectory(ANY_TIMELINE);
+    writeRestoredCut(cutTimeline);
+    writeOutputConfig(TIMELINE);
     placeMarker();
+    Files.delete(directory.resolve(ConfigFiles.FILE_NAME));
 
-    assertThat(isStartBlocked()).as("the start of a moved directory blocks").isFalse();
+    assertThat(isStartBlocked()).isEqualTo(expectsBlock);
+  }
+
+  @Test
+  @KnownBug(ids = "KB194", failure = "start of a later-added source blocks")
+  void laterAddedSourceStartsWithoutAnAgentDirectory() throws Exception {
+    cluster.updateConfig(withTimeline(configWithoutAgents, 1));
+    var _ = cluster.startServers(NAME).openSource(NAME).placeMarker(PLACED_EPOCH, null);
+    cluster.stopServer(NAME);
+    cluster.updateConfig(configWithAgents);
+    StandinConfig standin = cluster.config.getSource(NAME, StandinConfig.class);
+    DataDirectory.writeIdentity(
+        cluster.disk,
+        standin.dataDirectory(),
+        standin.getIdentity(cluster.config).withTimeline(ANY_TIMELINE));
+
+    assertThat(isStartBlocked()).as("the start of a later-added source blocks").isFalse();
+  }
+
+  @Test
+  void movedOutputOfAnotherPromotionIsRefused() throws IOException {
+    createPromotedDirectory(ANY_TIMELINE);
+    writeRestoredCut(1);
+
+    assertThatThrownBy(() -> startPromotedSource(50))
+        .hasMessageContaining("has a cut of timeline 1");
+  }
+
+  @Test
+  void movedOutputOfThisPromotionStarts() throws IOException {
+    createPromotedDirectory(ANY_TIMELINE);
+    writeRestoredCut(TIMELINE - 1);
+
+    assertThatCode(() -> startPromotedSource(50)).doesNotThrowAnyException();
   }
 
   @Test
   @KnownBug(ids = "KB195", failure = "error for the output of another promotion")
-  void movedOutputOfAnotherPromotionIsRefused() throws IOException {
+  void directoryThatWasMovedIntoALaterOutputIsRefused() throws IOException {
     createPromotedDirectory(ANY_TIMELINE);
+    writeRestoredCut(1);
+    writeOutputConfig(TIMELINE);
 
     assertThat(catchThrowable(() -> startPromotedSource(50)))
         .as("error for the output of another promotion")
         .isNotNull();
+  }
+
+  private void writeRestoredCut(int cutTimeline) throws IOException {
+    SourceProgress progress =
+        new SourceProgress(new SequenceId(NAME, cutTimeline, 1, 0), 10, 0, new long[2], 0);
+    try (RestoredStore store =
+            new RestoredStore(cluster.disk, cluster.getDirectory(NAME), false, false);
+        SourceWriter.Batch batch = store.createBatch()) {
+      batch.commitRecords(BinaryCodec.encode(progress, SourceProgress.class));
+      store.syncRecords();
+    }
   }
 
   private void createPromotedDirectory(int identityTimeline) throws IOException {

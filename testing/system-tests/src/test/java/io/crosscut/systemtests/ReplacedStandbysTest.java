@@ -3,6 +3,7 @@ package io.crosscut.systemtests;
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.platform.Role;
@@ -122,6 +123,30 @@ class ReplacedStandbysTest extends OperatorTestBase {
 
     assertThat(runCommand("promote", "--no-start", "--output=" + warmDirectory).errorOutput())
         .contains("has data of another backup");
+  }
+
+  @Test
+  void strandedDoesNotTakeThePrintedCutForOneOfASeparateBackup() throws Exception {
+    createCluster(Map.of(), 500);
+    startStoppedNodes();
+    long promotedEpoch = failOver("promoted");
+    editConfig(tree -> tree.put("epoch_interval_ms", 50));
+    replaceStandbys();
+    ClusterReadiness.startAndAwait(cluster, listNodesNamed(SOURCE));
+    writeRow("early-row", new byte[1]);
+    startStoppedNodes();
+    waitUntil("the separate backup passes that epoch", () -> readSavedEpoch() > promotedEpoch);
+    cluster.killNodes(cluster.listNodes(Role.AGENT));
+    long ownEpoch = readSavedEpoch();
+    cluster.killNodes(cluster.listNodes());
+    Path outputDirectory = directory.resolve("stranded");
+
+    assertThat(
+            runCommand("stranded", "--cut", promotedEpoch, "--output", outputDirectory).exitCode())
+        .isOne();
+    assertThat(outputDirectory.resolve("writes.jsonl")).content().contains("early-row");
+    runCommand("stranded", "--cut", ownEpoch, "--output", directory.resolve("own-cut"))
+        .requireSuccess();
   }
 
   /** Gives all standby tables free addresses and empty data directories. */

@@ -13,6 +13,7 @@ import io.crosscut.protocol.frame.BlobExtent;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.frame.RecordBatch;
+import io.crosscut.protocol.frame.SourceProgress;
 import io.crosscut.protocol.frame.StreamChains;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import java.io.Closeable;

@@ -3,6 +3,7 @@ package io.crosscut.restore;
 import io.crosscut.admin.DeltaRange;
 import io.crosscut.admin.RestorePlan;
 import io.crosscut.admin.RestorePlan.SourcePlan;
+import io.crosscut.protocol.frame.SourceProgress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ public final class ProgressCounters {
     long appliedCount = 0;
     long totalCount = 0;
     for (DeltaRange range : plan.ranges()) {
-      if (progress != null && progress.isWithin(range)) {
+      if (progress != null && range.containsProgress(progress)) {
         appliedCount = totalCount + progress.nextNumber() - range.first();
       }
       totalCount += range.last() - range.first() + 1;

@@ -6,6 +6,7 @@ import io.crosscut.admin.TaskScope;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.platform.Futures;
 import io.crosscut.protocol.frame.Frames;
+import io.crosscut.protocol.frame.SourceProgress;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.restore.RecordFrameReader.FrameGroup;
 import java.io.Closeable;

@@ -12,6 +12,7 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Futures;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.protocol.frame.SourceProgress;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.io.IOException;
 import java.io.InterruptedIOException;

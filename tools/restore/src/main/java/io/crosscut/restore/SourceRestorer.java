@@ -6,9 +6,9 @@ import io.crosscut.admin.RestorePlan.SourcePlan;
 import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.platform.codec.BinaryCodec;
+import io.crosscut.protocol.frame.SourceProgress;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Brings one source of a target from its stored progress to the end of its plan. */
@@ -38,7 +38,8 @@ public final class SourceRestorer {
     SourceProgress progress = SourceProgress.readFrom(writer).orElse(null);
     List<DeltaRange> ranges = plan.ranges();
     if (progress != null) {
-      ranges = ranges.stream().dropWhile(Predicate.not(progress::isWithin)).toList();
+      SourceProgress stored = progress;
+      ranges = ranges.stream().dropWhile(range -> !range.containsProgress(stored)).toList();
       if (ranges.isEmpty()) {
         target.deleteSource(plan.source().name());
         return applyPlan(plan, digestLog);
@@ -48,7 +49,7 @@ public final class SourceRestorer {
     }
     DigestLog startedLog = digestLog != null && digestLog.isStarted() ? digestLog : null;
     for (DeltaRange range : ranges) {
-      if (progress == null || !progress.isWithin(range)) {
+      if (progress == null || !range.containsProgress(progress)) {
         progress = startRange(writer, range, progress == null ? 0 : progress.byteCount());
       }
       counters.updateSource(plan, progress);

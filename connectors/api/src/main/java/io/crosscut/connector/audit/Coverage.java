@@ -23,8 +23,8 @@ public record Coverage(
     List<String> warnings) {
   /** The problem of a list that is right only if the final cut has nothing of its source's log. */
   public static final String UNCONFIRMED_START =
-      "its log has no marker, so it is listed from its start, which is right only if its timeline"
-          + " saved no cut; a --merge without --cut checks that";
+      "its log has no marker known to be of that cut, so it is listed from its start, which is"
+          + " right only if its timeline saved no cut; a --merge without --cut checks that";
 
   @EnumNaming(EnumNamingStrategies.SnakeCaseStrategy.class)
   public enum State {

@@ -19,9 +19,20 @@ public interface StrandedWriteReader extends Closeable {
    * @param excludesSource the cut is known to contain nothing of the source
    * @param marker the cut's marker; null if neither a standby nor the agent's journal has it
    * @param lastMarker the last marker in the agent's journal, which the log must contain
+   * @param mayPrecedeTimeline whether {@code epoch} may be that of the promoted cut with which the
+   *     source started, and {@code marker} of a separate backup's cut with the same epoch
    */
   record FinalMarkers(
-      long epoch, boolean excludesSource, @Nullable Marker marker, @Nullable Marker lastMarker) {}
+      long epoch,
+      boolean excludesSource,
+      @Nullable Marker marker,
+      @Nullable Marker lastMarker,
+      boolean mayPrecedeTimeline) {
+    public FinalMarkers(
+        long epoch, boolean excludesSource, @Nullable Marker marker, @Nullable Marker lastMarker) {
+      this(epoch, excludesSource, marker, lastMarker, false);
+    }
+  }
 
   /** The number of transactions that have two outcomes. */
   record TransactionCount(

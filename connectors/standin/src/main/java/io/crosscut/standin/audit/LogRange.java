@@ -12,6 +12,8 @@ import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.log.DirectoryOrigin;
 import io.crosscut.standin.log.LogHistory;
 import io.crosscut.standin.log.PublishedLog;
+import io.crosscut.standin.store.RestoredStore;
+import io.crosscut.standin.store.StateStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -74,6 +76,11 @@ record LogRange(
       } else if (marker == null && lastMarker == null && isUnmarkedPromotion(disk, standin)) {
         markerPosition = 0L;
         problems.add(Coverage.UNCONFIRMED_START);
+      } else if (cut.mayPrecedeTimeline() && isRestoredAt(disk, standin, cut.epoch())) {
+        // A separate backup reuses the epochs of the preceding timeline, whose cut this can be.
+        marker = null;
+        markerPosition = 0L;
+        problems.add(Coverage.UNCONFIRMED_START);
       } else if (marker != null && !log.contradictsMarker(marker)) {
         markerPosition = PublishedLog.getPosition(marker);
       } else if (marker != null && log.findRollbackPosition(marker).isPresent()) {
@@ -120,6 +127,21 @@ record LogRange(
   private static boolean isUnmarkedPromotion(Disk disk, StandinConfig standin) throws IOException {
     return DirectoryOrigin.isRestored(disk, standin.dataDirectory())
         && DirectoryOrigin.readPlacedEpoch(disk, standin.dataDirectory()) == 0;
+  }
+
+  private static boolean isRestoredAt(Disk disk, StandinConfig standin, long epoch)
+      throws IOException {
+    if (!DirectoryOrigin.isRestored(disk, standin.dataDirectory())) {
+      return false;
+    }
+    try (StateStore store = StateStore.openReadOnly(standin.dataDirectory())) {
+      return RestoredStore.findRestoredCut(store)
+          .filter(progress -> progress.getLastEpoch() == epoch)
+          .isPresent();
+    } catch (IOException _) {
+      // The log of a damaged store is still listed, and the standbys decide where its cut is.
+      return true;
+    }
   }
 
   private record StoredLog(LogReader reader, Optional<LogHistory> history, long retainedPosition) {

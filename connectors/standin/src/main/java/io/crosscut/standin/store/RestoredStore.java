@@ -9,13 +9,16 @@ import io.crosscut.connector.restore.SourceWriter.BlobWriter;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.protocol.frame.SourceProgress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -99,6 +102,16 @@ public final class RestoredStore implements SourceWriter, Closeable {
         throw classifyFailure(e);
       }
     }
+  }
+
+  /**
+   * Returns the cut that a restore of any release has written to {@code store}, if there is one.
+   */
+  public static Optional<SourceProgress> findRestoredCut(StateStore store) throws IOException {
+    byte[] progress = store.findRawValue(PROGRESS_KEY);
+    return progress == null
+        ? Optional.empty()
+        : Optional.of(BinaryCodec.decode(progress, SourceProgress.class));
   }
 
   public StateStore getStore() {

@@ -8,6 +8,7 @@ import io.crosscut.admin.WatermarkReader;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationWriter;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.Platform;
@@ -20,6 +21,7 @@ import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.topology.Generation;
+import io.crosscut.standby.Standby;
 import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.store.BlobFiles;
 import io.crosscut.systemtests.simulation.LogImage.FrameKey;
@@ -152,6 +154,58 @@ final class DamageScenarioTest extends Scenario {
     system.runUntil("the promotion is committed", () -> !promotions.isEmpty(), TIMEOUT);
 
     assertThat(promotions.getFirst().finalWatermark().epoch()).isEqualTo(epoch - 2);
+  }
+
+  @Test
+  void returningCatalogStandbyKeepsTheDroppedCuts() {
+    assertReturningStandbyKeepsTheDroppedCuts(1);
+  }
+
+  @Test
+  @KnownBug(ids = "KB273", failure = "obstacle of the returned standby")
+  void returningStandbyOfAnotherGroupKeepsTheDroppedCuts() {
+    assertReturningStandbyKeepsTheDroppedCuts(2);
+  }
+
+  private void assertReturningStandbyKeepsTheDroppedCuts(int group) {
+    startSystem(
+        SystemParameters.DEFAULT,
+        ClusterLayout.ONE_GROUP.addGroup().moveSource("source-0", group),
+        5);
+    ClusterConfig config = system.getPrimary().config;
+    system.getPrimary().hosts.forEach(name -> simulation.getHost(name).losePower());
+    restartStandbys(group);
+    long epoch = system.checker.getSavedEpoch();
+    List<String> standbys = ClusterLayout.listStandbys(group);
+    system.getNode(standbys.getLast()).getProcess().kill();
+    assertThat(
+            system.lostCopies.tryDestroyFrame(
+                standbys.subList(0, 2),
+                frame ->
+                    frame.sequence().source().equals("source-0")
+                        && !frame.sequence().isBase()
+                        && frame.set().getEpoch() == epoch))
+        .isTrue();
+    operator.getOperator().verifyStandbys();
+    system.runUntil(
+        "the loss is reported", () -> !system.lostCopies.getReportedCuts().isEmpty(), TIMEOUT);
+    operator.promoteNewestIntactCut();
+    awaitPromotion();
+
+    List<Standby> returned = new ArrayList<>();
+    String name = standbys.getLast();
+    simulation
+        .getHost(name)
+        .startProcess(
+            name,
+            platform ->
+                returned.add(
+                    Standby.start(platform, config, name, SimulatedSystem.RESERVE_OPTIONS)));
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(returned.getFirst().createReport(true).obstacle())
+        .as("obstacle of the returned standby")
+        .contains("keeps the announced cuts");
   }
 
   /** Returns the newest saved cut. */

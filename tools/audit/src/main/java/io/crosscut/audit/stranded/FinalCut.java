@@ -118,10 +118,12 @@ public record FinalCut(
    * Returns the markers of {@code source}, given those that its agent has journaled.
    *
    * @param startsAfterCut whether the source's host shows that no cut up to this one has its log
+   * @param isSeparateBackup whether the timeline may have counted its epochs from 1 again
    */
   StrandedWriteReader.FinalMarkers findMarkers(
       String source,
       boolean startsAfterCut,
+      boolean isSeparateBackup,
       @Nullable Marker journaledMarker,
       @Nullable Marker lastMarker) {
     Marker marker = markersBySource.get(source);
@@ -129,7 +131,8 @@ public record FinalCut(
         epoch,
         topology == null ? startsAfterCut : excludesSource(source),
         marker == null ? journaledMarker : marker,
-        lastMarker);
+        lastMarker,
+        topology == null && isSeparateBackup);
   }
 
   /** Adds the problems that only the standbys know, and so a list that was made offline lacks. */

@@ -171,7 +171,11 @@ public final class StrandedLister {
           reader.openLog(
               source,
               cut.findMarkers(
-                  source.name(), startsAfterCut, journaledMarker.get(), lastMarker.get()));
+                  source.name(),
+                  startsAfterCut,
+                  agent.isPresent() && isSeparateBackup(agent.get()),
+                  journaledMarker.get(),
+                  lastMarker.get()));
       List<String> problems =
           isJournalIntact
               ? List.of()
@@ -190,6 +194,13 @@ public final class StrandedLister {
         .flatMap(topology -> topology.findSource(config.getTimeline(), agent.source()))
         .filter(source -> source.getFirstEpoch() > cut.epoch())
         .isPresent();
+  }
+
+  private boolean isSeparateBackup(AgentConfig agent) throws IOException {
+    return config.getTimeline() > 1
+        && EpochFeed.readStoredTopology(disk, agent.dataDirectory()).stream()
+            .flatMap(topology -> topology.sources().stream())
+            .noneMatch(source -> source.timeline() < config.getTimeline());
   }
 
   private StrandedReport createReport(

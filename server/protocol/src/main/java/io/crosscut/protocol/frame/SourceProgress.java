@@ -1,9 +1,7 @@
-package io.crosscut.restore;
+package io.crosscut.protocol.frame;
 
-import io.crosscut.admin.DeltaRange;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.platform.codec.BinaryCodec;
-import io.crosscut.protocol.frame.SequenceId;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -17,27 +15,24 @@ import java.util.Optional;
  * @param chains the streams' hash chains after the last applied record or marker
  * @param byteCount the uncompressed size of all applied records and blobs
  */
-record SourceProgress(
+public record SourceProgress(
     SequenceId sequence, long nextNumber, long recordCount, long[] chains, long byteCount) {
-  static Optional<SourceProgress> readFrom(SourceWriter writer) throws IOException {
+  public static Optional<SourceProgress> readFrom(SourceWriter writer) throws IOException {
     byte[] bytes = writer.readProgress();
     return bytes == null
         ? Optional.empty()
         : Optional.of(BinaryCodec.decode(bytes, SourceProgress.class));
   }
 
-  /** Returns whether the source has data of a cut after {@code epoch}. */
-  boolean isAfter(long epoch) {
-    return (sequence.isBase()
-            ? sequence.baseEpoch()
-            : recordCount == 0 ? nextNumber - 1 : nextNumber)
-        > epoch;
+  /** Returns the newest cut of which the source has data. */
+  public long getLastEpoch() {
+    return sequence.isBase()
+        ? sequence.baseEpoch()
+        : recordCount == 0 ? nextNumber - 1 : nextNumber;
   }
 
-  /** Returns whether applying the rest of {@code range} from here leads to its end. */
-  boolean isWithin(DeltaRange range) {
-    return sequence.equals(range.sequence())
-        && nextNumber >= range.first()
-        && nextNumber <= (recordCount == 0 ? range.last() + 1 : range.last());
+  /** Returns whether the source has data of a cut after {@code epoch}. */
+  public boolean isAfter(long epoch) {
+    return getLastEpoch() > epoch;
   }
 }
