@@ -64,8 +64,17 @@ public sealed interface Event {
   /** The cluster's retention of cuts. Without this event, no cut may expire. */
   record Retention(long seconds) implements Event {}
 
-  /** Starts a phase and ends the previous one. Status must name the {@code blockedStreams}. */
-  record Phase(long timeUs, String name, PhaseKind kind, List<String> blockedStreams)
+  /**
+   * Starts a phase and ends the previous one. Status must name the {@code blockedStreams}.
+   *
+   * @param brokenStreams the streams that may lose acknowledged writes; null in earlier histories
+   */
+  record Phase(
+      long timeUs,
+      String name,
+      PhaseKind kind,
+      List<String> blockedStreams,
+      @Nullable List<String> brokenStreams)
       implements Event {}
 
   /**

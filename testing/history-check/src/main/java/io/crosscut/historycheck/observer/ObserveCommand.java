@@ -101,7 +101,13 @@ public final class ObserveCommand implements Callable<Integer> {
       case DatagramPort.Delivery(PhaseNotice notice, SocketAddress sender) -> {
         if (!notice.equals(currentPhase)) {
           currentPhase = notice;
-          log.appendEvent(new Phase(timeUs, notice.name(), notice.kind(), notice.blockedStreams()));
+          log.appendEvent(
+              new Phase(
+                  timeUs,
+                  notice.name(),
+                  notice.kind(),
+                  notice.blockedStreams(),
+                  notice.brokenStreams()));
         }
         port.sendDatagram(new ObserverAnswer(runId, 0, timeUs), sender);
       }

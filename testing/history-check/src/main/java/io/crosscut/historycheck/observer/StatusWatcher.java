@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Reads the lines of {@code status --watch}. It polls the pipe instead of blocking, because an
@@ -34,13 +35,14 @@ final class StatusWatcher {
         for (byte value : bytes) {
           line.write(value);
           if (value == '\n') {
-            consumer.accept(
-                CliOutput.parseStatus(
-                    Json.MAPPER.readTree(line.toByteArray()),
-                    watcher,
-                    previousPrintedAfterUs,
-                    emptyPipeUs,
-                    receivedUs));
+            JsonNode status = Json.MAPPER.readTree(line.toByteArray());
+            // While no standby answers, the line announces no cut and claims no age.
+            if (!status.required("state").asString().equals("unknown")
+                || status.has("saved_epoch")) {
+              consumer.accept(
+                  CliOutput.parseStatus(
+                      status, watcher, previousPrintedAfterUs, emptyPipeUs, receivedUs));
+            }
             previousPrintedAfterUs = emptyPipeUs;
             line.reset();
           }

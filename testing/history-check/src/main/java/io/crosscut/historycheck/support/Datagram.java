@@ -11,7 +11,8 @@ public sealed interface Datagram {
   record ClockQuery(long sentUs) implements Datagram {}
 
   /** Asks the observer to record the start of a phase. */
-  record PhaseNotice(String name, PhaseKind kind, List<String> blockedStreams)
+  record PhaseNotice(
+      String name, PhaseKind kind, List<String> blockedStreams, List<String> brokenStreams)
       implements Datagram {}
 
   /** The observer's answer to a query or a notice. */

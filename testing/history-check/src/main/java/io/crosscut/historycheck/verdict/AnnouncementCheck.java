@@ -101,7 +101,7 @@ final class AnnouncementCheck {
         && (end == null || timeUs - end.getValue() >= retentionUs);
   }
 
-  private long getHighestEpoch(long timeUs) {
+  long getHighestEpoch(long timeUs) {
     return requireNonNull(highestEpochs.floorEntry(timeUs)).getValue();
   }
 

@@ -50,7 +50,10 @@ final class CausalGraph {
     }
     for (Operation operation : operations) {
       if (operation.reply != null) {
-        operation.reply.observed().forEach(element -> linkRead(operation, element, findings));
+        operation
+            .reply
+            .observed()
+            .forEach(element -> linkRead(operation, element, breaks, findings));
       }
     }
     writesByStream =
@@ -59,11 +62,15 @@ final class CausalGraph {
             .sorted(Comparator.comparingLong(write -> write.getReply().position()))
             .collect(Collectors.groupingBy(Operation::getStream));
     // After a break, positions do not order a lost write and a surviving one.
-    if (!breaks.isInjected()) {
-      for (List<Operation> writes : writesByStream.values()) {
-        for (int index = 1; index < writes.size(); index++) {
-          writes.get(index).predecessors.add(writes.get(index - 1));
-        }
+    for (List<Operation> streamWrites : writesByStream.values()) {
+      List<Operation> writes =
+          streamWrites.stream()
+              .filter(
+                  write ->
+                      !breaks.isBroken(write.getStream()) || breaks.isAnsweredBeforeBreak(write))
+              .toList();
+      for (int index = 1; index < writes.size(); index++) {
+        writes.get(index).predecessors.add(writes.get(index - 1));
       }
     }
   }
@@ -161,7 +168,7 @@ final class CausalGraph {
    * A recorder records "not found" only for a key whose single put was acknowledged earlier, so
    * that reply reveals the key's single delete.
    */
-  private void linkRead(Operation read, Element element, Findings findings) {
+  private void linkRead(Operation read, Element element, SourceBreaks breaks, Findings findings) {
     Operation write = findWrite(element);
     boolean explained =
         write != null
@@ -169,7 +176,10 @@ final class CausalGraph {
                 <= read.clock.getLatestUs(read.getReply().timeUs());
     findings.addCase(
         Check.UNEXPECTED_READ,
-        explained,
+        explained
+            || (breaks.isBroken(element.key().stream())
+                && element.content() == null
+                && !breaks.isAnsweredBeforeBreak(read)),
         () -> "%s returned %s, which no earlier write explains".formatted(read, element));
     if (write != null && explained) {
       read.predecessors.add(write);

@@ -36,26 +36,6 @@ enum Check {
     this.promise = promise;
   }
 
-  /** Returns whether this check is valid after a source has lost writes and reused positions. */
-  boolean isValidAfterBreak() {
-    return switch (this) {
-      case RESTORE_FAILED,
-          UNSAVED_CUT_RESTORED,
-          CONFIRMED_CUT_UNLISTED,
-          CONFIRMED_WRITE_NOT_RESTORED,
-          CONTENT_NOT_CLOSED,
-          PARTIAL_TRANSACTION,
-          UNEXPECTED_CONTENT,
-          SAVED_EPOCH_DECREASED,
-          EPOCH_SEQUENCE_BROKEN,
-          CUT_VANISHED,
-          RESTORES_DIFFER,
-          STALENESS_UNREPORTED ->
-          true;
-      default -> false;
-    };
-  }
-
   String getPromise() {
     return promise;
   }

@@ -36,6 +36,9 @@ final class ConfirmationCheck {
             "cut %d confirmed %s, but a later 'cuts list' ends before it".formatted(epoch, write));
     // What a later cut lacks, the confirming cut lacks too.
     Long recordedEpoch = cuts.findCeilingEpoch(epoch);
+    if (!cuts.canLocateWrite(recordedEpoch == null ? epoch : recordedEpoch, write)) {
+      return;
+    }
     findings.addBoundedCase(
         Check.CONFIRMED_WRITE_MISSING,
         recordedEpoch == null || cuts.containsWrite(recordedEpoch, write),

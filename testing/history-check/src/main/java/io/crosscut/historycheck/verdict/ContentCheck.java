@@ -39,8 +39,8 @@ final class ContentCheck {
     var check = new ContentCheck(epoch, graph, findings);
     dump.forEach(check::addElement);
     confirmations.stream()
-        .filter(confirmation -> breaks.extendsCut(epoch, confirmation.epoch()))
-        .forEach(check::checkConfirmation);
+        .filter(confirmation -> confirmation.epoch() <= epoch)
+        .forEach(confirmation -> check.checkConfirmation(confirmation, breaks));
     if (breaks.requiresClosure(epoch)) {
       check.checkAtomicity();
       check.checkClosure();
@@ -65,12 +65,13 @@ final class ContentCheck {
   }
 
   /** Checks the writes that the confirmed token names, and those that its reads returned. */
-  private void checkConfirmation(Confirmation confirmation) {
+  private void checkConfirmation(Confirmation confirmation, SourceBreaks breaks) {
     for (String id : requireNonNullElse(confirmation.namedIds(), List.of(confirmation.id()))) {
       Operation operation = graph.getOperation(id);
       Stream.concat(
               Stream.of(operation), operation.getReply().observed().stream().map(graph::findWrite))
           .filter(write -> write != null && write.isAcknowledgedWrite())
+          .filter(write -> !breaks.mayDropWrite(write, confirmation.epoch(), epoch))
           .forEach(
               write ->
                   findings.addCase(
@@ -128,6 +129,9 @@ final class ContentCheck {
   /** The key must show its last acknowledged write before the marker, or an unacknowledged one. */
   private void compareWithMarkers(
       ElementKey key, List<CausalGraph.Version> versions, CutSequence cuts) {
+    if (!versions.stream().allMatch(version -> cuts.canLocateWrite(epoch, version.write()))) {
+      return;
+    }
     Operation expected =
         versions.stream()
             .filter(version -> cuts.containsWrite(epoch, version.write()))

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class CutSequence {
   private final NavigableMap<Long, Integer> indexesByEpoch = new TreeMap<>();
   private final List<CutMarkers> cuts;
+  private final SourceBreaks breaks;
   private final int[] firstContainingCut;
 
   // By cut index, on the observer's clock: bounds on the acknowledgement of the oldest write that
@@ -24,7 +25,9 @@ final class CutSequence {
   private final long[] newestRequestUs;
 
   /** Indexes the cuts, and checks that they are constant, growing and closed. */
-  CutSequence(List<CutMarkers> shownCuts, CausalGraph graph, Findings findings) {
+  CutSequence(
+      List<CutMarkers> shownCuts, CausalGraph graph, SourceBreaks breaks, Findings findings) {
+    this.breaks = breaks;
     cuts = removeRepeatedCuts(shownCuts, findings);
     for (CutMarkers cut : cuts) {
       if (!indexesByEpoch.isEmpty()) {
@@ -32,7 +35,7 @@ final class CutSequence {
       }
       findings.addCase(
           Check.CUT_FLAGGED,
-          !cut.flagged(),
+          !cut.flagged() || breaks.mayFlagCut(cut.epoch()),
           () -> "cut %d is flagged as following a break".formatted(cut.epoch()));
       indexesByEpoch.put(cut.epoch(), indexesByEpoch.size());
     }
@@ -42,6 +45,8 @@ final class CutSequence {
     earliestLossStartUs = createTimeArray(Long.MAX_VALUE);
     latestLossStartUs = createTimeArray(Long.MAX_VALUE);
     newestRequestUs = createTimeArray(Long.MIN_VALUE);
+    int intactCutCount =
+        (int) cuts.stream().filter(cut -> breaks.precedesBreak(cut.epoch())).count();
     graph
         .getWritesByStream()
         .forEach(
@@ -52,9 +57,15 @@ final class CutSequence {
                     && getMarker(cuts.get(cutIndex), stream) < write.getReply().position()) {
                   cutIndex++;
                 }
-                firstContainingCut[write.index] = cutIndex;
-                excludingCutCount[write.index] = cutIndex;
-                addWriteTimes(write, cutIndex);
+                if (!breaks.changesBrokenStream(write)
+                    || (cutIndex < intactCutCount && breaks.isAnsweredBeforeBreak(write))) {
+                  firstContainingCut[write.index] = cutIndex;
+                  excludingCutCount[write.index] = cutIndex;
+                  addWriteTimes(write, cutIndex);
+                } else if (!overlapsBreakStart(write)) {
+                  excludingCutCount[write.index] = intactCutCount;
+                  addLossStart(write, intactCutCount);
+                }
               }
             });
     for (int index = cuts.size() - 2; index >= 0; index--) {
@@ -82,6 +93,16 @@ final class CutSequence {
 
   boolean hasMarkers(long epoch) {
     return indexesByEpoch.containsKey(epoch);
+  }
+
+  /** Returns whether {@link #containsWrite} is valid, although a break reuses positions. */
+  boolean canLocateWrite(long epoch, Operation write) {
+    return !breaks.changesBrokenStream(write)
+        || (breaks.precedesBreak(epoch) && !overlapsBreakStart(write));
+  }
+
+  private boolean overlapsBreakStart(Operation write) {
+    return !breaks.isAnsweredBeforeBreak(write) && !breaks.isRequestedAfterBreakStart(write);
   }
 
   /** Returns whether the markers of cut {@code epoch}, which must be known, cover {@code write}. */
@@ -116,7 +137,8 @@ final class CutSequence {
         : OptionalLong.of(timeUs - Math.min(timeUs, lossStartUs[cut.getValue()]));
   }
 
-  private void addWriteTimes(Operation write, int cutIndex) {
+  /** Records that the cuts before {@code cutIndex} lack {@code write}. */
+  private void addLossStart(Operation write, int cutIndex) {
     if (cutIndex > 0) {
       long replyUs = write.getReply().timeUs();
       earliestLossStartUs[cutIndex - 1] =
@@ -124,6 +146,10 @@ final class CutSequence {
       latestLossStartUs[cutIndex - 1] =
           Math.min(latestLossStartUs[cutIndex - 1], write.clock.getLatestUs(replyUs));
     }
+  }
+
+  private void addWriteTimes(Operation write, int cutIndex) {
+    addLossStart(write, cutIndex);
     if (cutIndex < cuts.size()) {
       newestRequestUs[cutIndex] =
           Math.max(newestRequestUs[cutIndex], write.clock.getEarliestUs(write.request.timeUs()));
@@ -136,15 +162,16 @@ final class CutSequence {
     return times;
   }
 
-  private static List<CutMarkers> removeRepeatedCuts(
-      List<CutMarkers> shownCuts, Findings findings) {
+  private List<CutMarkers> removeRepeatedCuts(List<CutMarkers> shownCuts, Findings findings) {
     Map<Long, CutMarkers> cutsByEpoch = new TreeMap<>();
     for (CutMarkers cut : shownCuts) {
       CutMarkers earlier = cutsByEpoch.putIfAbsent(cut.epoch(), cut);
       if (earlier != null) {
         findings.addCase(
             Check.CUT_CHANGED,
-            earlier.equals(cut),
+            earlier.positions().equals(cut.positions())
+                && earlier.chains().equals(cut.chains())
+                && (earlier.flagged() == cut.flagged() || breaks.mayFlagCut(cut.epoch())),
             () ->
                 "cut %d was shown with different markers, hash chains or flags"
                     .formatted(cut.epoch()));
@@ -153,10 +180,14 @@ final class CutSequence {
     return List.copyOf(cutsByEpoch.values());
   }
 
-  private static void checkGrowth(CutMarkers previous, CutMarkers cut, Findings findings) {
+  private void checkGrowth(CutMarkers previous, CutMarkers cut, Findings findings) {
     List<String> streams =
         previous.positions().keySet().stream()
             .filter(stream -> getMarker(cut, stream) < getMarker(previous, stream))
+            .filter(
+                stream ->
+                    !breaks.isBroken(stream)
+                        || !breaks.hasReseedBetween(previous.epoch(), cut.epoch()))
             .toList();
     findings.addCase(
         Check.MARKER_DECREASED,

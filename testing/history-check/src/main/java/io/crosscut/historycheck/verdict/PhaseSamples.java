@@ -23,7 +23,7 @@ record PhaseSamples(Phase phase, List<StatusReading> readings, List<Operation> w
   static List<PhaseSamples> groupByPhase(List<Event> events, CausalGraph graph) {
     NavigableMap<Long, PhaseSamples> phases = new TreeMap<>();
     Stream.concat(
-            Stream.of(new Phase(Long.MIN_VALUE, "start", PhaseKind.OTHER, List.of())),
+            Stream.of(new Phase(Long.MIN_VALUE, "start", PhaseKind.OTHER, List.of(), null)),
             HistoryDirectory.selectEvents(events, Phase.class).stream())
         .forEach(
             phase ->

@@ -61,11 +61,12 @@ record Verdict(
           "the --history directory has no recorder file; copy the files of all machines into it");
     }
     var findings = new Findings();
-    var breaks = new SourceBreaks(events);
+    var announcements = new AnnouncementCheck(events);
+    var breaks = new SourceBreaks(events, announcements);
     var graph = new CausalGraph(recorderLogs, breaks, findings);
     var cuts =
-        new CutSequence(HistoryDirectory.selectEvents(events, CutMarkers.class), graph, findings);
-    var announcements = new AnnouncementCheck(events);
+        new CutSequence(
+            HistoryDirectory.selectEvents(events, CutMarkers.class), graph, breaks, findings);
     announcements.checkAnnouncements(findings);
     List<Event.Confirmation> confirmations =
         recorderLogs.stream()
@@ -88,7 +89,7 @@ record Verdict(
     phases.forEach(samples -> StatusCheck.checkPhase(samples, cuts, findings));
     LatencyCheck.checkLatency(phases, findings);
 
-    Map<String, PromiseResult> promises = summarizePromises(findings, breaks);
+    Map<String, PromiseResult> promises = summarizePromises(findings);
     Map<String, Long> totals = new LinkedHashMap<>();
     totals.put("recorders", (long) recorderLogs.size());
     totals.put("operations", (long) graph.getOperations().size());
@@ -127,15 +128,12 @@ record Verdict(
         HistoryDirectory.selectEvents(events, Event.Move.class));
   }
 
-  private static Map<String, PromiseResult> summarizePromises(
-      Findings findings, SourceBreaks breaks) {
+  private static Map<String, PromiseResult> summarizePromises(Findings findings) {
     Map<String, Map<Check, Findings.Counts>> checksByPromise = new HashMap<>();
     for (Check check : Check.values()) {
-      if (!breaks.isInjected() || check.isValidAfterBreak()) {
-        checksByPromise
-            .computeIfAbsent(check.getPromise(), _ -> new EnumMap<>(Check.class))
-            .put(check, findings.getCounts(check));
-      }
+      checksByPromise
+          .computeIfAbsent(check.getPromise(), _ -> new EnumMap<>(Check.class))
+          .put(check, findings.getCounts(check));
     }
     Map<String, PromiseResult> promises = new TreeMap<>();
     checksByPromise.forEach(

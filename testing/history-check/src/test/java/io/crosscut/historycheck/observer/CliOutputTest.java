@@ -26,6 +26,24 @@ class CliOutputTest {
       """;
 
   @Test
+  void skipsStatusLineWithoutAnsweringStandby() throws Exception {
+    String lines =
+        """
+        {"state":"unknown","age_ms":null,"error":"no standby can answer"}
+        {"state":"stale","age_ms":null,"saved_epoch":7,"newer_cuts_may_exist":true,"blocking_streams":[]}
+        """;
+    List<Long> epochs = new ArrayList<>();
+
+    StatusWatcher.readLines(
+        new ProcessBuilder("printf", lines).start(),
+        0,
+        0,
+        reading -> epochs.add(reading.savedEpoch()));
+
+    assertThat(epochs).containsExactly(7L);
+  }
+
+  @Test
   void extractsOnlyElementsOfRunButHashesWholeDump() throws IOException {
     DumpExtract extract = readDump("1");
 

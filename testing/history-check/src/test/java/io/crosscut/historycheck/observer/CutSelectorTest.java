@@ -20,9 +20,9 @@ class CutSelectorTest {
       new CutSelector(
           List.of(
               createReading(4),
-              new Phase(0, "outage", PhaseKind.OTHER, List.of()),
+              new Phase(0, "outage", PhaseKind.OTHER, List.of(), null),
               createReading(4),
-              new Phase(0, "return", PhaseKind.OTHER, List.of()),
+              new Phase(0, "return", PhaseKind.OTHER, List.of(), null),
               createReading(8),
               new Restore(3, 3, "a,b", "", "", 0, 0)),
           new CutListing(0, 0, new EpochRange(3, 4), List.of(new EpochRange(5, 7)), List.of()));

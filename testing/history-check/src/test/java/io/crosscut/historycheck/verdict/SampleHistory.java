@@ -98,9 +98,9 @@ final class SampleHistory {
   }
 
   private void addObservations() {
-    observer.add(new Phase(0, "normal", PhaseKind.NORMAL, List.of()));
-    observer.add(new Phase(3000 * MS, "kill", PhaseKind.BACKUP_FAULT, List.of()));
-    observer.add(new Phase(6000 * MS, "outage", PhaseKind.QUORUM_LOSS, List.of("db/0")));
+    observer.add(new Phase(0, "normal", PhaseKind.NORMAL, List.of(), null));
+    observer.add(new Phase(3000 * MS, "kill", PhaseKind.BACKUP_FAULT, List.of(), null));
+    observer.add(new Phase(6000 * MS, "outage", PhaseKind.QUORUM_LOSS, List.of("db/0"), null));
     for (long timeMs = 500; timeMs < 9000; timeMs += 500) {
       long epoch = Math.min(LAST_EPOCH, timeMs / 100 - 1);
       long ageMs = timeMs - epoch * 100;

@@ -170,6 +170,65 @@ class VerdictTest {
     assertThat(findViolatedChecks()).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = "CUT_FLAGGED", mode = EnumSource.Mode.EXCLUDE)
+  void failsOnDoctoredHistoryDespiteBreakPhase(Check check) throws IOException {
+    addBreakPhase();
+    createViolation(check).run();
+
+    assertThat(findViolatedChecks()).contains(check);
+  }
+
+  @Test
+  void detectsFlagOfCutLongBeforeBreak() throws IOException {
+    addBreakPhase();
+    history.observer.replaceAll(
+        event ->
+            event instanceof CutMarkers cut
+                ? new CutMarkers(cut.epoch(), cut.positions(), cut.chains(), true)
+                : event);
+
+    assertThat(findViolatedChecks()).containsExactly(Check.CUT_FLAGGED);
+  }
+
+  @Test
+  void requiresConfirmedWriteOfIntactStreamAfterReseed() throws IOException {
+    addBreakPhase();
+    flagLastCut();
+    history.addListing(1, List.of(new EpochRange(55, 58)), 54L, LAST_EPOCH);
+    history.dump.remove(SampleHistory.MESSAGE);
+
+    assertThat(findViolatedChecks()).contains(Check.CONFIRMED_WRITE_NOT_RESTORED);
+  }
+
+  @Test
+  void requiresConfirmedWriteAfterGapThatPrecedesBreak() throws IOException {
+    addBreakPhase();
+    flagLastCut();
+    history.addListing(1, List.of(new EpochRange(50, 53)), 49L, 54L);
+    history.recorder.add(new Confirmation("receipt", SampleHistory.toRecorderUs(600), 5, null));
+    history.dump.remove(SampleHistory.RECEIPT);
+
+    assertThat(findViolatedChecks()).containsExactly(Check.CONFIRMED_WRITE_NOT_RESTORED);
+  }
+
+  @Test
+  void acceptsReusedPositionsOfBrokenStream() throws IOException {
+    addBreakPhase();
+    flagLastCut();
+    history.observer.removeIf(
+        event -> event instanceof CutMarkers cut && cut.epoch() > 54 && cut.epoch() < LAST_EPOCH);
+    history.addListing(1, List.of(new EpochRange(55, 58)), 54L, LAST_EPOCH);
+    history.addWrite(
+        "reuse", 5800, List.of("filler5705"), SampleHistory.createValue("db/2", "reuse", "r"));
+    history.recorder.add(
+        new Reply("reuse", SampleHistory.toRecorderUs(5802), 2000, 120, null, List.of()));
+    history.moveMarkers("db/2", LAST_EPOCH, LAST_EPOCH, 120);
+    replaceElement(SampleHistory.NEW_POINTER, SampleHistory.OLD_POINTER);
+
+    assertThat(findViolatedChecks()).isEmpty();
+  }
+
   @Test
   void acceptsNeitherFlagNorGapAsExcuseWithoutBreakPhase() throws IOException {
     flagLastCut();
@@ -337,8 +396,15 @@ class VerdictTest {
     return row;
   }
 
+  /** Cut 54 is the last one announced before this phase, which ends at 6 s. */
   private void addBreakPhase() {
-    history.observer.add(new Phase(9_000_000, "rollback", PhaseKind.SOURCE_BREAK, List.of()));
+    history.observer.add(
+        new Phase(
+            5_600_000,
+            "rollback",
+            PhaseKind.SOURCE_BREAK,
+            List.of(),
+            List.of("db/2", "objects/1")));
   }
 
   private void flagLastCut() {
