@@ -227,6 +227,7 @@ final class ReportBuilder {
     requirements.checkBurst(link, boundMs, freshness.listMaximaBySecond());
     requirements.checkGaps(observer.getCuts().listGaps());
     requirements.checkResourceBounds();
+    requirements.checkClockError();
     requirements.checkSeeding(observer);
     BenchReport.Compaction compaction = freshness.measureCompaction(observer.getStatuses());
     if (compaction != null) {

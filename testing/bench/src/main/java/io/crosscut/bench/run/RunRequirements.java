@@ -1,6 +1,7 @@
 package io.crosscut.bench.run;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.bench.ScheduleClock;
 import io.crosscut.bench.fault.AppliedFault;
@@ -22,6 +23,7 @@ final class RunRequirements {
   private static final double MAX_GROWTH = 1.1;
   private static final double MEMORY_MARGIN_MB = 64;
   private static final double DISK_MARGIN_MB = 16;
+  private static final double CLOCK_MARGIN_MS = 50;
   private static final int MIN_RETENTION_PERIOD_COUNT = 6;
   private static final List<Role> SHIPPING_ROLES = List.of(Role.AGENT, Role.STANDBY);
 
@@ -36,6 +38,21 @@ final class RunRequirements {
 
   List<Requirement> listRequirements() {
     return List.copyOf(requirements);
+  }
+
+  /** Applies on several hosts, where the checks of ages and outages allow for the clock error. */
+  void checkClockError() {
+    requirements.addAll(
+        listClockRequirements(
+            run.hosts().getClockErrorNanos() / 1e6,
+            requireNonNullElse(run.context().workload().getLink().rttMs(), 0.0)));
+  }
+
+  static List<Requirement> listClockRequirements(double clockErrorMs, double rttMs) {
+    return clockErrorMs == 0
+        ? List.of()
+        : List.of(
+            Requirement.requireAtMost("clock_error_ms", clockErrorMs, rttMs / 2 + CLOCK_MARGIN_MS));
   }
 
   /** Applies if the load alone puts an ideal sender behind. */

@@ -2,6 +2,7 @@ package io.crosscut.bench.run;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.bench.workload.Schedule;
 import io.crosscut.bench.workload.check.Interval;
 import io.crosscut.bench.workload.generator.WriteCounts;
 import java.util.List;
@@ -27,8 +28,7 @@ public record WriteCompletion(
   /** A write that was due this long before a fault or the end of load can still be in flight. */
   private static final long IN_FLIGHT_NANOS = SECONDS.toNanos(1);
 
-  /** A service needs this time after the undo of its fault to start and to answer its backlog. */
-  private static final long RECOVERY_NANOS = SECONDS.toNanos(10);
+  private static final long RECOVERY_NANOS = SECONDS.toNanos(Schedule.SERVICE_RECOVERY_S);
 
   /**
    * Counts the writes.

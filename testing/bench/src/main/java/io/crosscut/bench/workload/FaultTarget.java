@@ -28,9 +28,12 @@ public record FaultTarget(Kind kind, @Nullable Selector selector, int index) {
     FOLLOWER,
     PREVIOUS;
 
-    boolean includesService() {
+    boolean includesServiceOf(String stream) {
       return switch (this) {
-        case SHARD, PARTITION, STREAM, OBJECTS, SOURCE_HOST, PRIMARY -> true;
+        case SHARD -> stream.startsWith("db/");
+        case PARTITION -> stream.startsWith("queue/");
+        case OBJECTS -> stream.startsWith("objects/");
+        case STREAM, SOURCE_HOST, PRIMARY -> true;
         case AGENT, CLIENT, COORDINATOR, STANDBY, FOLLOWER, PREVIOUS -> false;
       };
     }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** The {@code [schedule]} table. Times are seconds from the start of load. */
 public record Schedule(List<Fault> faults, List<Restore> restores, List<Freshness> freshness) {
 
+  /** A service needs this time after the undo of its fault to start and to answer its backlog. */
+  public static final long SERVICE_RECOVERY_S = 10;
+
   /** The {@code do} of a fault. */
   public enum Action {
     KILL("target count for_s"),
@@ -198,19 +201,28 @@ public record Schedule(List<Fault> faults, List<Restore> restores, List<Freshnes
         .orElse(Double.POSITIVE_INFINITY);
   }
 
-  /** Returns when a service is first wiped or rolled back; infinite if never. */
-  public double findServiceDiskLossS() {
+  /**
+   * Returns whether a fault with one of {@code actions} can affect a request to {@code stream} that
+   * is pending from {@code sentS} to {@code failedS}.
+   */
+  public boolean mayAffectRequest(
+      Set<Action> actions, String stream, double sentS, double failedS) {
     FaultTarget.Kind kind = FaultTarget.Kind.PREVIOUS;
     for (Fault fault : faults.stream().sorted(Comparator.comparingDouble(Fault::atS)).toList()) {
       if (fault.target() != null && fault.parseTarget().kind() != FaultTarget.Kind.PREVIOUS) {
         kind = fault.parseTarget().kind();
       }
-      if ((fault.action() == Action.WIPE || fault.action() == Action.ROLLBACK)
-          && kind.includesService()) {
-        return fault.atS();
+      double durationS =
+          requireNonNullElse(
+              fault.forS(), fault.action() == Action.FILL_DISK ? Double.POSITIVE_INFINITY : 0);
+      if (actions.contains(fault.action())
+          && kind.includesServiceOf(stream)
+          && failedS >= fault.atS()
+          && sentS <= fault.atS() + durationS + SERVICE_RECOVERY_S) {
+        return true;
       }
     }
-    return Double.POSITIVE_INFINITY;
+    return false;
   }
 
   Schedule scale(double factor) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -144,8 +145,20 @@ class WorkloadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"standby:0, Infinity", "coordinator, Infinity", "agent:0, Infinity", "shard:0, 2"})
-  void findsOnlyTheDiskLossOfAService(String target, double expectedTimeS) throws IOException {
+  @CsvSource({
+    "standby:0, db/0, 1, 3, false",
+    "coordinator, db/0, 1, 3, false",
+    "agent:0, db/0, 1, 3, false",
+    "shard:0, db/0, 1, 3, true",
+    "shard:0, db/0, 1, 60, true",
+    "shard:0, db/0, 1, 1.9, false",
+    "shard:0, db/0, 13, 14, false",
+    "shard:0, queue/orders/0, 1, 3, false",
+    "partition:0, queue/orders/0, 1, 3, true"
+  })
+  void diskLossAffectsOnlyConcurrentRequestsToItsService(
+      String target, String stream, double sentS, double failedS, boolean expected)
+      throws IOException {
     String schedule =
         """
         [schedule]
@@ -156,7 +169,10 @@ class WorkloadTest {
         """
             .formatted(target);
 
-    assertThat(readText(BASE + schedule).getSchedule().findServiceDiskLossS())
-        .isEqualTo(expectedTimeS);
+    assertThat(
+            readText(BASE + schedule)
+                .getSchedule()
+                .mayAffectRequest(Set.of(Schedule.Action.WIPE), stream, sentS, failedS))
+        .isEqualTo(expected);
   }
 }

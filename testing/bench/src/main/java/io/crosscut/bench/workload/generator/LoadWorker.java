@@ -10,6 +10,7 @@ import io.crosscut.bench.workload.generator.ClientProcess.Incarnation;
 import io.crosscut.standinclient.StandinException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
@@ -116,16 +117,17 @@ final class LoadWorker {
   }
 
   /** Leaves out the refusals that the workload itself causes. */
-  private void recordFailure(Throwable failure) {
+  private void recordFailure(Throwable failure, String stream, long sentNanos) {
     boolean isExpected =
         failure instanceof StandinException refusal
             && switch (refusal.getCode()) {
               case OVERLOADED, DOWNLOAD_LOST -> true;
-              case STORAGE_FAILURE -> hasFault(Schedule.Action.FILL_DISK);
+              case STORAGE_FAILURE ->
+                  hasFault(Set.of(Schedule.Action.FILL_DISK), stream, sentNanos);
               // A server without its disk cannot tell whether a write in flight was applied.
               case UNAVAILABLE ->
-                  context.convertToLoadTimeS(System.nanoTime())
-                      >= context.workload.getSchedule().findServiceDiskLossS();
+                  hasFault(
+                      Set.of(Schedule.Action.WIPE, Schedule.Action.ROLLBACK), stream, sentNanos);
               default -> false;
             };
     if (!isExpected) {
@@ -133,9 +135,15 @@ final class LoadWorker {
     }
   }
 
-  private boolean hasFault(Schedule.Action action) {
-    return context.workload.getSchedule().faults().stream()
-        .anyMatch(fault -> fault.action() == action);
+  private boolean hasFault(Set<Schedule.Action> actions, String stream, long sentNanos) {
+    return context
+        .workload
+        .getSchedule()
+        .mayAffectRequest(
+            actions,
+            stream,
+            context.convertToLoadTimeS(sentNanos),
+            context.convertToLoadTimeS(System.nanoTime()));
   }
 
   private void runWaitingSteps() {
@@ -165,6 +173,7 @@ final class LoadWorker {
     private final long retainedBytes;
     private final Supplier<CompletableFuture<T>> request;
     private final Consumer<T> onReply;
+    private long sentNanos;
 
     Call(
         Channel channel,
@@ -192,6 +201,7 @@ final class LoadWorker {
     }
 
     private void sendAttempt() {
+      sentNanos = System.nanoTime();
       Future<?> _ = request.get().whenComplete(this);
     }
 
@@ -207,7 +217,9 @@ final class LoadWorker {
           recordFailure(
               failure instanceof CompletionException
                   ? requireNonNullElse(failure.getCause(), failure)
-                  : failure);
+                  : failure,
+              channel.stream(),
+              sentNanos);
           scheduleTask(this::sendAttempt, RETRY_DELAY_NANOS);
         }
       } catch (RuntimeException | Error e) {
