@@ -72,11 +72,12 @@ final class FileNode implements DiskNode {
   private boolean hasUnwrittenCleanBytes;
 
   private boolean mergesAppends;
-  private boolean mayHaveInvalidBytes;
+  private final BitSet faultOffsets = new BitSet();
 
-  /** Returns whether a bit was ever flipped, or a write may have reached the device in part. */
-  boolean mayHaveInvalidBytes() {
-    return mayHaveInvalidBytes;
+  /** Returns whether a byte of the range was ever flipped, or was part of a torn write. */
+  boolean mayHaveInvalidBytes(long startOffset, long endOffset) {
+    int offset = faultOffsets.nextSetBit(Math.toIntExact(startOffset));
+    return offset >= 0 && offset < endOffset;
   }
 
   /** Makes consecutive unsynced writes tear like one, as the buffer of direct I/O does. */
@@ -122,7 +123,7 @@ final class FileNode implements DiskNode {
   }
 
   void flipBit(long offset) {
-    mayHaveInvalidBytes = true;
+    faultOffsets.set((int) offset);
     visible.bytes[(int) offset] ^= 1;
     durable.bytes[(int) offset] ^= 1;
   }
@@ -172,7 +173,7 @@ final class FileNode implements DiskNode {
   @Override
   public FileNode copyDurableState() {
     FileNode copy = new FileNode();
-    copy.mayHaveInvalidBytes = mayHaveInvalidBytes;
+    copy.faultOffsets.or(faultOffsets);
     copy.durable = durable.copy();
     copy.visible = durable.copy();
     return copy;
@@ -214,7 +215,11 @@ final class FileNode implements DiskNode {
   private void applyPartly(Change change, RandomGenerator random) {
     byte[] bytes = change.bytes;
     int outcome = random.nextInt(5);
-    mayHaveInvalidBytes |= outcome >= 2;
+    if (outcome >= 2) {
+      faultOffsets.set(
+          change.offset,
+          bytes == null ? Math.max(change.offset, durable.size) : change.offset + bytes.length);
+    }
     if (outcome < 2) {
       durable.apply(change);
     } else if (outcome == 2 && bytes != null) {

@@ -116,10 +116,10 @@ public final class SimulatedDisk {
     ((FileNode) requireNonNull(new DurableView(() -> root).findNode(file))).flipBit(offset);
   }
 
-  /** Returns whether the synced {@code file} has had a flipped bit or a torn write. */
-  public boolean mayHaveInvalidBytes(Path file) {
+  /** Returns whether a range of the synced {@code file} has had a flipped bit or a torn write. */
+  public boolean mayHaveInvalidBytes(Path file, long startOffset, long endOffset) {
     return new DurableView(() -> root).findNode(file) instanceof FileNode node
-        && node.mayHaveInvalidBytes();
+        && node.mayHaveInvalidBytes(startOffset, endOffset);
   }
 
   /** Runs {@code listener} inside each sync. */

@@ -21,6 +21,9 @@ final class BreakChecker {
   /** The cuts whose release an operator has requested. That also ends an automatic hold. */
   final Set<Long> releasedEpochs = new TreeSet<>();
 
+  /** The last closed cuts of copies' breaks that have been held. */
+  private final Set<Long> heldCopyEpochs = new TreeSet<>();
+
   private final ExpectedBackup expected;
 
   BreakChecker(ExpectedBackup expected) {
@@ -98,11 +101,25 @@ final class BreakChecker {
                                         && generation.firstEpoch() <= epoch));
   }
 
+  /** An old image can name a cut that has expired before the catalog learns of that image. */
+  private boolean hasExpiredBeforeHold(HistoryBreak historyBreak, IntervalSet savedEpochs) {
+    if (!historyBreak.isFromCopy()) {
+      return false;
+    }
+    Retention retention = expected.getRetention();
+    long epoch =
+        savedEpochs.intersect(IntervalSet.ofRange(1, historyBreak.lastClosedEpoch())).getLast();
+    if (retention.heldEpochs().contains(epoch)
+        && epoch != retention.getPolicy().provisionalEpoch()) {
+      heldCopyEpochs.add(epoch);
+    }
+    return epoch < retention.floorEpoch() && !heldCopyEpochs.contains(epoch);
+  }
+
   private List<HistoryBreak> listBreaksWithHold(IntervalSet savedEpochs) {
     return expected.getTopology().sources().stream()
         .flatMap(source -> source.breaks().stream())
-        // An old image can name a cut that had expired before the image was started.
-        .filter(historyBreak -> !historyBreak.isFromCopy())
+        .filter(historyBreak -> !hasExpiredBeforeHold(historyBreak, savedEpochs))
         .filter(historyBreak -> historyBreak.lastClosedEpoch() >= savedEpochs.findFirstPresent(0))
         .filter(
             historyBreak ->

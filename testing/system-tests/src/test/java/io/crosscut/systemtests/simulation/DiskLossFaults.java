@@ -232,18 +232,23 @@ final class DiskLossFaults {
   }
 
   private boolean canStartCopy(ExpectedSource source) {
-    return isLossDetectable(source) && !mayHaveLostEvidence(source);
+    return !copies.hasCopyOf(source) && canAddCopy(source);
+  }
+
+  /** Unlike {@link #canStartCopy}, permits running copies of {@code source}. */
+  private boolean canAddCopy(ExpectedSource source) {
+    return isLineageAnnounced(source) && !mayHaveLostEvidence(source);
   }
 
   /** Boots the old disk on a second host. Returns null if that does not apply. */
   Fault bootSourceImage(ExpectedSource source) {
     SimulatedDisk.Snapshot disk = snapshots.get(system.getPrimary().getHost(source).getName());
-    return disk != null && canStartCopy(source) ? copies.bootImage(source, disk) : null;
+    return disk != null && canAddCopy(source) ? copies.bootImage(source, disk) : null;
   }
 
   /** Returns null if that does not apply. */
   Fault startSecondAgent(ExpectedSource source) {
-    return canStartCopy(source) ? copies.startSecondAgent(source) : null;
+    return canAddCopy(source) ? copies.startSecondAgent(source) : null;
   }
 
   /** Flips a bit of a checkpointed frame, unless a standby is still being repaired. */
@@ -263,9 +268,12 @@ final class DiskLossFaults {
 
   /** Returns whether the announced cut has the present lineage, and no copy could replace it. */
   private boolean isLossDetectable(ExpectedSource source) {
+    return !copies.hasCopyOf(source) && isLineageAnnounced(source);
+  }
+
+  private boolean isLineageAnnounced(ExpectedSource source) {
     long epoch = system.checker.getAnnouncedEpoch();
-    return !copies.hasCopyOf(source)
-        && !source.journalDamaged
+    return !source.journalDamaged
         && system.checker.expected.isInCut(source, epoch)
         && system.checker.savedCuts.getContent(epoch).get(source).lineage().lastEpoch
             == Long.MAX_VALUE;

@@ -132,7 +132,7 @@ final class DurableImage implements LogImage.Listener {
 
   /** Records a flipped bit at {@code offset} of {@code file}. */
   void recordDamage(Path file, long offset) {
-    deltas.recordDamage(file, offset);
+    listLogs().forEach(log -> log.recordDamage(file, offset));
   }
 
   /**
@@ -145,12 +145,12 @@ final class DurableImage implements LogImage.Listener {
     }
     scannedSyncCount = disk.getSyncCount();
     List<String> baseNames = durableView.listNames(basesDirectory);
-    boolean lostDeltas = deltas.scanLog(disk::mayHaveInvalidBytes);
+    boolean lostDeltas = deltas.scanLog(disk);
     if (bases.keySet().retainAll(baseNames) || lostDeltas) {
       storedCuts = null;
     }
     for (String name : baseNames) {
-      bases.computeIfAbsent(name, BaseImage::new).log.scanLog(disk::mayHaveInvalidBytes);
+      bases.computeIfAbsent(name, BaseImage::new).log.scanLog(disk);
     }
     if (!deltas.hasTrimmedDamagedFrame()) {
       return IntervalSet.EMPTY;

@@ -151,10 +151,12 @@ final class FileDamageFaults {
    */
   private Damage eraseSegmentTail(SimulatedHost host, NodeConfig owner, Path segment, int offset) {
     String method = List.of("truncation", "zeros", "random bytes").get(random.nextInt(3));
-    // Marks the disk as damaged for the checker.
-    host.getDisk().flipDurableBit(segment, offset);
     try (DiskFile file = host.getDisk().openDirectly().openForWriting(segment)) {
       byte[] tail = new byte[(int) Math.max(0, file.getSize() - offset)];
+      // Marks the range as damaged for the checker.
+      for (int index = 0; index < tail.length; index++) {
+        host.getDisk().flipDurableBit(segment, (long) offset + index);
+      }
       if (method.equals("random bytes")) {
         random.nextBytes(tail);
       }

@@ -3,6 +3,7 @@ package io.crosscut.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.storage.RecordLog;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.simulation.SimulatedDisk;
@@ -10,10 +11,12 @@ import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.standby.store.NodeState;
 import io.crosscut.standby.store.StoreEntry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,10 +131,59 @@ final class FileDamageScenarioTest extends Scenario {
         TIMEOUT);
     group.checkWatermarkIsOnTwoDisks(reported);
 
+    // A node that ends its recovery with the lower watermark could report it.
+    NodeState recovering = image.getState();
+    endRecovery(image);
+    assertThatThrownBy(() -> group.checkWatermarkIsOnTwoDisks(reported))
+        .hasMessageContaining("on 1 disks");
+    image.acceptEntry(new StoreEntry.StateEntry(recovering));
+
     // Damage excuses only the watermark that the disk had when it was recorded.
     group.recordFileDamage("standby-0");
     assertThatThrownBy(() -> group.checkWatermarkIsOnTwoDisks(reported))
         .hasMessageContaining("on 1 disks");
+  }
+
+  @Test
+  void watermarkOfALostDiskCountsAsACopyOnlyUntilTheStandbyHasRecovered() throws IOException {
+    system.getNode("standby-2").getProcess().kill();
+    simulation.runFor(FAULT_DURATION);
+    Watermark reported = system.checker.getAnnouncedWatermark();
+    GroupImage group = system.checker.getGroupOf("standby-0");
+    wipeStandby("standby-0");
+    group.checkWatermarkIsOnTwoDisks(reported);
+
+    endRecovery(group.getImage("standby-0"));
+    assertThatThrownBy(() -> group.checkWatermarkIsOnTwoDisks(reported))
+        .hasMessageContaining("on 1 disks");
+  }
+
+  @Test
+  void checkerRejectsACutWhoseCopiesAreAllLost() {
+    wipeStandby("standby-0");
+    wipeStandby("standby-1");
+
+    assertThatThrownBy(() -> wipeStandby("standby-2"))
+        .hasMessageContaining("are not durable on two disks");
+  }
+
+  @Test
+  void checkerRejectsAHoleBesideTheDamagedEntryOfASegment() throws IOException {
+    system.getNode("standby-0").getProcess().kill();
+    SimulatedDisk disk = system.getNode("standby-0").host.getDisk();
+    flipBodyBits(disk, 2, 1);
+    system.getNode("standby-0").startIfStopped();
+    simulation.runFor(FAULT_DURATION);
+    // Each call scans the log from its start.
+    system.checker.recordDiskLoss("standby-0");
+
+    Path segment = getDataDirectory("standby-0").resolve("log/0000000000000000000.log");
+    try (DiskFile file = disk.openDirectly().openForWriting(segment)) {
+      file.write(ByteBuffer.allocate(Long.BYTES), SEGMENT_HEADER_BYTES);
+      file.sync();
+    }
+    assertThatThrownBy(() -> system.checker.recordDiskLoss("standby-0"))
+        .hasMessageContaining("without any damage");
   }
 
   @Test
@@ -152,6 +204,21 @@ final class FileDamageScenarioTest extends Scenario {
 
     system.getNode("standby-1").startIfStopped();
     assertThat(awaitPromotion().finalWatermark().epoch()).isGreaterThanOrEqualTo(announcedEpoch);
+  }
+
+  private void wipeStandby(String name) {
+    system.getNode(name).host.wipeDisk();
+    system.checker.recordDiskLoss(name);
+  }
+
+  /**
+   * Shows the checker a state without {@code needsBothPeers}, as a faulty node would persist it.
+   */
+  private static void endRecovery(DurableImage image) throws IOException {
+    NodeState state = image.getState();
+    image.acceptEntry(
+        new StoreEntry.StateEntry(
+            new NodeState(state.timeline(), state.watermark(), false, Map.of())));
   }
 
   private void flipBodyBits(SimulatedDisk disk, int entryIndexFromEnd, int bitCount)

@@ -28,16 +28,23 @@ final class GroupImage {
     Watermark lostWatermark = Watermark.NONE;
     Watermark watermarkBeforeDamage = Watermark.NONE;
 
+    /** The node has persisted {@code needsBothPeers} since its last disk loss. */
+    boolean hasStartedRecovery;
+
+    /** The epoch that the node must exceed before its file damage counts as repaired, or -1. */
+    long fileDamageEpoch = -1;
+
     /**
-     * A report can arrive after its sender has lost the watermark to file damage. That copy counts
-     * only while {@code needsBothPeers} keeps the node from reporting a lower watermark.
+     * A report can arrive after its sender has lost the watermark with its disk or to file damage.
+     * That copy counts only until the node has recovered, and can report a lower watermark.
      */
     boolean countsAsCopyOf(Watermark watermark) {
       NodeState state = image.getState();
-      return lostWatermark
-          .getMaximum(state.watermark())
-          .getMaximum(state.needsBothPeers() ? watermarkBeforeDamage : Watermark.NONE)
-          .includes(watermark);
+      Watermark earlier =
+          state.needsBothPeers()
+              ? lostWatermark.getMaximum(watermarkBeforeDamage)
+              : hasStartedRecovery ? Watermark.NONE : lostWatermark;
+      return earlier.getMaximum(state.watermark()).includes(watermark);
     }
 
     @Override
@@ -51,7 +58,6 @@ final class GroupImage {
   private final Simulation simulation;
   private final ExpectedBackup expected;
   private final Map<String, Replica> replicas = new LinkedHashMap<>();
-  private boolean hasDamagedFile;
 
   GroupImage(Simulation simulation, List<StandbyConfig> standbys, ExpectedBackup expected) {
     this.simulation = simulation;
@@ -72,15 +78,20 @@ final class GroupImage {
     Replica replica = replicas.get(standby);
     replica.lostCuts = replica.lostCuts.unite(replica.image.getStoredCuts());
     replica.lostWatermark = replica.lostWatermark.getMaximum(replica.image.getState().watermark());
+    replica.hasStartedRecovery = false;
     expected.epochRecords.recordStandbyDiskLoss(replica.image);
     replica.image = new DurableImage(getDisk(replica), replica.config, expected);
   }
 
-  /** Damage is not visible in the images, so it counts as a copy, and as unrepaired from now on. */
+  /** Damage is not visible in the images, so it counts as a copy until its repair. */
   void recordFileDamage(String standby) {
     Replica replica = replicas.get(standby);
     replica.watermarkBeforeDamage = replica.image.getState().watermark();
-    hasDamagedFile = true;
+    replica.fileDamageEpoch =
+        replicas.values().stream()
+            .mapToLong(each -> each.image.getState().watermark().epoch())
+            .max()
+            .orElseThrow();
   }
 
   /** Reads what was synced since the last call, and returns the disks' highest watermark. */
@@ -88,6 +99,7 @@ final class GroupImage {
     Watermark highest = Watermark.NONE;
     for (Replica replica : replicas.values()) {
       replica.lostCuts = replica.lostCuts.unite(replica.image.scanDisk());
+      replica.hasStartedRecovery |= replica.image.getState().needsBothPeers();
       highest = highest.getMaximum(replica.image.getState().watermark());
     }
     return highest;
@@ -104,7 +116,12 @@ final class GroupImage {
       onTwoDisks = onTwoDisks.unite(onOneDisk.intersect(held));
       onOneDisk = onOneDisk.unite(held);
     }
-    IntervalSet atRisk = restorable.subtract(onTwoDisks);
+    // Two lost copies are no copy.
+    IntervalSet stored =
+        replicas.values().stream()
+            .map(replica -> replica.image.getStoredCuts())
+            .reduce(IntervalSet.EMPTY, IntervalSet::unite);
+    IntervalSet atRisk = restorable.subtract(onTwoDisks.intersect(stored));
     requireTrue(
         atRisk.isEmpty(),
         "P1: cuts %s count as saved, but are not durable on two disks: %s, %s",
@@ -131,14 +148,26 @@ final class GroupImage {
 
   /** Returns whether every node has regained what it has lost. */
   boolean isRepaired() {
-    return !hasDamagedFile
-        && replicas.values().stream()
-            .allMatch(
-                replica ->
-                    replica.lostCuts.isEmpty()
-                        && replica.image.listLogs().stream().noneMatch(LogImage::isDamaged)
-                        && replica.image.getState().watermark().includes(replica.lostWatermark)
-                        && !replica.image.getState().needsBothPeers());
+    return replicas.values().stream()
+        .allMatch(
+            replica ->
+                replica.lostCuts.isEmpty()
+                    && isFileDamageRepaired(replica)
+                    && replica.image.listLogs().stream().noneMatch(LogImage::isDamaged)
+                    && replica.image.getState().watermark().includes(replica.lostWatermark)
+                    && !replica.image.getState().needsBothPeers());
+  }
+
+  /**
+   * A node that has saved a later cut has read its small files and its log's tail. It may not know
+   * of a damaged index entry, so both peers must have the earlier cuts.
+   */
+  private boolean isFileDamageRepaired(Replica replica) {
+    Watermark watermark = replica.image.getState().watermark();
+    return replica.fileDamageEpoch < 0
+        || (watermark.epoch() > replica.fileDamageEpoch
+            && isFullyReplicated(
+                expected.getRetention().selectRestorable(watermark.savedEpochs())));
   }
 
   /**

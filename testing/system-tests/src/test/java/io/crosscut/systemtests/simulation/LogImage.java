@@ -62,6 +62,7 @@ final class LogImage {
   private final Map<SequenceId, IntervalSet> indexedEpochs = new LinkedHashMap<>();
   private long startPosition;
   private long scannedPosition;
+  private long validEndPosition;
   private long damagedPosition = -1;
 
   LogImage(Disk disk, Path directory, Listener listener) {
@@ -169,12 +170,8 @@ final class LogImage {
         && frames.values().stream().anyMatch(frame -> frame.containsPosition(damagedPosition));
   }
 
-  /**
-   * Reads what was synced or deleted since the last call, and returns whether deltas were lost.
-   * Invalid bytes before a later segment fail the run unless theirs {@code mayHaveDamage}. A torn
-   * write counts, because recovery takes one that lacks only a single set bit for damage.
-   */
-  boolean scanLog(Predicate<Path> mayHaveDamage) throws IOException {
+  /** Reads what was synced or deleted since the last call, and returns whether deltas were lost. */
+  boolean scanLog(SimulatedDisk device) throws IOException {
     // After damage, a node replaces its last segment if that is empty.
     reader.close();
     long previousStart = startPosition;
@@ -182,20 +179,28 @@ final class LogImage {
     long previousEnd = scannedPosition;
     // A node appends after erased bytes that precede its checkpoint, because it does not read them.
     long minEndPosition =
-        previousEnd == 0 && listSegments().stream().anyMatch(mayHaveDamage)
+        previousEnd == 0
+                && listSegments().stream()
+                    .anyMatch(segment -> device.mayHaveInvalidBytes(segment, 0, Long.MAX_VALUE))
             ? readCheckpointPosition()
             : 0;
     scannedPosition = Math.max(scannedPosition, startPosition);
-    for (long holePosition = -1; ; holePosition = ++scannedPosition) {
-      scannedPosition = reader.scanEntries(scannedPosition, this::addEntry);
-      if (scannedPosition >= minEndPosition && reader.findNextSegment(scannedPosition).isEmpty()) {
+    validEndPosition = Math.max(validEndPosition, startPosition);
+    for (; ; scannedPosition++) {
+      long entryPosition = scannedPosition;
+      scannedPosition = reader.scanEntries(entryPosition, this::addEntry);
+      boolean hasEntries = scannedPosition > entryPosition;
+      boolean isLogEnd =
+          scannedPosition >= minEndPosition && reader.findNextSegment(scannedPosition).isEmpty();
+      if ((hasEntries || isLogEnd) && entryPosition > validEndPosition) {
+        checkHole(device, validEndPosition, entryPosition);
+      }
+      if (hasEntries) {
+        validEndPosition = scannedPosition;
+      }
+      if (isLogEnd) {
         break;
       }
-      requireTrue(
-          scannedPosition == holePosition || mayHaveDamage.test(findSegment(scannedPosition)),
-          "P1: %s has a hole at position %d without any damage",
-          directory,
-          scannedPosition);
     }
     if (scannedPosition > previousEnd) {
       assembleDeltas(true);
@@ -205,6 +210,22 @@ final class LogImage {
           frame -> frame.position() < startPosition && !frame.containsPosition(damagedPosition));
     }
     return startPosition > previousStart;
+  }
+
+  /**
+   * Checks that a fault has hit the range between two valid entries. A torn write counts, because
+   * recovery cannot always distinguish it from damage, and then keeps it.
+   */
+  private void checkHole(SimulatedDisk device, long position, long endPosition) throws IOException {
+    Path segment = findSegment(position);
+    long offset =
+        position - parseSegmentStart(segment.getFileName().toString()) + SEGMENT_HEADER_BYTES;
+    requireTrue(
+        device.mayHaveInvalidBytes(segment, offset, offset + endPosition - position),
+        "P1: %s has a hole from position %d to %d without any damage",
+        directory,
+        position,
+        endPosition);
   }
 
   /** Returns whether the log was trimmed past the damaged frame, which {@link #scanLog} keeps. */

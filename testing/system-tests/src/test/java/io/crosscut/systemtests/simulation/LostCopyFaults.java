@@ -22,9 +22,12 @@ import java.util.function.Predicate;
  */
 final class LostCopyFaults {
   private static final Duration MAX_REPORT_DELAY = Duration.ofSeconds(1);
+  private static final Duration REPORT_CHECK_INTERVAL = Duration.ofMillis(20);
 
   private final SimulatedSystem system;
   private final List<FrameKey> destroyedFrames = new ArrayList<>();
+  private boolean isRepairing;
+  private long lastRepairEpoch;
 
   LostCopyFaults(SimulatedSystem system) {
     this.system = system;
@@ -32,6 +35,34 @@ final class LostCopyFaults {
 
   boolean hasDestroyedFrame() {
     return !destroyedFrames.isEmpty();
+  }
+
+  /** Returns whether the newest saved cut, or a later one, needs a destroyed frame. */
+  boolean mayLoseNewestCut() {
+    return destroyedFrames.stream()
+        .anyMatch(
+            frame -> findDependentCuts(frame).getLast() >= system.checker.getAnnouncedEpoch());
+  }
+
+  /**
+   * Checks from now on that no reader reports a cut as lost, unless it was saved before the end of
+   * some repair.
+   */
+  void checkReportsRepeatedly() {
+    boolean wasRepairing = isRepairing;
+    isRepairing =
+        !system.checker.standbysByGroup.values().stream()
+            .allMatch(group -> system.checker.getGroupOf(group.getFirst().name()).isRepaired());
+    if (wasRepairing || isRepairing) {
+      lastRepairEpoch = system.checker.getSavedEpoch();
+    }
+    requireTrue(
+        !system.getLatestReading().confirmed()
+            || findUnexplainedCuts().getLast() <= lastRepairEpoch,
+        "P3: cuts %s are reported as lost, but no copy of a cut after %d was lost or damaged",
+        findUnexplainedCuts(),
+        lastRepairEpoch);
+    system.simulation.schedule(REPORT_CHECK_INTERVAL.toNanos(), this::checkReportsRepeatedly);
   }
 
   /** Starts the repair, and from then on follows the advice to release holds on lost cuts. */

@@ -227,11 +227,7 @@ final class ModelService {
         "rule 1: %s has lost its epoch key, but not its disk",
         history.name);
     history.hasConfirmedKey |= control.load(ControlBlock.Field.DURABLE_EPOCH_SECRET_LOW) != 0;
-    HybridTimestamp clock = log.readClock();
-    if (isKeyMissing && history.isBroken()) {
-      unprovenEpochs.add(clock.epoch());
-    }
-    return clock;
+    return log.readClock();
   }
 
   private void runIfReady(Runnable task) {

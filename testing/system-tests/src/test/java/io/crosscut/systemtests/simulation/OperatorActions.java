@@ -186,11 +186,9 @@ final class OperatorActions {
     return new Fault("timeline 2", () -> {});
   }
 
-  /**
-   * The {@code promote} command first reads the newest cut, which the simulation does not model.
-   */
+  /** The {@code promote} command refuses a lost newest cut, which the simulation does not model. */
   private boolean mayPromote() {
-    return !promoting && !system.lostCopies.hasDestroyedFrame();
+    return !promoting && !system.lostCopies.mayLoseNewestCut();
   }
 
   private void setOperatorLatency(Duration latency) {

@@ -196,6 +196,7 @@ final class SeededRun {
             trace);
     simulation.setPreemptionProbability(
         PREEMPTION_PROBABILITIES[random.nextInt(PREEMPTION_PROBABILITIES.length)]);
+    system.lostCopies.checkReportsRepeatedly();
     injector.start();
     simulation.runFor(Duration.ofMillis(isLongRun() ? LONG_RUN_MS : random.nextInt(2000, 8000)));
     if (operator.findPromotion().isPresent()) {

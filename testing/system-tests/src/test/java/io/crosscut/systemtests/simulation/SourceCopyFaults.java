@@ -8,30 +8,31 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Runs one {@link SourceCopy} at a time. The checker makes no allowance for it, so a copy with the
- * source's {@link HostIdentity} is stopped before it may rightly replace a source that has reached
- * no witness for the grace period. An image with another host name or MAC address runs without that
- * limit.
+ * Runs up to three {@link SourceCopy} instances at a time. The checker makes no allowance for them,
+ * so a copy with the source's {@link HostIdentity} is stopped before it may rightly replace a
+ * source that has reached no witness for the grace period. An image with another host name or MAC
+ * address runs without that limit.
  */
 final class SourceCopyFaults {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final long MAX_UNREACHABLE_NANOS = MILLISECONDS.toNanos(1900);
+  private static final int MAX_RUNNING_COUNT = 3;
 
   private final SimulatedSystem system;
   private final List<SourceCopy> unreportedCopies = new ArrayList<>();
   private int copyCount;
-  private RunningCopy running;
+  private final List<RunningCopy> running = new ArrayList<>();
 
   SourceCopyFaults(SimulatedSystem system) {
     this.system = system;
   }
 
   boolean isIdle() {
-    return running == null;
+    return running.isEmpty();
   }
 
   boolean hasCopyOf(ExpectedSource source) {
-    return running != null && running.source.equals(source);
+    return running.stream().anyMatch(copy -> copy.source.equals(source));
   }
 
   /** Starts the agents of the copies that a promotion has stopped before their report. */
@@ -41,10 +42,10 @@ final class SourceCopyFaults {
 
   /**
    * Half of the images take requests; with the source's host name, only once they are refused.
-   * Returns null if a copy is running.
+   * Returns null if {@link #MAX_RUNNING_COUNT} copies are running.
    */
   Fault bootImage(ExpectedSource source, SimulatedDisk.Snapshot disk) {
-    if (running != null) {
+    if (running.size() == MAX_RUNNING_COUNT) {
       return null;
     }
     String name = source.name + "-image-" + ++copyCount;
@@ -65,13 +66,16 @@ final class SourceCopyFaults {
             : new HostIdentity(hostName, List.of("mac-" + name)));
     // Two copies at one location share a break, so only the first is certain to be reported.
     boolean takesRequests =
-        (!keepsHostName || copyCount == 1) && system.simulation.getRandom().nextBoolean();
+        (!keepsHostName || copyCount == 1)
+            && running.stream()
+                .noneMatch(other -> other.takesRequests && other.source.equals(source))
+            && system.simulation.getRandom().nextBoolean();
     return superviseCopy(source, copy, takesRequests, keepsIdentity);
   }
 
-  /** Returns null if a copy is running. */
+  /** Returns null if {@link #MAX_RUNNING_COUNT} copies are running. */
   Fault startSecondAgent(ExpectedSource source) {
-    if (running != null || !system.getPrimary().getHost(source).isPoweredOn()) {
+    if (running.size() == MAX_RUNNING_COUNT || !system.getPrimary().getHost(source).isPoweredOn()) {
       return null;
     }
     return superviseCopy(
@@ -90,7 +94,7 @@ final class SourceCopyFaults {
   private Fault superviseCopy(
       ExpectedSource source, SourceCopy copy, boolean takesRequests, boolean mayReplaceSource) {
     RunningCopy started = new RunningCopy(source, copy, takesRequests, mayReplaceSource);
-    running = started;
+    running.add(started);
     started.pollCopy();
     return new Fault(copy.host.getName(), () -> started.ended = true);
   }
@@ -133,13 +137,15 @@ final class SourceCopyFaults {
               ? ended && !awaitsReport
               : ended || nowNanos - reachableSinceNanos > MAX_UNREACHABLE_NANOS)) {
         copy.stop();
-        running = null;
+        running.remove(this);
         if (isPromoted && awaitsReport) {
           unreportedCopies.add(copy);
         }
       } else {
         copy.updateConfig();
-        copy.setReceivesRequests(takesRequests && !ended && isIneligible);
+        if (takesRequests) {
+          copy.setReceivesRequests(!ended && isIneligible);
+        }
         system.simulation.schedule(POLL_INTERVAL_NANOS, this::pollCopy);
       }
     }

@@ -120,6 +120,25 @@ final class TightDiskScenarioTest extends Scenario {
     }
   }
 
+  /** The limit is below the documented size for this backlog, so the standbys can become full. */
+  @Test
+  void savesTheBacklogOfALongerOutageWithoutAGap() {
+    startSystem(0, 0, 1, 6_000_000L, 2.0);
+    writeAtFixedRate(0);
+    for (int round = 0; round < 2; round++) {
+      simulation.runFor(Duration.ofSeconds(17));
+      simulation.getNetwork().partition(system.getPrimary().hosts, STANDBYS);
+      simulation.runFor(Duration.ofSeconds(35));
+      simulation.getNetwork().healAll();
+      simulation.runFor(TIMEOUT);
+
+      assertThat(getLossWindow())
+          .as("loss window after the outage")
+          .isLessThan(Duration.ofSeconds(1));
+    }
+    assertThat(system.checker.getAnnouncedWatermark().savedEpochs().listRanges()).hasSize(1);
+  }
+
   /**
    * In one case the catalog's leader has the large disk, and would wait for twice the retention.
    * The live data and 30 s of writes take about 4.1 MB, and a small disk is full at 4.5 MB.
