@@ -18,9 +18,9 @@ No fix has been built for KB21, KB36, KB38, KB60, KB105; most have a file here w
 | None | `GroupImage.isFullAfterExpiry` accepts a reseed from 5/8 of a disk instead of 3/4. `PromiseChecker` exempts destroyed cuts below the floor. `SavedCuts` exempts a retention under 8 epochs from rule 20, and accepts any earlier break of the source. `promiseOfAnImageDoesNotCount…` runs without relays. No test checks that `TopologyClient` sends its topology epoch, or asserts `OVERLOADED` for transfers and waiting reads |
 | KB37 | `overlappingRestoresDoNotStopExpiry` now needs full standbys. `LostCopyFaults` also exempts consecutive destroyed cuts from the floor on |
 | KB211 | `ScaleTest` applies its bound of 1.5 times only without dependencies, and 3 times with them |
-| KB71, KB73 | Partly lifted: a second catalog disk is lost after a fence, and a hole is excused only in a segment that was damaged or torn. No loss follows file damage, and no promotion the loss of every copy |
+| KB71, KB73, KB74, KB80 | Lifted; each has its file here |
 | KB68 for sources, part of KB75 | Lifted: the seeds inject one unnoticed disk rollback of a source without an earlier loss, and excuse no `UNPROVEN` after a seeding. An unnoticed snapshot with memory is not injected |
-| KB70 for copies with the source's host name and MAC address, and for several at once, KB74 to KB81 | Open: the simulator and `bench` still avoid or excuse these faults ([test-changes.md](test-changes.md)) |
+| KB70, KB75 to KB79, KB81 | Partly lifted. The seeds still avoid KB12, KB17 and KB22, and excuse KB61. The latency checks on real processes stay statistical, the workloads at the peak keep their schedules, and emulated power loss reaches no reused segment |
 
 ## Leads
 

@@ -81,7 +81,7 @@ once a second.
 
 None of the restored cuts showed the three closure bugs. Only a few cuts are wrong, so checking many cuts by their markers
 matters more than restoring more of them. The rule 10 mutant announced no cut while two standbys were down, so the record held
-nothing wrong. Exposing it probably takes a standby that is ahead of the others when it is lost.
+nothing wrong. A [later schedule](kb80-source-break-excuses.md#the-mutant-on-real-processes) exposes it.
 
 ## Wrong guesses
 
