@@ -7,6 +7,6 @@
 **Fix.** `EvaluationQueue` allows one evaluation for each wait and about 1,024 proofs at a time, newest first. A query's proofs are sorted, so a standby reads each index once.
 The same load then had 15,004 confirmations in its last 30 s, at a load average of 200.
 
-**Test.** `EvaluationQueueTest`, which fails without the limit.
+**Tests.** `EvaluationQueueTest` fails without the limit, and `WaitBacklogTest` with the former `TokenWaiter`.
 
 **Cost.** One thread for each endpoint. While a replica group does not answer, over 1,024 of its proofs delay other waits.
