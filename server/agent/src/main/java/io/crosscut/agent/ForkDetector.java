@@ -26,12 +26,16 @@ final class ForkDetector {
   /** Its ids are negative, because {@link EarlierLossDetector} uses the positive ones. */
   private ProofQuery query = new ProofQuery(-1, 0, List.of());
 
-  /** For each proof of {@link #query}, the cut that is closed if the backup has that position. */
+  /**
+   * For each pair of proofs in {@link #query}, the cut that is closed if the backup has that
+   * position.
+   */
   private final List<Long> closedEpochs = new ArrayList<>();
 
   /** The last position that a cut has had. After a compaction, the standbys cannot tell. */
   private @Nullable Proof savedTail;
 
+  private @Nullable LogPosition firstTail;
   private long lastClosedEpoch;
   private long nextQueryAtNanos;
 
@@ -58,9 +62,12 @@ final class ForkDetector {
       SourceHistory history) {
     lastClosedEpoch = Math.max(lastClosedEpoch, inspection.trimmedEpoch());
     List<Verdict> verdicts = query.collectVerdicts(groups);
-    for (int index = 0; index < verdicts.size(); index++) {
-      if (verdicts.get(index) == Verdict.MATCHES) {
-        lastClosedEpoch = Math.max(lastClosedEpoch, closedEpochs.get(index));
+    if (firstTail == null && inspection.tail() != null) {
+      firstTail = LogPosition.fromMarker(inspection.tail());
+    }
+    for (int index = 0; index < verdicts.size(); index += 2) {
+      if (verdicts.get(index) == Verdict.MATCHES || matchesOnlyByRun(verdicts, index)) {
+        lastClosedEpoch = Math.max(lastClosedEpoch, closedEpochs.get(index / 2));
         savedTail = query.proofs().get(index);
       }
     }
@@ -84,6 +91,18 @@ final class ForkDetector {
     query.sendRequest(groups, history);
   }
 
+  /**
+   * A base has no fingerprints, so the run decides, as for a position that the writer has trimmed.
+   * The standbys know the run at that position if they refute the next proof, which has another. A
+   * clone of the memory keeps its run, so this excludes the writes since {@link #firstTail}.
+   */
+  private boolean matchesOnlyByRun(List<Verdict> verdicts, int index) {
+    return verdicts.get(index) == Verdict.UNKNOWN
+        && verdicts.get(index + 1) == Verdict.ABSENT
+        && firstTail != null
+        && query.proofs().get(index).position() <= firstTail.offset();
+  }
+
   private boolean isSavedOrReported(Marker tail, SourceHistory history) {
     LogPosition position = LogPosition.fromMarker(tail);
     return new Proof(position.offset(), position.fingerprint()).equals(savedTail)
@@ -96,6 +115,7 @@ final class ForkDetector {
     LogPosition position = LogPosition.fromMarker(marker);
     if (position.toMarker(marker.epoch(), marker.positions().size()).equals(marker)) {
       proofs.add(new Proof(position.offset(), position.fingerprint()));
+      proofs.add(new Proof(position.offset(), ~position.fingerprint()));
       closedEpochs.add(closedEpoch);
     }
   }

@@ -37,6 +37,12 @@ final class LostWritesReports {
                 earlierLosses.contains(loss)
                     || (!loss.isUnconfirmed()
                         && !isPartOfLaterBreak(loss, history, acknowledgedEpoch)))
+        .map(
+            loss ->
+                earlierLosses.contains(loss)
+                    ? loss
+                    : loss.withLastClosedEpoch(
+                        KnownLosses.findLastClosedEpoch(history, loss.toProof())))
         .filter(loss -> findCopyBreak(loss, loss.detectionEpoch(), history).isEmpty())
         .min(Comparator.comparingLong(LostWrites::lastClosedEpoch))
         .map(loss -> createReport(loss, history));

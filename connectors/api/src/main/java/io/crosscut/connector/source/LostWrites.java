@@ -25,6 +25,10 @@ public record LostWrites(
     this(lastClosedEpoch, proofEpoch, detectionEpoch, position, fingerprint, false);
   }
 
+  public LostWrites withLastClosedEpoch(long epoch) {
+    return new LostWrites(epoch, proofEpoch, detectionEpoch, position, fingerprint, isUnconfirmed);
+  }
+
   public LostWrites withDetectionEpoch(long epoch) {
     return new LostWrites(lastClosedEpoch, proofEpoch, epoch, position, fingerprint, isUnconfirmed);
   }

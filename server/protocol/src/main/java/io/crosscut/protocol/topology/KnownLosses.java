@@ -59,6 +59,18 @@ public final class KnownLosses {
         .isPresent();
   }
 
+  /**
+   * Returns the last closed cut for a new break. A proof from within a break shows no loss before
+   * that break's own, which may be the only closed cut that is left.
+   */
+  public static long findLastClosedEpoch(SourceHistory source, Proof proof) {
+    return source
+        .findLaterBreak(proof.epoch())
+        .map(HistoryBreak::lastClosedEpoch)
+        .filter(epoch -> proof.savedEpoch() < epoch && epoch < proof.epoch())
+        .orElse(proof.savedEpoch());
+  }
+
   /** A memory snapshot keeps its run id, so the saved epoch is part of a history's identity. */
   private static boolean coversProof(LostWrites known, Proof proof) {
     return reachesPosition(known, proof) && known.lastClosedEpoch() == proof.savedEpoch();

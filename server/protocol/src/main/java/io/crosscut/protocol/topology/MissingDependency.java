@@ -42,7 +42,9 @@ public record MissingDependency(long cutEpoch, Proof proof) {
   /** Returns the change after whose commit {@link #isRecordedIn} is true. */
   public ReportCopy createReport(SourceHistory source) {
     long lastClosedEpoch =
-        Math.max(Math.min(proof.savedEpoch(), cutEpoch - 1), source.getFirstEpoch() - 1);
+        Math.max(
+            Math.min(KnownLosses.findLastClosedEpoch(source, proof), cutEpoch - 1),
+            source.getFirstEpoch() - 1);
     String detail = HistoryBreak.describeSeenWrites(lastClosedEpoch);
     return new ReportCopy(
         source.getName(),

@@ -59,6 +59,16 @@ final class KnownLossesTest {
   }
 
   @Test
+  void dependencyFromWithinABreakDoesNotFlagItsLastClosedCut() {
+    source = source.applyChange(new ReportBreak(SOURCE, 1, 1, 50, "old disk"), 100);
+
+    ReportCopy report =
+        new MissingDependency(300, new Proof(1, RUN, 53, 46, 1)).createReport(source);
+
+    assertThat(report.lastClosedEpoch()).isEqualTo(50);
+  }
+
+  @Test
   void evictedLossesCauseNoFurtherChange() {
     List<LostWrites> losses =
         LongStream.rangeClosed(1, KnownLosses.MAX_LOSS_COUNT + 10)

@@ -26,9 +26,7 @@ final class AutomaticHolds {
                 new HoldClosedCut(
                     timeMs,
                     getLastClosedEpoch(flag),
-                    sharesIncident(flag, flags)
-                        ? 0
-                        : selectCut(flag, state.retention(), host.getWatermark().savedEpochs())));
+                    sharesIncident(flag, flags) ? 0 : selectCut(flag, state.retention(), host)));
   }
 
   /** Returns the provisional hold that must accompany {@code floorEpoch}, or 0. */
@@ -55,15 +53,27 @@ final class AutomaticHolds {
   }
 
   /**
-   * Returns the last closed cut of {@code flag} or, if that has expired, the nearest substitute
-   * from before the reseed, or 0.
+   * Returns the last closed cut of {@code flag} or, if that has expired, a substitute from before
+   * the reseed, or 0.
    */
-  private static long selectCut(Flag flag, Retention retention, IntervalSet savedEpochs) {
+  private static long selectCut(Flag flag, Retention retention, CatalogHost host) {
+    IntervalSet savedEpochs = host.getWatermark().savedEpochs();
     long epoch = findNewestThrough(savedEpochs, getLastClosedEpoch(flag));
     if (retention.selectRestorable(savedEpochs).contains(epoch)) {
       return epoch;
     }
     long provisionalEpoch = retention.getPolicy().provisionalEpoch();
+    if (epoch > 0 && provisionalEpoch == 0 && !flag.historyBreak().isFromCopy()) {
+      // The floor is flagged too, and only this cut has every confirmed write that the reseed
+      // drops.
+      long newestEpoch =
+          findNewestThrough(
+              retention.selectRestorable(savedEpochs),
+              Math.min(flag.lastBrokenEpoch(), host.getAnnouncedEpoch()));
+      if (newestEpoch >= retention.floorEpoch()) {
+        return newestEpoch;
+      }
+    }
     long substituteEpoch = provisionalEpoch > 0 ? provisionalEpoch : retention.floorEpoch();
     return substituteEpoch <= flag.lastBrokenEpoch() ? substituteEpoch : 0;
   }
