@@ -35,6 +35,12 @@ final class ClusterProgress {
   /** The sessions' lists that are not empty. For the event loop only. */
   final Set<DamagedBlobs> damagedBlobs = new LinkedHashSet<>();
 
+  /** The newest announced cut that has this log's marker. */
+  volatile long shippedSavedEpoch;
+
+  /** The {@link #shippedSavedEpoch} that the source has stored with its last marker. */
+  volatile long sourceSavedEpoch;
+
   long getSavedEpoch() {
     return savedEpoch.get();
   }

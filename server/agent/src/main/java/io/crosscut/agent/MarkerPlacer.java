@@ -221,6 +221,8 @@ final class MarkerPlacer {
       throws IOException {
     MarkerEntry lastEntry = journal.getLastEntry();
     Marker previous = lastEntry == null ? null : lastEntry.marker();
+    long savedEpoch = progress.shippedSavedEpoch;
+    source.raiseClosedEpoch(savedEpoch);
     List<MarkerEntry> entries = new ArrayList<>();
     for (Marker marker : source.placeMarkers(journal.getLastEpoch() + 1, lastEpoch, previous)) {
       long epoch = marker.epoch();
@@ -241,6 +243,7 @@ final class MarkerPlacer {
     journal.append(entries);
     // The empty range records at the source that the journal has reached lastEpoch.
     source.placeMarkers(lastEpoch + 1, lastEpoch, requireNonNull(journal.getLastEntry()).marker());
+    progress.sourceSavedEpoch = savedEpoch;
     return lastEpoch;
   }
 

@@ -156,6 +156,11 @@ final class Shipper implements StandbyLink.Listener {
     }
     grantedBytes = group.findQuorumValue(Acknowledgement::windowBytes).orElse(0);
     context.progress().raiseSavedEpoch(link.getAcknowledgement().orElseThrow().savedEpoch());
+    long shippedEpoch = Math.min(group.findReplicatedEpoch().orElse(0), getSendingEpoch() - 1);
+    context.progress().shippedSavedEpoch =
+        Math.max(
+            context.progress().shippedSavedEpoch,
+            Math.min(shippedEpoch, group.findAnnouncedEpoch()));
     sender.handleAcknowledgement();
   }
 

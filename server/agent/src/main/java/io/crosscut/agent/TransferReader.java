@@ -121,9 +121,14 @@ final class TransferReader {
     source.requireStreamsInTopology(encoder.getUsedStreamCount(), Topology.MAX_EPOCH);
     // Second, so that it compares the names of at least those streams.
     source.followTopology();
+    // The catalog keeps this cut for a later break, so no later proof may name an older one.
+    long savedEpoch =
+        progress.sourceSavedEpoch >= entry.generation()
+            ? progress.sourceSavedEpoch
+            : progress.getSavedEpoch();
     DeltaManifest.Context context =
         new DeltaManifest.Context(
-            progress.topologyEpoch, progress.getSavedEpoch(), source.isSealedAt(entry.marker()));
+            progress.topologyEpoch, savedEpoch, source.isSealedAt(entry.marker()));
     source.verifyMarker(entry.marker());
     if (encoder.needsRunEnds()) {
       encoder.acceptRunEnds(cursor.listRunEnds(entry.marker()));

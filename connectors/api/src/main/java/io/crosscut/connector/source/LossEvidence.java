@@ -16,9 +16,9 @@ public interface LossEvidence {
   void retainUnsavedFrom(@Nullable Marker savedMarker) throws IOException;
 
   /**
-   * Tells a copy of the source that no cut up to {@code epoch} depends on an unreported write of
-   * it. Its later proofs may name that cut as their {@link Proof#savedEpoch}, and so flag fewer
-   * cuts.
+   * Tells the source, or a copy of it, that no cut up to {@code epoch} depends on an unreported
+   * write of it. Its later proofs may name that cut as their {@link Proof#savedEpoch}, and so flag
+   * fewer cuts. The next marker should make it durable, because older cuts can then expire.
    */
   default void raiseClosedEpoch(long epoch) throws IOException {}
 

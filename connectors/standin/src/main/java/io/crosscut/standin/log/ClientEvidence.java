@@ -72,7 +72,8 @@ public final class ClientEvidence {
     control = log.getControlBlock();
     signerFactory = source -> new ProofSigner(config.clusterId(), config.getTimeline(), source);
     signer = signerFactory.apply(name);
-    storedSavedEpoch = readSavedEpoch();
+    storedSavedEpoch =
+        Math.max(readSavedEpoch(), new PlacedEpochFile(disk, dataDirectory).readSavedEpoch());
     nextStoreAtNanos = clock.getMonotonicNanos();
     lostWritesFile = LostWritesFile.getFile(disk, dataDirectory, /* isUnconfirmed= */ false);
     lostWrites = readLostWrites();

@@ -14,12 +14,13 @@ import java.nio.file.Path;
  * The greatest epoch of any marker in a service's log, above which a new control block starts (rule
  * 6), and the greatest that the agent had journaled by then. The agent stores them in the service's
  * data directory, so that the service needs no file of the agent. It has two copies, of which a
- * torn write or a damaged byte leaves one valid.
+ * torn write or a damaged byte leaves one valid. A saved epoch with its checksum follows them.
  */
 final class PlacedEpochFile {
   private static final FileFormat FORMAT = new FileFormat("XPLE", 2);
   private static final int COPY_BYTES = FileFormat.HEADER_BYTES + 2 * Long.BYTES + Integer.BYTES;
   private static final int FILE_BYTES = 2 * COPY_BYTES;
+  private static final int SAVED_EPOCH_BYTES = Long.BYTES + Integer.BYTES;
 
   private final Disk disk;
   private final Path dataDirectory;
@@ -32,11 +33,11 @@ final class PlacedEpochFile {
     path = dataDirectory.resolve("placed-epoch");
   }
 
-  /** Durably stores the maximum of {@code progress} and the stored value. */
-  void raiseProgress(MarkerProgress progress) throws IOException {
+  /** Durably stores the maximum of each argument and its stored value. */
+  void raiseProgress(MarkerProgress progress, long savedEpoch) throws IOException {
     try (DiskFile file = disk.openForWriting(path)) {
       isNameDurable &= file.getSize() > 0;
-      writeMaximum(file, progress);
+      writeMaximum(file, progress, savedEpoch);
       file.sync();
     }
     if (!isNameDurable) {
@@ -45,9 +46,40 @@ final class PlacedEpochFile {
     }
   }
 
-  private static void writeMaximum(DiskFile file, MarkerProgress progress) throws IOException {
+  private static void writeMaximum(DiskFile file, MarkerProgress progress, long savedEpoch)
+      throws IOException {
     ByteBuffer copy = encodeCopy(progress.getMaximum(readProgress(file)));
-    file.write(ByteBuffer.allocate(FILE_BYTES).put(copy.duplicate()).put(copy).flip(), 0);
+    file.write(
+        ByteBuffer.allocate(FILE_BYTES + SAVED_EPOCH_BYTES)
+            .put(copy.duplicate())
+            .put(copy)
+            .put(encodeSavedEpoch(Math.max(savedEpoch, readSavedEpoch(file))))
+            .flip(),
+        0);
+  }
+
+  /** Returns 0 if the saved epoch is absent or damaged. */
+  long readSavedEpoch() throws IOException {
+    try (DiskFile file = disk.openForReading(path)) {
+      return readSavedEpoch(file);
+    } catch (NoSuchFileException absent) {
+      return 0;
+    }
+  }
+
+  private static long readSavedEpoch(DiskFile file) throws IOException {
+    if (file.getSize() < FILE_BYTES + SAVED_EPOCH_BYTES) {
+      return 0;
+    }
+    ByteBuffer content = ByteBuffer.allocate(SAVED_EPOCH_BYTES);
+    file.read(content, FILE_BYTES);
+    long epoch = content.getLong(0);
+    return content.slice(0, SAVED_EPOCH_BYTES).equals(encodeSavedEpoch(epoch)) ? epoch : 0;
+  }
+
+  private static ByteBuffer encodeSavedEpoch(long epoch) {
+    ByteBuffer content = ByteBuffer.allocate(SAVED_EPOCH_BYTES).putLong(epoch);
+    return content.putInt(Hashes.computeCrc32c(content.array(), 0, Long.BYTES)).flip();
   }
 
   /** Returns zeros if no {@link #raiseProgress} has completed. */

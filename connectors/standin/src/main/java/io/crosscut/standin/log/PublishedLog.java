@@ -88,7 +88,8 @@ public final class PublishedLog implements Closeable {
     // A file in a wiped directory would prevent the service from claiming that directory.
     checkCurrent();
     placedEpoch.raiseProgress(
-        new MarkerProgress(previous == null ? 0 : previous.epoch(), lastEpoch));
+        new MarkerProgress(previous == null ? 0 : previous.epoch(), lastEpoch),
+        control.load(Field.SAVED_EPOCH));
     // A service that starts with another block after this check reads the epoch above.
     checkCurrent();
     return markers;
@@ -164,7 +165,7 @@ public final class PublishedLog implements Closeable {
   }
 
   public void setSavedEpoch(long epoch) {
-    control.store(Field.SAVED_EPOCH, epoch);
+    raiseSavedEpoch(epoch);
     control.store(Field.SHIPPED_SAVED_EPOCH, epoch);
   }
 

@@ -13,7 +13,7 @@ final class ClosedCutHoldScenarioTest extends PaymentScenario {
   @BeforeEach
   void startSystem() {
     startWithoutClients(
-        SystemParameters.createBuilder().withRetentionS(2.0).withDiskLimitBytes(2_000_000L));
+        SystemParameters.createBuilder().withRetentionS(6.0).withDiskLimitBytes(2_000_000L));
   }
 
   @ParameterizedTest
