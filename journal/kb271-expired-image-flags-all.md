@@ -9,7 +9,7 @@
 **Fix.** Without a fingerprint, the run at that position decides, for the log that the agent found at its start. If the last closed cut has expired nevertheless, and there is no provisional
 hold, the generation's newest cut is held.
 
-**Test.** `ClosedCutHoldScenarioTest.replacementFromAnExpiredImageHoldsTheConfirmedWrites`.
+**Test.** `ClosedCutHoldScenarioTest.replacementFromAnExpiredImageHoldsTheConfirmedWrites`, and `SubstituteHoldTest`.
 
 **Cost and limits.** A clone of the memory keeps its run. If it wrote at compacted positions before its agent started, only its clients' proofs flag the earlier cuts. An image from before the source's last 256 runs
-still flags every cut.
+still flags every cut, and so does one that has taken writes, which nothing dates (`expiredImageWithOwnWritesLeavesAnUnflaggedCut`, an expected failure).

@@ -1,5 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
+import io.crosscut.knownbugs.KnownBug;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.simulation.SimulatedDisk;
@@ -16,9 +18,26 @@ final class ClosedCutHoldScenarioTest extends PaymentScenario {
         SystemParameters.createBuilder().withRetentionS(6.0).withDiskLimitBytes(2_000_000L));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void replacementFromAnExpiredImageHoldsTheConfirmedWrites(boolean hasOwnWrite) {
+  @Test
+  void replacementFromAnExpiredImageHoldsTheConfirmedWrites() {
+    long rowEpoch = replaceHostFromExpiredImage(false);
+
+    assertThat(listHeldEpochs()).singleElement().matches(epoch -> epoch >= rowEpoch);
+    assertThat(getFlags().listBreaks(listHeldEpochs().getFirst()))
+        .as("breaks of the held cut")
+        .isEmpty();
+  }
+
+  @Test
+  @KnownBug(ids = "KB271", failure = "rule 14: every cut that")
+  void expiredImageWithOwnWritesLeavesAnUnflaggedCut() {
+    var _ = replaceHostFromExpiredImage(true);
+
+    assertThat(listHeldEpochs()).anyMatch(epoch -> getFlags().listBreaks(epoch).isEmpty());
+  }
+
+  /** Returns the epoch of the replaced host's last row. */
+  private long replaceHostFromExpiredImage(boolean hasOwnWrite) {
     writeRow();
     SimulatedDisk.Snapshot disk = copyDisk(database);
     writeRow();
@@ -36,11 +55,7 @@ final class ClosedCutHoldScenarioTest extends PaymentScenario {
     replacement.startAgent(CLONE);
     replacement.confirmTakeover(system);
     simulation.runFor(TIMEOUT);
-
-    assertThat(listHeldEpochs()).singleElement().matches(epoch -> epoch >= rowEpoch);
-    assertThat(getFlags().listBreaks(listHeldEpochs().getFirst()))
-        .as("breaks of the held cut")
-        .hasSize(hasOwnWrite ? 1 : 0);
+    return rowEpoch;
   }
 
   @ParameterizedTest
