@@ -15,3 +15,5 @@ The simulator's `TokenChecker` now omits MACs under the same condition as its cl
 
 **Cost and limits.** Standbys know the epoch key. A wait that finds a loss takes up to four more fsyncs. A proof that a later break of its source can explain needs the
 service, which alone knows whether production has continued that history. After a promotion it therefore flags only the cuts of that break.
+
+**Rerun on 794c9a23.** Both cases pass in a copy with `--accept-flagged` and dffd5f36's client library for the payment. Today's library [sends a proof](kb11-write-dependencies.md), which flags the cuts before the trigger.

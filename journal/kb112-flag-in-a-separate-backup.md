@@ -15,3 +15,5 @@ false. The case and its control pass.
 
 **Cost.** A new configuration key, which earlier releases refuse; it is written only for a flagged cut. A further new backup from the same file
 is flagged again until the key is removed. A directory that an earlier release promoted has no key.
+
+**Rerun on 794c9a23.** The case passes in a copy that promotes and restores with `--accept-flagged`.

@@ -13,3 +13,5 @@ The first fix let eight reconnections of the agent evict a stored claim, because
 **Test.** Two cases of `LinkOutageEvidenceScenarioTest` were expected failures before. Four more reconnect or restart the agent 20 times.
 
 **Cost.** A new field in `writers`. A witness keeps eight such claims of an agent.
+
+**Rerun on 794c9a23.** Both cases pass in a copy that restores with `--accept-flagged`. The message's own proof can now flag the cut too, but `restore` named the break that the agents had reported.

@@ -11,3 +11,5 @@
 **Test.** `ReconciliationTest.printedCutListsTheWritesOfATimelineWithoutASavedCut`. It was an expected failure before the fix.
 
 **Cost.** None.
+
+**Rerun on 794c9a23.** The case passes in a copy that adds `--accept-timeline-loss` to the second promotion, as [KB111](kb111-timeline-backed-up-elsewhere.md) requires.

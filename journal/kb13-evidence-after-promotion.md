@@ -15,3 +15,5 @@ clone flag nothing, and that a reported clone keeps its last closed cut.
 
 **Cost and limits.** A copy or old disk that first takes writes after the promotion cannot be told from one that took them before, so it flags too, and waits on the
 new timeline need `acknowledge`. Nothing is compared once the final cut has expired.
+
+**Rerun on 794c9a23.** The case passes in a copy with `--accept-flagged` and dffd5f36's client library for the payment. Today's library [sends a proof](kb11-write-dependencies.md), which flags the cuts before the trigger.

@@ -11,3 +11,5 @@
 **Test.** `LossEvidenceScenarioTest.proofFlagsTheCutsBeforeALaterBreakAlthoughItsPositionIsInABase` was an expected failure.
 
 **Cost.** After a real rollback, an old token of a write that the backup has can flag closed cuts too, and needs another `acknowledge`.
+
+**Rerun on 794c9a23.** The case passes in a copy with `--accept-flagged` and dffd5f36's client library for the payment. Today's library [sends a proof](kb11-write-dependencies.md), which flags the cuts before the trigger. The copy checks every held cut.

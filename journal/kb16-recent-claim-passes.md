@@ -13,3 +13,5 @@
 **Cost.** Readers pause for up to 4 s for each read while an old disk or an image starts, and `status` can show a flag for that long. `MissingCuts` and `StorageReport` have a new field, which older nodes skip.
 
 **An independent test of the fix** read the change, and found no reader that computes its own flags. In an upgrade from dffd5f36, a payment was confirmed unflagged and `status` became `healthy` after each of 12 restarts. It did not try the pending interval on real processes. `StatusBuilderTest` and `TokenChecker` changed only constructor calls, and are as strict as before.
+
+**Rerun on 794c9a23.** The case passes in a copy with `--accept-flagged` and dffd5f36's client library for the payment. Today's library [sends a proof](kb11-write-dependencies.md), which flags the cuts before the trigger.

@@ -11,3 +11,5 @@
 **Test.** `RestoredServicesTest.productionRefusesOneRestoredServiceAndAFailoverRecoversIt` runs that remedy. It replaces an expected failure which required the restored directory to start.
 
 **Cost.** A damaged state store without a copy needs a failover of all services.
+
+**Rerun on 794c9a23.** The case passes as soon as the document lacks the former remedy, so only the test above runs the new one.

@@ -11,3 +11,5 @@
 **Test.** `ProofCapacityTest`; its first case was an expected failure before.
 
 **Cost.** One more set update for each new proof, and at most 4,096 proofs in each set.
+
+**Rerun on 794c9a23.** The case passes in a copy that restores with `--accept-flagged`. That is inconclusive, because the message's own proof may flag the cut too.

@@ -11,3 +11,5 @@
 **Test.** `ReportedStateScenarioTest.brokenLinkFromTheLeaderToOneStandbyDoesNotRaiseTheAge`.
 
 **Cost and limits.** That standby proves no age, so the age is null if another one fails too.
+
+**Rerun on 794c9a23.** The case had no result: the leader changed, which ends its trigger.

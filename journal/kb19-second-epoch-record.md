@@ -20,3 +20,5 @@ can detect.
 They now send it nothing until they have committed a new command (`emptyAgentThatReachesAFollowerFirstMakesTheLeaderWait`). After a rollback of the whole region, the
 rebooted agents [wait for their standbys](kb18-two-copies-one-epoch.md) (`rollbackOfTheWholeRegionReopensNoEpochOfAnIsolatedStandby`). While no standby is reachable, epochs still
 open, but their markers are not shipped. The limit is that of KB18; the earliest record then dates the cut.
+
+**Rerun on 794c9a23.** The case passes in a copy that restores with `--accept-flagged`.

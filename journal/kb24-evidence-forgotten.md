@@ -11,3 +11,5 @@
 **Test.** `proofOfARefusedWaitSurvivesARollingRestartOfTheStandbys` and `proofSurvivesDamageOfItsFile` in `LossEvidenceScenarioTest`, and `ProvenLossScenarioTest`.
 
 **Cost.** A new file, `evidence`, on each standby.
+
+**Rerun on 794c9a23.** Both cases pass in a copy with `--accept-flagged` and dffd5f36's client library for the payment. Today's library [sends a proof](kb11-write-dependencies.md), which flags the cuts before the trigger.
