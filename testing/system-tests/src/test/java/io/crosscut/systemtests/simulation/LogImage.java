@@ -63,6 +63,7 @@ final class LogImage {
   private long startPosition;
   private long scannedPosition;
   private long validEndPosition;
+  private long lastEntryPosition;
   private long damagedPosition = -1;
 
   LogImage(Disk disk, Path directory, Listener listener) {
@@ -188,12 +189,14 @@ final class LogImage {
     validEndPosition = Math.max(validEndPosition, startPosition);
     for (; ; scannedPosition++) {
       long entryPosition = scannedPosition;
+      long previousEntryPosition = lastEntryPosition;
       scannedPosition = reader.scanEntries(entryPosition, this::addEntry);
       boolean hasEntries = scannedPosition > entryPosition;
       boolean isLogEnd =
           scannedPosition >= minEndPosition && reader.findNextSegment(scannedPosition).isEmpty();
       if ((hasEntries || isLogEnd) && entryPosition > validEndPosition) {
-        checkHole(device, validEndPosition, entryPosition);
+        // The last entry can have been damaged since its scan, which recovery sees as one hole.
+        checkHole(device, Math.max(previousEntryPosition, findSegmentStart()), entryPosition);
       }
       if (hasEntries) {
         validEndPosition = scannedPosition;
@@ -212,6 +215,10 @@ final class LogImage {
     return startPosition > previousStart;
   }
 
+  private long findSegmentStart() throws IOException {
+    return parseSegmentStart(findSegment(validEndPosition).getFileName().toString());
+  }
+
   /**
    * Checks that a fault has hit the range between two valid entries. A torn write counts, because
    * recovery cannot always distinguish it from damage, and then keeps it.
@@ -220,8 +227,9 @@ final class LogImage {
     Path segment = findSegment(position);
     long offset =
         position - parseSegmentStart(segment.getFileName().toString()) + SEGMENT_HEADER_BYTES;
+    // The first byte that a truncation removes follows the hole.
     requireTrue(
-        device.mayHaveInvalidBytes(segment, offset, offset + endPosition - position),
+        device.mayHaveInvalidBytes(segment, offset, offset + endPosition - position + 1),
         "P1: %s has a hole from position %d to %d without any damage",
         directory,
         position,
@@ -251,6 +259,7 @@ final class LogImage {
 
   /** A {@code DeltaEntry} is the node's own claim, so it makes no delta complete. */
   private void addEntry(LogReader.Entry logEntry) throws IOException {
+    lastEntryPosition = logEntry.position();
     StoreEntry entry = StoreEntry.decode(logEntry.body());
     if (entry instanceof FrameEntry(Frame frame)) {
       frames.put(
