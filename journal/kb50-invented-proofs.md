@@ -11,3 +11,5 @@
 **Test.** `LossEvidenceScenarioTest.inventedProofsDoNotEvictTheProofOfARefusedWait` was an expected failure.
 
 **Cost.** Up to 16 hashes for each proof that a cut lacks; one for each timeline in practice.
+
+**Rerun on 794c9a23.** The case passes in a copy with `--accept-flagged` and dffd5f36's client library for the payment. Today's library [sends a proof](kb11-write-dependencies.md), which flags the cuts before the trigger.
