@@ -15,4 +15,4 @@ that ignores them would call durable data lost. A frame inside a hole still coun
 injector marked only the first byte of an erased range, and a hole that two scans saw in parts counted as two.
 
 The preceding entry was added after 1 of 150 further seeds failed (seed 204, disk faults only). A bit was flipped 4 bytes before the end of the last entry, which the checker had
-already scanned, and the log continued 4 bytes after that end. That change has had no second reader.
+already scanned, and the log continued 4 bytes after that end. A [second reader](test-changes.md#the-narrowed-excuses) accepted that change.

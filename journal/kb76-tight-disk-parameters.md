@@ -14,4 +14,6 @@ The present cases are below that size too, and each fails without its fix.
 
 **Restored.** `savesTheBacklogOfALongerOutageWithoutAGap` has both outages of 35 s at 6 MB, and requires a fresh cut 15 s after each, and no gap.
 
-**Not restored.** In the reserve case, the live data is about half the limit. KB105 has its own test.
+**Expected failure.** `savesFreshCutsWhenTheLiveDataTakesAlmostHalfOfTheLimit` has the reserve case at 3.4 MB. A second reader ran it with seed 2 for 215 s.
+Cuts did not stop at once: 91 followed between 50 s and 185 s, while the loss window grew to over two minutes. In the last 30 s, with fast disks again, both reporting standbys
+were full, and no cut followed. That matches KB105, but the cause was not traced.

@@ -346,3 +346,38 @@ Second reading, without a run: accepted. The excuse needs both losses, a damaged
 This replaces the revert above. Beside the other forks, one of four runs counted 95 stalled writes. Load from those forks is the inferred cause; the run was not diagnosed.
 No limit, workload or assertion changed. A second reader judged the latency check at least as sensitive, since saturated CPUs raise its limit to 250 ms. That reader
 also noted two losses: a stall that appears only under contention is not excluded, and the class's other checks no longer run under contention.
+
+## The narrowed excuses
+
+A reader who had written none of them read the changes for KB70 to KB81, and those to the simulator in 3ab0336d. That reader ran `FileDamageScenarioTest`,
+`WriteLatencyScenarioTest` and `InterruptedSeedingScenarioTest` on fe32e7c3, where they passed, and the reserve case of KB76. The rest is from reading.
+
+| Change | Verdict |
+|---|---|
+| KB70, KB71: more faults | No check is weaker. An old seed number may now give another schedule |
+| KB73: a hole needs a damaged byte | Stricter, also after 7587817f: damage to an entry that was already scanned does start a hole. One damaged byte still excuses a hole of any length |
+| KB74: lost copies and watermarks | Stricter, and a test makes each new condition fail |
+| KB75 | Stricter, and the two kept excuses are justified. No test makes the new checks of `LostCopyFaults` and `BreakChecker` fail. The first exempts every cut up to the last repair in any group. The second accepts a copy's cut that expired without ever being held |
+| KB76 | Accepted: the first limits are below the documented size. The restored outage case has a fixed rate, and no longer forbids `full`. The reserve case is now an [expected failure](kb76-tight-disk-parameters.md) |
+| KB77, KB81 | No test changed. Without a majority of coordinators, cuts may pause, so `after_rejoin` is right. The failures with two queue servers stay unexplained |
+| KB78 | New and deterministic. Its second case shows that it can fail |
+| KB79 and `WorkloadTest` | Stricter, and the four earlier cases remain. The margin of 10 s depends on timing, but `BenchTest` has no disk fault of a service |
+| KB80 and `VerdictTest.addBreakPhase` | Stricter. The old phase followed the gap that it excused, and a new case requires a violation for that order. The margin of 2 s for flags could fail a run on an overloaded machine |
+| The observer skips the status `unknown` | **Slightly weaker.** That line ended the observer. Now nothing reports it, even in a phase without faults |
+| 3ab0336d: the model stores its snapshot | As strict. Each snapshot still has its own index, and a base must equal exactly one. The model writes one atomic file, so it cannot show a missing sync of the real store's links |
+| `SavedCuts`, rule 20 | **Not corrected.** Any earlier break of the source passes, even an acknowledged one. The exemption for 8 epochs does not require that the lost write is in a compacted base, as the [guarantees](../docs/guarantees.md#dependencies-of-a-write) do |
+
+CI runs fixed seeds in simulated time, so load cannot fail the simulator's new checks.
+
+### Changed copies of the reproductions
+
+| Change | Verdict |
+|---|---|
+| `--accept-flagged` for KB11, KB12, KB19 and KB112; `--accept-timeline-loss` for KB4 and KB129 | Trigger and check remain |
+| KB10, KB13, KB15, KB16, KB24, KB50 and KB164 with the earlier client library | Valid: the copy requires that no cut is flagged before the trigger. A pass with today's library shows nothing. KB15 is stricter, since it checks every held cut |
+| KB165 with today's library | **Inconclusive.** The message's own proof can flag the cut although the bug exists |
+| KB122 | The exit code has the same weakness. Only the break that `restore` [named](kb122-link-outage-evidence.md) shows the fix |
+| KB32 and KB162 create the takeover file | The checks remain. KB32 now shows a takeover with an operator, where the original required one without. KB162 needs the earlier library too, and does not require an unflagged start |
+| KB3 starts the third standby if `retention lower` is refused | Accepted. If the command succeeds, the original schedule runs, and the held cut must restore in both cases |
+| KB46 reads the catalog leader from the logs | Accepted. Nothing confirms that this node still leads during the restore |
+| The controls of KB1 and KB2 run `recover` | The triggers are unchanged. These controls did not run, and a refused promotion passes. So a pass need not show that the damage was detected |

@@ -62,6 +62,21 @@ final class TightDiskScenarioTest extends Scenario {
         .isGreaterThanOrEqualTo(lossWindows.size() * 95L / 100);
   }
 
+  /** The live data of 1.6 MB takes almost half of the limit. */
+  @Test
+  @KnownBug(ids = "KB105", failure = "loss window with a limit of 3,400,000 bytes")
+  void savesFreshCutsWhenTheLiveDataTakesAlmostHalfOfTheLimit() {
+    startSystem(30_000, 1200, 3_400_000L);
+    simulation.runFor(Duration.ofSeconds(20));
+    editDisks(disk -> disk.setSyncLatency(Duration.ofMillis(100)));
+
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(getLossWindow())
+        .as("loss window with a limit of 3,400,000 bytes")
+        .isLessThan(Duration.ofSeconds(1));
+  }
+
   /** A standby is full at 2.6 MB, and the same 1.5 MB are briefly in deltas and in a base. */
   @Test
   void storesNewDataUntilItHasDeletedTheDeltasOfALargerBase() {
