@@ -43,6 +43,9 @@ final class AbsentProofs {
   /** A watermark from after each proof was stored. */
   private final Map<AbsentProof, Long> storedEpochs = new HashMap<>();
 
+  /** The watermark at the first {@link #removeForwardedProof} of each unknown proof. */
+  private final Map<Proof, Long> forwardedEpochs = new HashMap<>();
+
   AbsentProofs(EvidenceFile file) {
     this.file = file;
   }
@@ -58,7 +61,7 @@ final class AbsentProofs {
               .computeIfAbsent(source, _ -> new LinkedHashSet<>());
       proofs.add(proof);
       if (proofs.size() > WriterVote.MAX_ABSENT_PROOFS) {
-        proofs.removeFirst();
+        forwardedEpochs.remove(proofs.removeFirst());
       }
     }
   }
@@ -78,6 +81,21 @@ final class AbsentProofs {
     return authentic.isEmpty()
         ? List.copyOf(unverifiedProofs.getOrDefault(source, Collections.emptySortedSet()))
         : authentic;
+  }
+
+  /**
+   * Deletes {@code proof} if it has no verdict. It normally names a saved write, which a service
+   * with an old or empty disk would report as lost. A writer with a stalled disk forwards nothing
+   * and places no marker, so {@code savedEpoch} must have risen since the first call.
+   */
+  void removeForwardedProof(SourceHistory source, Proof proof, long savedEpoch) {
+    Set<Proof> proofs = unknownProofs.get(new SourceKey(source.timeline(), source.getName()));
+    if (proofs != null
+        && proofs.contains(proof)
+        && forwardedEpochs.computeIfAbsent(proof, _ -> savedEpoch) < savedEpoch) {
+      proofs.remove(proof);
+      forwardedEpochs.remove(proof);
+    }
   }
 
   /**

@@ -196,6 +196,14 @@ final class AgentService {
     }
 
     @Override
+    public void onProofForwarded(Hello agent, Proof proof) {
+      long savedEpoch = writer.getDurableState().getWatermark().epoch();
+      findSourceOf(agent)
+          .ifPresent(
+              source -> evidence.getAbsentProofs().removeForwardedProof(source, proof, savedEpoch));
+    }
+
+    @Override
     public @Nullable MissingDependency findMissingDependency(Hello agent) {
       return findSourceOf(agent)
           .map(

@@ -54,6 +54,9 @@ public final class WriterRegistry {
       return List.of();
     }
 
+    /** The writer has had {@code proof} for long enough to pass it to its service. */
+    default void onProofForwarded(Hello agent, Proof proof) {}
+
     /** See {@link WriterVote#missingDependency}. */
     default @Nullable MissingDependency findMissingDependency(Hello agent) {
       return null;
@@ -74,6 +77,9 @@ public final class WriterRegistry {
 
   /** Five claims, and less than the timeout after which a dialer replaces its connection. */
   private static final long READ_IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Ten claims. A writer forwards its proofs in the inspection that precedes each claim. */
+  private static final long PROOF_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(1_000);
 
   static final int MAX_COMPETING_CLAIMS = 8;
   private static final long MAX_QUEUED_BYTES = 64 << 10;
@@ -160,6 +166,10 @@ public final class WriterRegistry {
     private final long id = ++lastId;
     private final Election election;
     private final Connection connection;
+
+    /** For each of {@link #sentProofs}, since when this process has had it as the writer. */
+    private final Map<Proof, Long> deliveryNanosByProof = new HashMap<>();
+
     private long processId;
     private @Nullable WriterClaim claim;
     private long claimedAtNanos;
@@ -235,8 +245,23 @@ public final class WriterRegistry {
         file.putUncomparedClaim(election.agent, new CompetingClaim(id, candidate, false, false));
       }
       updateReporters(received);
+      reportForwardedProofs();
       election.grantFreeVote();
       sendVote();
+    }
+
+    private void reportForwardedProofs() {
+      if (getPriority() != Priority.WRITER || getCandidate().tail() == null) {
+        deliveryNanosByProof.clear();
+        return;
+      }
+      deliveryNanosByProof.keySet().retainAll(sentProofs);
+      for (Proof proof : sentProofs) {
+        long deliveryNanos = deliveryNanosByProof.computeIfAbsent(proof, _ -> claimedAtNanos);
+        if (claimedAtNanos - deliveryNanos >= PROOF_FORWARDING_DELAY_NANOS) {
+          witness.onProofForwarded(election.agent, proof);
+        }
+      }
     }
 
     private void updateReporters(WriterClaim received) {

@@ -186,8 +186,12 @@ abstract class PaymentScenario extends Scenario {
     assertThat(unclosedEpochs.listRanges()).as(UNCLOSED_CUTS).isEmpty();
   }
 
-  /** Evaluates a token with {@code proofs} once, as {@code crosscut wait} does. */
   void requireRefusedWait(List<WriteProof> proofs) {
+    requireWaitState(proofs, WaitResult.State.HISTORY_BREAK);
+  }
+
+  /** Evaluates a token with {@code proofs} once, as {@code crosscut wait} does. */
+  void requireWaitState(List<WriteProof> proofs, WaitResult.State expectedState) {
     SimulatedProcess process = simulation.getHost("application").startProcess("wait", _ -> {});
     int group = getHistory(database).placement().getGroup();
     WatermarkReader reader =
@@ -215,9 +219,7 @@ abstract class PaymentScenario extends Scenario {
                 new ProofReader(_ -> reader.getNodes()))
             .getFirst();
     system.runUntil("the wait has ended", result::isDone, TIMEOUT);
-    assertThat(result.join().state())
-        .as("result of the wait")
-        .isEqualTo(WaitResult.State.HISTORY_BREAK);
+    assertThat(result.join().state()).as("result of the wait").isEqualTo(expectedState);
     process.kill();
   }
 
