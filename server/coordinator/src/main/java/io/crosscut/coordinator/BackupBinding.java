@@ -28,7 +28,8 @@ final class BackupBinding {
   private final Disk disk;
   private final Path file;
   private final int timeline;
-  private final Set<String> refusedStandbys = new HashSet<>();
+  private final Set<Long> loggedBackupIds = new HashSet<>();
+  private boolean isRefusing;
   private long backupId;
 
   BackupBinding(Disk disk, Path dataDirectory, int timeline) throws IOException {
@@ -43,11 +44,13 @@ final class BackupBinding {
             .orElse(0L);
   }
 
-  /** Returns whether {@code standby} may get the topology, and if so stores its backup id. */
-  boolean tryAdmitStandby(String standby, StandbyBeacon beacon) {
+  /**
+   * Returns whether the sender of {@code beacon} may get the topology, and stores its backup id if
+   * so.
+   */
+  boolean tryAdmitStandby(StandbyBeacon beacon) {
     if (beacon.backupId() == 0) {
       // An empty node is not bound yet. One with a topology has an earlier release.
-      refusedStandbys.remove(standby);
       return backupId == 0 || beacon.topologyTimeline() > 0;
     }
     if (beacon.backupId() != backupId) {
@@ -55,20 +58,21 @@ final class BackupBinding {
       if (backupId != 0
           && beacon.topologyTimeline() < timeline
           && !disk.exists(getConfirmationFile())) {
-        if (refusedStandbys.add(standby) && refusedStandbys.size() == 1) {
+        isRefusing = true;
+        if (loggedBackupIds.add(beacon.backupId())) {
           LOGGER.warn("this coordinator {}", findObstacle().orElseThrow());
         }
         return false;
       }
       storeBackupId(beacon.backupId());
     }
-    refusedStandbys.remove(standby);
+    isRefusing = false;
     return true;
   }
 
   /** Returns why the standbys are refused, and the remedy. */
   Optional<String> findObstacle() {
-    return refusedStandbys.isEmpty()
+    return !isRefusing
         ? Optional.empty()
         : Optional.of(
             "refuses the standbys, because timeline %d has a backup on others, which could be promoted without the later writes; name those in the [[standby]] tables, or erase their data and create the file %s"

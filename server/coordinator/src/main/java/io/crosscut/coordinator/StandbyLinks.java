@@ -188,7 +188,7 @@ final class StandbyLinks {
   }
 
   private void updateTopology(String standby, StandbyBeacon beacon) {
-    if (binding.tryAdmitStandby(standby, beacon)
+    if (binding.tryAdmitStandby(beacon)
         && publishedTopology
             .getVersion()
             .isNewerThan(new TopologyVersion(beacon.topologyTimeline(), beacon.topologyEpoch()))) {

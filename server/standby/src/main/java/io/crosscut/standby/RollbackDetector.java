@@ -18,8 +18,8 @@ import java.util.UUID;
  * journal/kb2-old-standby-disk-voted.md.
  */
 final class RollbackDetector {
-  /** A peer's monotonic clock minus this process's running time. */
-  private record ClockOffset(UUID bootId, long nanos) {}
+  /** A peer's monotonic clock minus this process's running time, which was {@code runningNanos}. */
+  private record ClockOffset(UUID bootId, long nanos, long runningNanos) {}
 
   private static final long TOLERANCE_NANOS = SECONDS.toNanos(1);
 
@@ -71,9 +71,18 @@ final class RollbackDetector {
     // The peer may have failed at the snapshot, and the third node saved later cuts with this one.
     boolean wasThirdNodeCurrent =
         ownState.peerWatermarks().keySet().stream()
-            .anyMatch(name -> !name.equals(peerName) && !hasMissedCuts(name, ownState));
+            .filter(name -> !name.equals(peerName))
+            .anyMatch(
+                name ->
+                    !hasMissedCuts(name, ownState) && !wasAbsentAt(name, previous.runningNanos()));
     return (isPeerDifferent || wasThirdNodeCurrent)
         && computeOffset(reading).nanos() - previous.nanos() > TOLERANCE_NANOS;
+  }
+
+  /** While no cuts are saved, only the age of its last state shows that a peer is absent. */
+  private boolean wasAbsentAt(String peerName, long atRunningNanos) {
+    ClockOffset last = offsetsByPeer.get(peerName);
+    return atRunningNanos - (last == null ? 0 : last.runningNanos()) > TOLERANCE_NANOS;
   }
 
   private static boolean hasSeenNewerState(PeerState state, NodeState ownState) {
@@ -91,6 +100,6 @@ final class RollbackDetector {
 
   private ClockOffset computeOffset(ClockReading reading) {
     updateRunningTime();
-    return new ClockOffset(reading.bootId(), reading.monotonicNanos() - runningNanos);
+    return new ClockOffset(reading.bootId(), reading.monotonicNanos() - runningNanos, runningNanos);
   }
 }

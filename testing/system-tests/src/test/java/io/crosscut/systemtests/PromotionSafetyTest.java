@@ -99,6 +99,24 @@ class PromotionSafetyTest {
   }
 
   @Test
+  void latestCutOfAnEarlierTimelineGetsAWarning() throws Exception {
+    startProduction(cluster.getDirectory(), UnaryOperator.identity());
+    promoteTo(warmDirectory).requireSuccess();
+    configFile = LocalCluster.getConfigFile(warmDirectory);
+    Object[] arguments = {
+      "restore", "--cut=latest", "--dry-run", "--output=" + directory.resolve("restored")
+    };
+
+    assertThat(runCommand(arguments).errorOutput()).contains("have no cut of timeline 2");
+
+    backUpToEmptyStandbys();
+    saveObject("second-timeline");
+    Result result = runCommand(arguments);
+    result.requireSuccess();
+    assertThat(result.errorOutput()).doesNotContain("have no cut of timeline");
+  }
+
+  @Test
   void configurationOfALaterTimelineIsRefused() throws Exception {
     startProduction(cluster.getDirectory(), UnaryOperator.identity());
     configFile = Files.copy(configFile, configFile.resolveSibling("later.toml"));

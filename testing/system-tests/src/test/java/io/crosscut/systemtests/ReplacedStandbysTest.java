@@ -14,6 +14,7 @@ import io.crosscut.protocol.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -64,6 +65,28 @@ class ReplacedStandbysTest extends OperatorTestBase {
 
     Files.createFile(confirmationFile);
     runCommand("wait", "--timeout=3m", tokenOption).requireSuccess();
+    waitUntil(
+        "no coordinator refuses the standbys",
+        () -> !runCommand("status").output().contains("abandon-"));
+  }
+
+  @Test
+  void refusalEndsWhenTwoFormerStandbysReturn() throws Exception {
+    startCluster();
+    writeAndSaveRow("on-old-standbys");
+    Path formerConfigFile = Files.copy(cluster.getConfigFile(), directory.resolve("former.toml"));
+    LocalCluster formerCluster = cluster;
+    cluster.killNodes(cluster.listNodes(Role.STANDBY));
+    replaceStandbys();
+    cluster.startNodes(cluster.listNodes(Role.STANDBY));
+    var _ = awaitConfirmationPath();
+
+    cluster.killNodes(cluster.listNodes(Role.STANDBY));
+    Files.move(formerConfigFile, cluster.getConfigFile(), StandardCopyOption.ATOMIC_MOVE);
+    cluster = formerCluster;
+    cluster.startNodes(cluster.listNodes(Role.STANDBY).subList(0, ClusterConfig.QUORUM));
+    writeAndSaveRow("after-the-return");
+
     waitUntil(
         "no coordinator refuses the standbys",
         () -> !runCommand("status").output().contains("abandon-"));

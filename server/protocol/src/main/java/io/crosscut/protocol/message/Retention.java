@@ -99,13 +99,24 @@ public record Retention(
             other.heldEpochs.contains(own.provisionalEpoch())
                 ? other.getPolicy().provisionalEpoch()
                 : own.provisionalEpoch(),
-            uniteEpochs(own.acknowledgedEpochs(), other.getPolicy().acknowledgedEpochs()),
+            uniteEpochs(listValidAcknowledgements(other), other.listValidAcknowledgements(this)),
             Stream.concat(
                     own.unreportedBreaks().stream(), other.getPolicy().unreportedBreaks().stream())
                 .distinct()
                 .toList(),
             other.getPolicy().promotion() == null ? own.promotion() : other.getPolicy().promotion(),
             own.recoveryCount()));
+  }
+
+  /** Omits the acknowledgements of cuts that a promotion known only to {@code other} dropped. */
+  private List<Long> listValidAcknowledgements(Retention other) {
+    Promotion own = getPolicy().promotion();
+    Promotion later = other.getPolicy().promotion();
+    if (later == null || (own != null && own.timeline() >= later.timeline())) {
+      return getPolicy().acknowledgedEpochs();
+    }
+    long finalEpoch = later.finalWatermark().epoch();
+    return getPolicy().acknowledgedEpochs().stream().filter(epoch -> epoch <= finalEpoch).toList();
   }
 
   private static List<Long> uniteEpochs(List<Long> first, List<Long> second) {

@@ -8,6 +8,8 @@ import io.crosscut.protocol.message.DecisionProtocol.AcknowledgeBreaks;
 import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
 import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.Retention.Policy;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.standby.catalog.CatalogCommand.Execute;
 import java.io.IOException;
@@ -41,5 +43,26 @@ final class DroppedAcknowledgementTest {
     }
 
     assertThat(state.retention().getPolicy().acknowledgedEpochs()).containsExactly(10L, 20L);
+  }
+
+  @Test
+  void returningMemberDoesNotRestoreADroppedAcknowledgement() {
+    Promotion promotion =
+        new Promotion(
+            2,
+            new Watermark(1, IntervalSet.ofRange(1, 20), null),
+            new UUID(0, 1),
+            "host:/promoted",
+            false);
+    Retention absent =
+        new Retention(
+            9, 0, List.of(), List.of(), new Policy(1000, 0, List.of(20L, 21L), List.of(), null, 0));
+    Retention recovered =
+        new Retention(
+            5, 0, List.of(), List.of(), new Policy(1000, 0, List.of(30L), List.of(), promotion, 1));
+
+    assertThat(absent.mergeWith(recovered).getPolicy().acknowledgedEpochs())
+        .containsExactly(20L, 30L);
+    assertThat(recovered.mergeWith(absent)).isEqualTo(absent.mergeWith(recovered));
   }
 }

@@ -81,6 +81,24 @@ final class MemorySnapshotScenarioTest extends Scenario {
     assertThat(getLossWindow()).isLessThan(Duration.ofSeconds(1));
   }
 
+  /** No cut is saved after the loss, so the watermarks do not show that standby-0 has failed. */
+  @Test
+  void pauseAfterTheLossOfThePrimaryAndAStandbyDoesNotBlockThePromotion() {
+    startSystem(SystemParameters.createBuilder().build(), ClusterLayout.ONE_GROUP, 10);
+    losePrimaryAndStandby0();
+    simulation.runFor(FAULT_DURATION);
+    SimulatedNode victim = system.getNode("standby-1");
+    victim.getProcess().pause();
+    simulation.runFor(FAULT_DURATION);
+    simulation.getNetwork().resetConnections(List.of(victim.name), system.listHosts());
+    victim.getProcess().resume();
+    simulation.runFor(FAULT_DURATION);
+
+    operator.promoteTimeline();
+
+    assertThat(awaitPromotion().timeline()).isEqualTo(2);
+  }
+
   private void assertPausedStandbyWaitsForBothPeers(boolean advancesClock) {
     SimulatedNode victim = system.getNode("standby-1");
     if (advancesClock) {

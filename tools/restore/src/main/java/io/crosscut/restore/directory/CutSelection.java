@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.CutCaveats;
 import io.crosscut.admin.RestorableCuts;
+import io.crosscut.admin.SavedHistory;
+import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,11 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
                         config,
                         catalog,
                         listener));
+    if (epoch == null && time == null && lacksConfiguredTimeline(config, catalog)) {
+      listener.printWarningOnce(
+          "these standbys have no cut of timeline %d, so their latest cut lacks its writes; if other standbys back it up, name those in the [[standby]] tables"
+              .formatted(config.getTimeline()));
+    }
     if (epoch != null || cuts.confirmed()) {
       return selectedEpoch;
     }
@@ -53,6 +61,18 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
         catalog.readWatermark().findAnnouncedEpoch(),
         cuts.getRestorableEpochs(),
         listener::printWarning);
+  }
+
+  /** Returns whether all saved cuts are of earlier timelines than that of {@code config}. */
+  private static boolean lacksConfiguredTimeline(ClusterConfig config, CatalogClient catalog)
+      throws IOException {
+    if (config.getTimeline() == 1) {
+      return false;
+    }
+    Reading reading = catalog.readWatermark();
+    SavedHistory history = SavedHistory.create(reading, catalog.getTopology(reading));
+    return IntStream.rangeClosed(config.getTimeline(), history.watermark().timeline())
+        .allMatch(timeline -> history.findNewestEpoch(timeline) == 0);
   }
 
   /**
