@@ -8,6 +8,6 @@
 
 **Fix.** A side that lacks the other's promotion contributes none above the final cut.
 
-**Test.** `DroppedAcknowledgementTest.returningMemberDoesNotRestoreADroppedAcknowledgement`.
+**Test.** `DroppedAcknowledgementTest.returningMemberDoesNotRestoreADroppedAcknowledgement` fails without the fix.
 
 **Cost.** The operator repairs and acknowledges again.

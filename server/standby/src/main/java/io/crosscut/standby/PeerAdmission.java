@@ -2,6 +2,7 @@ package io.crosscut.standby;
 
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.SessionProtocol.StoredHistory;
 import io.crosscut.protocol.message.Watermark;
@@ -91,6 +92,21 @@ final class PeerAdmission {
         && (droppedCuts.isEmpty()
             || (history.findFinalEpoch(getSavedTimeline()).isEmpty()
                 && history.savedEpoch() >= droppedCuts.findFirstPresent(0)));
+  }
+
+  /**
+   * Returns whether a promotion has dropped the cut at the floor of {@code peer}. That floor would
+   * expire the final cut, and cuts of the next timeline.
+   */
+  boolean hasDroppedFloor(PeerState peer) {
+    Watermark watermark = peer.watermark();
+    if (watermark.timeline() >= getSavedTimeline()) {
+      return false;
+    }
+    long finalEpoch =
+        describeHistory().findFinalEpoch(watermark.timeline()).orElse(Topology.MAX_EPOCH);
+    long floorEpoch = peer.retention().floorEpoch();
+    return finalEpoch < floorEpoch && floorEpoch <= watermark.epoch();
   }
 
   /** Returns whether both peers belong to another backup than this node's directory. */

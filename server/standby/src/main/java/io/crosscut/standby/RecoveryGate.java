@@ -101,7 +101,7 @@ final class RecoveryGate {
           peer.recipientWatermark());
       writer.setDiskCurrent(false);
     }
-    writer.updatePeer(name, peer);
+    writer.updatePeer(name, peer, admission.hasDroppedFloor(peer));
     if (!opening && comparedPeers.size() == peerNames.size()) {
       if (!writer.hasTimeline() && canStartBackup()) {
         writer.fenceTimeline(writer.getTimeline());

@@ -409,9 +409,9 @@ public final class StoreWriter {
     }
   }
 
-  void updatePeer(String name, PeerState peer) {
+  void updatePeer(String name, PeerState peer, boolean ignoresRetention) {
     PeerState previous = peers.put(name, peer);
-    adoptState(peer.timeline(), peer.watermark(), peer.retention());
+    adoptState(peer.timeline(), peer.watermark(), ignoresRetention ? retention : peer.retention());
     // A full node writes no more batches, and the floor reaches only a cut that is known to be
     // announced.
     boolean isAnnouncementOverdue =

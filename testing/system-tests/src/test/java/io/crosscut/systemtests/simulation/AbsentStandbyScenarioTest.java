@@ -129,6 +129,22 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
         .contains(5L, 10L);
   }
 
+  @Test
+  void floorOfAReturningStandbyAboveTheFinalCutIsNotAdopted() throws IOException {
+    storeAnnouncedCuts(STANDBYS, 0, Retention.NONE);
+    startStandbys(1, STANDBYS);
+    SimulatedDisk.Snapshot oldDisk = stopStandby2AndCopyDisk();
+    storeAnnouncedCuts(STANDBYS.subList(0, 2), 5, new Retention(900, 3, List.of(), List.of()));
+    assertThat(promoteWithOldDisk(oldDisk).finalWatermark().epoch()).isZero();
+
+    startStandbys(1, List.of("standby-0"));
+
+    assertThat(SURVIVORS)
+        .map(name -> createReport(name).storage().retention().floorEpoch())
+        .as("floors after the return")
+        .containsOnly(0L);
+  }
+
   private SimulatedDisk.Snapshot stopStandby2AndCopyDisk() {
     simulation.getHost("standby-2").losePower();
     return simulation.getHost("standby-1").getDisk().takeSnapshot();
