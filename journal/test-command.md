@@ -31,3 +31,9 @@ There is no timing on a quiet machine. Each row is one run beside other work, at
 
 The mutants (158 s), the archive test (169 s) and the monitoring checks (36 s) ended before the system tests began. Those wait 4:40
 for the other modules. Starting them earlier would save most of that, but would add load to tests with real timeouts.
+
+## Separate jobs
+
+The regression tests raised the command to 44 minutes, of which the system tests waited 11. They are now two jobs beside the other modules, each with its own output directory.
+Those on real processes run the launcher's build with its start-up cache, and the scenarios have the lowest priority. Only the two latency comparisons run alone.
+One run of 83e730e9 on 32 cores took 23:49 beside other work, with [one failure](kb282-slow-syncs.md). The parts were not timed separately.

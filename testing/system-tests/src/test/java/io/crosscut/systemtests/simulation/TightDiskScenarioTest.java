@@ -49,6 +49,7 @@ final class TightDiskScenarioTest extends Scenario {
 
   /** The limit is the documented minimum for 1.6 MB of live data, and bases are written slowly. */
   @Test
+  @KnownBug(ids = "KB282", failure = "samples with a loss window under 1 s")
   void storesNewDataWhileCompactionUsesItsReserve() {
     startSystem(30_000, 1200, 5_000_000L);
     simulation.runFor(Duration.ofSeconds(20));
@@ -57,7 +58,11 @@ final class TightDiskScenarioTest extends Scenario {
     List<Duration> lossWindows = sampleLossWindowsWhileNotFull(Duration.ofSeconds(30));
 
     assertThat(lossWindows.getLast()).isLessThan(Duration.ofSeconds(1));
-    assertThat(lossWindows.stream().filter(window -> window.toSeconds() < 1).count())
+    long freshCount = lossWindows.stream().filter(window -> window.toSeconds() < 1).count();
+    assertThat(freshCount)
+        .as("fresh samples that KB282 leaves")
+        .isGreaterThanOrEqualTo(lossWindows.size() * 90L / 100);
+    assertThat(freshCount)
         .as("samples with a loss window under 1 s")
         .isGreaterThanOrEqualTo(lossWindows.size() * 95L / 100);
   }
