@@ -7,4 +7,4 @@ the break had no last flagged cut again, and a wait stayed pending. That happene
 
 **Suspected cause.** The standby has stored an earlier tail of the clone, and the writer knows only the hash of the last one ([KB255](kb255-expired-break-hides-loss.md)).
 
-**Open.** No fix has been attempted, and there is no expected failure yet. The remedy, another `acknowledge`, has not been run.
+**Open.** No fix has been attempted. `RepeatedLossScenarioTest.standbyWithAnEarlierTailOfACloneDoesNotReopenItsBreak` is its expected failure. The remedy, another `acknowledge`, has not been run.

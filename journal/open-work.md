@@ -8,7 +8,7 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
 file `kbNNN-*.md` here. The next free id is KB283.
 
-No fix has been built for KB21, KB36, KB38, KB60, KB105, KB180, KB232, KB273 and KB282; most have a file here with the reason.
+No fix has been built for KB21, KB36, KB38, KB60, KB105, KB180, KB232, KB273, KB281 and KB282; most have a file here with the reason.
 
 ## Checks that are weaker than they should be
 
@@ -38,6 +38,7 @@ None of these is reproduced on a quiet machine.
 - **Damaged stand-ins:** status is `healthy` beside `state/damaged`, and a `reseed` then stops all cuts. Such a store's value files kept growing. A follower that was ended by SIGTERM stays in `lagging_followers`.
 - **Status** was `stale` without `blocking_streams` during a catch-up, in up to a sixth of the samples of an overloaded run.
 - **Seeding:** two damaged bits in the version of `snapshots/ID/persisted` may stop the deletion of obsolete blobs.
+- **Returning standbys:** one that returns between a promotion's fence and its commit may still impose a dropped floor (KB280), and a hold of a dropped cut may be imported.
 - **Known losses:** the 256 entries of a source may cover only 13 s of distinct tokens.
 - **Commands:** at a load average of 100, one `verify` got no answer from any standby within 3.5 s. That timeout includes its first TLS handshakes.
 - **Tests:** the statistical P5 checks of `BenchTest` fail at load averages of about 80 and above ([write-stall.md](write-stall.md)). Emulated power loss never

@@ -90,6 +90,38 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
   }
 
   @Test
+  @KnownBug(ids = "KB281", failure = "unacknowledged breaks after the standby's return")
+  void standbyWithAnEarlierTailOfACloneDoesNotReopenItsBreak() {
+    clone = bootClone(copyDisk(database));
+    clone.startAgent(CLONE);
+    simulation.runFor(FAULT_DURATION);
+    // The standby stops before the writer has compared the tail that it has stored.
+    databaseAgent.getProcess().kill();
+    writePayment(clone.getService());
+    simulation.runFor(FAULT_DURATION);
+    SimulatedNode standby = system.getNode(SimulatedClusters.STANDBYS.getLast());
+    standby.getProcess().kill();
+    databaseAgent.startIfStopped();
+    writePayment(clone.getService());
+    simulation.runFor(FAULT_DURATION);
+    clone.stopAgent();
+    acknowledgeBreaks();
+    restartInTurn(
+        system.listNodes().stream()
+            .map(node -> node.name)
+            .filter(name -> name.matches("(standby|coordinator).*") && !name.equals(standby.name))
+            .toList());
+    assertThat(getFlags().listUnacknowledged()).isEmpty();
+
+    standby.startIfStopped();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(getFlags().listUnacknowledged())
+        .as("unacknowledged breaks after the standby's return")
+        .isEmpty();
+  }
+
+  @Test
   void laterRollbackDoesNotReopenAnAcknowledgedBreak() throws IOException {
     sendsDependencies = true;
     database.receivesEvidence = true;
