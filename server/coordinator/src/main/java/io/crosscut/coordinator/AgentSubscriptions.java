@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.coordinator.TopologyRecovery.Report;
+import io.crosscut.platform.Clock;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.EventLoop;
 import io.crosscut.platform.Message;
@@ -62,6 +63,9 @@ final class AgentSubscriptions {
   private static final long TOPOLOGY_REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   private final EventLoop loop;
+  private final Clock clock;
+  private final long startedAtNanos;
+  private final Map<String, Long> closedAtNanosByAgent = new LinkedHashMap<>();
   private final int timeline;
   private final Listener listener;
   private final Map<String, List<Subscription>> subscriptionsByAgent = new LinkedHashMap<>();
@@ -81,7 +85,9 @@ final class AgentSubscriptions {
   private boolean requestingTopology;
   private boolean isLogVerified;
 
-  AgentSubscriptions(EventLoop loop, int timeline, Listener listener) {
+  AgentSubscriptions(EventLoop loop, Clock clock, int timeline, Listener listener) {
+    this.clock = clock;
+    startedAtNanos = clock.getMonotonicNanos();
     this.loop = loop;
     this.timeline = timeline;
     this.listener = listener;
@@ -180,6 +186,13 @@ final class AgentSubscriptions {
         && subscriptionsByAgent.getOrDefault(agent, List.of()).stream()
             .allMatch(
                 subscription -> subscription.storedVersion.equals(Topology.NONE.getVersion()));
+  }
+
+  /** Returns for how long {@code agent} has had no connection to this process. */
+  long getDisconnectedNanos(String agent) {
+    return isConnected(agent)
+        ? 0
+        : clock.getMonotonicNanos() - closedAtNanosByAgent.getOrDefault(agent, startedAtNanos);
   }
 
   boolean isConnected(String agent) {
@@ -319,6 +332,7 @@ final class AgentSubscriptions {
     @Override
     public void onClose() {
       closed = true;
+      closedAtNanosByAgent.put(agent, clock.getMonotonicNanos());
       requireNonNull(subscriptionsByAgent.get(agent)).remove(this);
       subscriptionsByAgent.remove(agent, List.of());
     }

@@ -54,7 +54,9 @@ public final class Coordinator implements Closeable {
     this.config = config;
     directoryLock =
         DataDirectory.lock(platform.disk(), node.dataDirectory(), config.getIdentity(node));
-    agents = new AgentSubscriptions(platform.loop(), config.getTimeline(), new AgentListener());
+    agents =
+        new AgentSubscriptions(
+            platform.loop(), platform.clock(), config.getTimeline(), new AgentListener());
     writers = new WriterRegistry(platform, node.dataDirectory(), new WriterRegistry.Witness() {});
     operators = new OperatorSessions(this::submitChange);
     binding = new BackupBinding(platform.disk(), node.dataDirectory(), config.getTimeline());

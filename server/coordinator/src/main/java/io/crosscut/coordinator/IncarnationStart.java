@@ -52,6 +52,9 @@ final class IncarnationStart {
   /** How long an agent may take to connect, if the configuration does not list it. */
   private static final long UNLISTED_AGENT_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  /** The least part of that timeout after the election, before which this node may be cut off. */
+  private static final long RECONNECT_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
   /** A lost log and an outage of an agent can cause such a lead, so the limit is generous. */
   private static final long MAX_UNCONFIRMED_EPOCH_COUNT = 1_000_000;
 
@@ -226,13 +229,22 @@ final class IncarnationStart {
 
   /** Returns whether the configuration renames {@code agent}, and the new one has promised. */
   private boolean isReplacedAgent(String agent, Topology topology) {
-    return hasUnlistedAgentTimeoutElapsed()
-        && !agents.isConnected(agent)
+    return isAbsent(agent)
         && topology
             .findSourceOfAgent(config.getTimeline(), agent)
             .flatMap(this::findSuccessor)
             .filter(successor -> agents.hasSuccessorPromised(successor, incarnation, topology))
             .isPresent();
+  }
+
+  /**
+   * Counts the time before the election too, so that frequent elections cannot prevent a rename.
+   */
+  private boolean isAbsent(String agent) {
+    return hasUnlistedAgentTimeoutElapsed()
+        ? !agents.isConnected(agent)
+        : agents.getDisconnectedNanos(agent) >= UNLISTED_AGENT_TIMEOUT_NANOS
+            && platform.clock().getMonotonicNanos() - startedAtNanos >= RECONNECT_TIMEOUT_NANOS;
   }
 
   private boolean hasUnlistedAgentTimeoutElapsed() {

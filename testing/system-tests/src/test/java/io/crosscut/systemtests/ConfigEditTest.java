@@ -3,10 +3,15 @@ package io.crosscut.systemtests;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.admin.process.ProcessInspector;
+import io.crosscut.admin.process.Signal;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigWatcher;
 import io.crosscut.systemtests.CrosscutProcess.Result;
+import java.net.ConnectException;
+import java.net.Socket;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -32,6 +37,43 @@ class ConfigEditTest extends OperatorTestBase {
 
   @Test
   void renamedAgentCanBeAppliedAfterAllCoordinatorsRestart() throws Exception {
+    restartCoordinatorsWithRenamedAgent();
+
+    Result result = runCommand("topology", "apply");
+
+    assertThat(cluster.listCrashedNodes()).isEmpty();
+    assertThat(result.exitCode()).as("apply of a renamed agent; %s", result).isZero();
+  }
+
+  @Test
+  void renamedAgentCanBeAppliedWhileNoLeaderLastsFiveSeconds() throws Exception {
+    restartCoordinatorsWithRenamedAgent();
+    CrosscutProcess apply =
+        new CrosscutProcess(
+            directory,
+            "topology",
+            "apply",
+            "--timeout",
+            "60s",
+            "--config",
+            cluster.getConfigFile());
+
+    for (int index = 0; apply.getHandle().isAlive(); index++) {
+      String name = "coordinator-" + index % 3;
+      List<ProcessHandle> processes =
+          CrosscutProcess.listProcessesUsing(directory).stream()
+              .filter(process -> ProcessInspector.readArguments(process).contains(name))
+              .toList();
+      processes.forEach(Signal.STOP::sendTo);
+      Thread.sleep(700);
+      processes.forEach(Signal.CONT::sendTo);
+      Thread.sleep(800);
+    }
+
+    apply.awaitResult().requireSuccess();
+  }
+
+  private void restartCoordinatorsWithRenamedAgent() throws Exception {
     startCluster();
     cluster.killNodes(listNodesNamed(AGENT));
     cluster.killNodes(cluster.listNodes(Role.COORDINATOR));
@@ -42,10 +84,18 @@ class ConfigEditTest extends OperatorTestBase {
                 .put("data_directory", directory.resolve("renamed").toString()));
     runCommand("certificates", "issue").requireSuccess();
     cluster.startNodes(listNodesWithoutSpares());
-
-    Result result = runCommand("topology", "apply");
-
-    assertThat(cluster.listCrashedNodes()).isEmpty();
-    assertThat(result.exitCode()).as("apply of a renamed agent; %s", result).isZero();
+    // The start of a JVM is no part of the command's timeout.
+    for (var coordinator : cluster.getConfig().coordinators()) {
+      CrosscutProcess.waitUntil(
+          coordinator.name() + " listens",
+          () -> {
+            try (Socket _ =
+                new Socket(coordinator.address().host(), coordinator.address().port())) {
+              return true;
+            } catch (ConnectException _) {
+              return false;
+            }
+          });
+    }
   }
 }
