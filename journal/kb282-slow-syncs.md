@@ -10,7 +10,7 @@
 | bea917c5 | 4 | 84 | 216 |
 | 26a3fcf1 | 6 | 75 | 228 |
 
-**Cause.** Not traced. A cut needs several syncs in sequence, and the test's small segments add those of rolling and deleting them.
+**Cause.** Not traced. A hypothesis: a cut needs several syncs in sequence, and the test's small segments add those of rolling and deleting them.
 
 **No fix was built.**
 

@@ -64,12 +64,14 @@ class ConfigEditTest extends OperatorTestBase {
           CrosscutProcess.listProcessesUsing(directory).stream()
               .filter(process -> ProcessInspector.readArguments(process).contains(name))
               .toList();
+      assertThat(processes).isNotEmpty();
       processes.forEach(Signal.STOP::sendTo);
       Thread.sleep(700);
       processes.forEach(Signal.CONT::sendTo);
       Thread.sleep(800);
     }
 
+    assertThat(cluster.listCrashedNodes()).isEmpty();
     apply.awaitResult().requireSuccess();
   }
 
