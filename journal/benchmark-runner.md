@@ -108,7 +108,7 @@ backup has to follow. It was not done, because the figure would then describe th
 
 ## Twice the peak
 
-`--scale 2` does not fit this machine's disk. The peak writes 700 to 760 MB/s (logs, flushes and three standbys), and the device
+`--scale 2` does not fit the test machine's disk. The peak writes 700 to 760 MB/s (logs, flushes and three standbys), and the device
 delivers about 1,350. A 20 s run beside other jobs wrote 1,100 MB/s at 97% utilization and reached 299 of 352 MB/s of payload, with a
 loss window that grew to 4.8 s. Storing objects only once would save 160 MB/s, which is not enough.
 

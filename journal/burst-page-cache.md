@@ -26,7 +26,7 @@ that wrote and synced 860 MB/s fell to 685 MB/s in one of 15 intervals of 5 s, a
 - **RocksDB's first compaction.** It starts at 40 s and adds 70 MB/s, without a change in the device's latency.
 - **Repair between the standbys.** Their reads were the scrub, multiplied by read-ahead.
 - **Reads into fresh memory,** whose first touch is slow in a virtual machine. Eviction did not remove the slow phases. It shortened the worst window from 61 to 44 s
-  in [alternating runs](comparisons.md#the-last-round-alternating-on-a-quiet-machine). Also, the page cache grew by 3 GB during the burst instead of 10, and on a source host that memory belongs to the service.
+  in [alternating runs](comparisons.md#alternating-runs-on-a-quiet-machine). Also, the page cache grew by 3 GB during the burst instead of 10, and on a source host that memory belongs to the service.
 - **A larger window for the one host that everyone waits for.** With 32 MiB instead of 14 to 21, a burst of 30 s kept the link 95% busy instead of 96%.
 
 ## Not built

@@ -54,7 +54,7 @@ The same in memory, in CPU s, twice each:
 Disk traffic is near the limit above, and CPU time at two to three times it. The profile is now flat, with LZ4 first at a fifth.
 
 Reads through the page cache are faster on an otherwise idle disk, and were not compared in a cluster. They were rejected because
-all sources share one log: read-ahead, 8 MB on this machine, fetches the other sources' frames too, and a log of terabytes has
+all sources share one log: read-ahead, 8 MB on the test machine, fetches the other sources' frames too, and a log of terabytes has
 left the cache when their jobs arrive. A direct read of 4 KB cost 62 µs against 140 µs for 128 KB, and each took about 1 ms beside the
 peak. So a `DeltaEntry` now lists the sizes of its frames, which saves reading each header first, and bases and runs are read up to
 768 KiB ahead.

@@ -124,7 +124,7 @@ of each fault's worst window, in ms.
 | `failovers-2` | B | 105 / 233 / 325 | 0.90 / 1.38 / 1.36 | 273 / 154 / 831 | 187, 196 | 182, 226 | 172, 230 | 281, 325 | 280, 299 |
 | `failovers-3` | C | 101 / 245 / 332 | 0.88 / 1.31 / 1.29 | 271 / 155 / 812 | 177, 219 | 162, 190 | 166, 183 | 302, 319 | 292, 332 |
 
-## The last round, alternating on a quiet machine
+## Alternating runs on a quiet machine
 
 The two commits of each row ran in turn, on a 32-core machine with nothing else on it. `bench` ran with `--no-restore`.
 

@@ -1,6 +1,6 @@
 # KB36 and KB51: why they are open
 
-Neither gives a wrong answer or loses data. KB51 is fixed for restored stand-ins.
+**Found** in the project's own records. Neither gives a wrong answer or loses data. KB51 is fixed for restored stand-ins.
 
 **KB36: a process's waits fail until it restarts.** A process's token names the work of all its scopes, and programs may rely on that. If one has seen a lost write, no wait may confirm
 that token. If one has imported an incomplete token, the process has no proofs of those writes. Its exporter may have exited after a rollback lost one of them, and the importer

@@ -1,7 +1,7 @@
 # Restore at 20 GB
 
 **Problem.** After the [redesign](restore-redesign.md), a restore reached 16 to 63% of the speed of a copy, against a target of 80%,
-and had not been measured at 20 GB. **The target is still missed**; docs/restore.md has the figures. This round removed wasted disk
+and had not been measured at 20 GB. **The target is still missed**; docs/restore.md has the figures. This work removed wasted disk
 traffic, and found no large saving of CPU time.
 
 Unless noted, times are from `scripts/benchmark-restore` on a 32-vCPU VM that ran nothing else. Variants alternate, and every run is listed.
@@ -56,7 +56,7 @@ the benchmark. A larger source still compacts during the restore, and was not me
 
 | 8 GB of rows (`journal/restore-variants.patch` of 3c6cfc5) | Time, s | User CPU, s |
 |---|---|---|
-| Before this round | 6.5, 6.1 | 80, 74 |
+| Before these changes | 6.5, 6.1 | 80, 74 |
 | [Sorting segments of 512 KiB and merging them](restore-merge.patch), with the reused buffers and early deserializers (the base of the following rows) | 6.2, 6.4, 5.5, 5.6 | 80, 80, 74, 77 |
 | Calling XXH3 during the start, so that it is compiled early | 6.5, 5.4 | 78, 74 |
 | Huge pages in `malloc` | 6.7, 5.4 | 85, 76 |

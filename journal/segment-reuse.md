@@ -26,7 +26,7 @@ Small steps were my first guess, and the worst: the cost seems to be for each di
 few kilobytes of a reused file must not be truncated. Overwriting has a second gain, because a sync that changes no size needs no journal commit.
 
 On the idle machine, the final code had 156, 159, 162 and 207 ms, against 168 to 174 the day before.
-[Alternating runs](comparisons.md#the-last-round-alternating-on-a-quiet-machine) on another machine were too noisy to confirm a gain.
+[Alternating runs](comparisons.md#alternating-runs-on-a-quiet-machine) on another machine were too noisy to confirm a gain.
 
 ## What reuse can break
 

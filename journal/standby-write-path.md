@@ -25,7 +25,7 @@ In the whole system the difference is small. Two adjacent runs of the peak on th
 each, and the standbys took 2.46 cores buffered and 2.25 direct. That is within the spread: an earlier direct run, partly under a
 profiler, had 212 ms and 2.82. Direct I/O stays for its CPU time. To get the other side, remove the `bypassCache` calls; buffered code is in 0e92fb3.
 
-It has a cost. Repair, `follow` and the scrub now read recent frames from the device. With this machine's read-ahead of 8 MiB, about
+It has a cost. Repair, `follow` and the scrub now read recent frames from the device. With the test machine's read-ahead of 8 MiB, about
 25 MB/s of scattered repair caused 175 MB/s of reads.
 
 ## Repair fed an overloaded disk
@@ -59,6 +59,6 @@ The last two were not measured alone. [latency-trace.patch](latency-trace.patch)
 
 - **Sockets that moved between threads** saved half a core ([transport-cost.md](transport-cost.md)). With them, all three runs of `stragglers.toml` on
   another machine saved nothing for 23 to 30 s, which is about the acceptor's silence timeout. I could not reproduce the stall here and did not find
-  the race. The change was reverted, and the stall has not appeared in three runs since, all on this machine.
+  the race. The change was reverted, and the stall has not appeared in three runs since, all on one machine.
 - **One write of 1 MiB at a time** gets a small share of a slow device. In `burst.toml`, each standby fell to about 45 MB/s for ten seconds. A batch of up to 8 MiB is now
   one write. The next run had a slow phase of five seconds, in which the device's latency was six times the usual; the one after it, on an idle machine, had one of 35 s. So this change is not the cure, and its gain is not established.
