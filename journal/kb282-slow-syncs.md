@@ -1,6 +1,6 @@
 # KB282: slow syncs on all standbys raise the window above 1 s
 
-**Found by** `TightDiskScenarioTest.storesNewDataWhileCompactionUsesItsReserve`, which allows 150 of 3,000 samples above 1 s. It had 170 after the fixes of KB272 and KB275, and 39 at 794c9a23. **Open.**
+**Found by** `TightDiskScenarioTest.storesNewDataWhileCompactionUsesItsReserve`, which allowed 150 of 3,000 samples above 1 s. It had 170 after the fixes of KB272 and KB275, and 39 at 794c9a23. **Open.**
 
 **A wrong guess** was a regression. Those fixes changed the seed's schedule, and other seeds fail as often without them:
 
@@ -10,9 +10,17 @@
 | bea917c5 | 4 | 84 | 216 |
 | 26a3fcf1 | 6 | 75 | 228 |
 
-**Cause.** Not traced. A hypothesis: a cut needs several syncs in sequence, and the test's small segments add those of rolling and deleting them.
+**Cause.** A cut waits for up to four batches of the delta writer: the running one and its own, first for its frames and then for its watermark. A batch that starts a log segment
+has three syncs instead of one, for the new file and its directory, and the test's limit of 5 MB gives segments of 78 KB. An experiment made those two syncs free:
 
-**No fix was built.**
+| Syncs of a segment's creation | Seeds | Stale samples: least | Median | Most |
+|---|---|---|---|---|
+| 100 ms | 39 | 14 | 76 | 228 |
+| Free | 16 | 0 | 0 | 26 |
 
-**Test.** The same case, with its limits, workload and seed, is an expected failure. Its other assertions still apply, and a new one requires 90% of the samples to be fresh.
-Most schedules pass, so a later change can make it pass without fixing anything. Judge a fix by many seeds.
+**No fix was built.** A segment's name and header contain its first position and the log's fingerprint, so another thread cannot create it in advance without a new format.
+Larger segments would delay the freeing of space on small standbys. Even free segments left stale samples in 6 of the 16 seeds.
+
+**Tests.** `savesFreshCutsWithSlowSyncsForEverySeed` is the expected failure. It has the same workload, and requires every sample of seeds 1 to 10 to be fresh, because a limit of 95%
+held for nine schedules in ten. `storesNewDataWhileCompactionUsesItsReserve` keeps the other assertions, and requires 90%. Its last sample must be fresh, which this bug
+prevented in 1 of the 39 seeds.

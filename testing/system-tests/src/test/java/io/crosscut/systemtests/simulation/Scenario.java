@@ -16,7 +16,7 @@ abstract class Scenario {
   static final Duration FAULT_DURATION = Duration.ofSeconds(3);
   static final Duration TIMEOUT = Duration.ofSeconds(15);
 
-  final Simulation simulation = new Simulation(1);
+  Simulation simulation = new Simulation(1);
   SimulatedSystem system;
   OperatorActions operator;
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.simulation.SimulatedDisk;
+import io.crosscut.simulation.Simulation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,24 +48,41 @@ final class TightDiskScenarioTest extends Scenario {
     assertThat(hasFullStandby()).isFalse();
   }
 
-  /** The limit is the documented minimum for 1.6 MB of live data, and bases are written slowly. */
+  @Test
+  void storesNewDataWhileCompactionUsesItsReserve() {
+    List<Duration> lossWindows = sampleLossWindowsWithSlowSyncs();
+
+    assertThat(lossWindows.getLast()).isLessThan(Duration.ofSeconds(1));
+    assertThat(countFreshSamples(lossWindows))
+        .as("fresh samples that KB282 leaves")
+        .isGreaterThanOrEqualTo(lossWindows.size() * 90L / 100);
+  }
+
+  /** The first seed with a stale sample ends the test, so one fresh schedule cannot pass it. */
   @Test
   @KnownBug(ids = "KB282", failure = "samples with a loss window under 1 s")
-  void storesNewDataWhileCompactionUsesItsReserve() {
+  void savesFreshCutsWithSlowSyncsForEverySeed() {
+    for (int seed = 1; seed <= 10; seed++) {
+      simulation = new Simulation(seed);
+
+      List<Duration> lossWindows = sampleLossWindowsWithSlowSyncs();
+
+      assertThat(countFreshSamples(lossWindows))
+          .as("samples with a loss window under 1 s, with seed %d", seed)
+          .isEqualTo(lossWindows.size());
+    }
+  }
+
+  /** The limit is the documented minimum for 1.6 MB of live data, and bases are written slowly. */
+  private List<Duration> sampleLossWindowsWithSlowSyncs() {
     startSystem(30_000, 1200, 5_000_000L);
     simulation.runFor(Duration.ofSeconds(20));
     editDisks(disk -> disk.setSyncLatency(Duration.ofMillis(100)));
+    return sampleLossWindowsWhileNotFull(Duration.ofSeconds(30));
+  }
 
-    List<Duration> lossWindows = sampleLossWindowsWhileNotFull(Duration.ofSeconds(30));
-
-    assertThat(lossWindows.getLast()).isLessThan(Duration.ofSeconds(1));
-    long freshCount = lossWindows.stream().filter(window -> window.toSeconds() < 1).count();
-    assertThat(freshCount)
-        .as("fresh samples that KB282 leaves")
-        .isGreaterThanOrEqualTo(lossWindows.size() * 90L / 100);
-    assertThat(freshCount)
-        .as("samples with a loss window under 1 s")
-        .isGreaterThanOrEqualTo(lossWindows.size() * 95L / 100);
+  private static long countFreshSamples(List<Duration> lossWindows) {
+    return lossWindows.stream().filter(window -> window.toSeconds() < 1).count();
   }
 
   /** The live data of 1.6 MB takes almost half of the limit. */
