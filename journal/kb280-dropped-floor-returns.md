@@ -10,5 +10,5 @@
 
 **Test.** `AbsentStandbyScenarioTest.floorOfAReturningStandbyAboveTheFinalCutIsNotAdopted` fails without the fix.
 
-**Cost and limits.** That node's holds are then not merged. With a lower floor they are, so its hold of a dropped cut can hold the new cut of the same epoch.
-The check needs the promotion's watermark, so it does not cover a return between the fence and the commit. Neither limit has been reproduced.
+**Cost and limits.** That node's holds are then not merged.
+[KB284](kb284-return-before-the-commit.md) covers a return between the fence and the commit, and holds of dropped cuts.

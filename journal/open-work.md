@@ -38,7 +38,7 @@ None of these is reproduced on a quiet machine.
 - **Damaged stand-ins:** status is `healthy` beside `state/damaged`, and a `reseed` then stops all cuts. Such a store's value files kept growing. A follower that was ended by SIGTERM stays in `lagging_followers`.
 - **Status** was `stale` without `blocking_streams` during a catch-up, in up to a sixth of the samples of an overloaded run.
 - **Seeding:** two damaged bits in the version of `snapshots/ID/persisted` may stop the deletion of obsolete blobs.
-- **Returning standbys:** one that returns between a promotion's fence and its commit may still impose a dropped floor (KB280), and a hold of a dropped cut may be imported.
+- **Returning standbys:** one that returns between a promotion's fence and its commit may [still discard the dropped cuts](kb284-return-before-the-commit.md).
 - **Renames:** a running, briefly partitioned agent with the old name is [untested](kb283-elections-prevent-a-rename.md).
 - **Known losses:** the 256 entries of a source may cover only 13 s of distinct tokens.
 - **Commands:** at a load average of 100, one `verify` got no answer from any standby within 3.5 s. That timeout includes its first TLS handshakes.

@@ -159,7 +159,7 @@ final class PeerAdmission {
                             && peer.watermark().epoch() > finalEpoch);
     return isLastCopy
         ? state.watermark().savedEpochs().subtract(IntervalSet.ofRange(0, finalEpoch))
-        : IntervalSet.EMPTY;
+        : writer.getDroppedCuts();
   }
 
   private int getSavedTimeline() {

@@ -71,6 +71,7 @@ public final class StoreWriter {
   private final FreeSpaceFilter baseFilter;
   private final CutConfirmer confirmer;
   private final CutCombiner combiner = new CutCombiner();
+  private final DroppedCutGuard droppedCutGuard = new DroppedCutGuard();
   private final BatchQueue<BatchResult> deltaQueue;
   private final BatchQueue<Map<SequenceId, StoreSnapshot>> baseQueue;
 
@@ -227,6 +228,11 @@ public final class StoreWriter {
     return retention;
   }
 
+  /** See {@link DroppedCutGuard#getDroppedCuts}. */
+  IntervalSet getDroppedCuts() {
+    return droppedCutGuard.getDroppedCuts();
+  }
+
   /** Returns the newest cut that another standby has reported as saved, even after a fence. */
   long getReportedEpoch() {
     return reportedEpoch;
@@ -313,6 +319,10 @@ public final class StoreWriter {
 
   /** Persists {@code watermark}, which another node has established, unless it is fenced. */
   void adoptWatermark(Watermark watermark) {
+    droppedCutGuard.checkWatermark(durableState, watermark);
+    if (!getDroppedCuts().isEmpty()) {
+      return;
+    }
     // A node that has lost its disk may have announced the watermark before the fence.
     if (watermark.timeline() >= timeline || needsBothPeers) {
       knownWatermark = knownWatermark.getMaximum(watermark);
@@ -352,6 +362,12 @@ public final class StoreWriter {
   }
 
   void adoptRetention(Retention committed) {
+    droppedCutGuard.checkRetention(durableState, committed);
+    boolean isPromotionPending = timeline > durableState.getWatermark().timeline();
+    if (!getDroppedCuts().isEmpty()
+        || committed.mayHaveDroppedFloor(retention, isPromotionPending)) {
+      return;
+    }
     Retention merged = retention.mergeWith(committed);
     if (merged.isNewerThan(retention)) {
       retention = merged;
@@ -361,6 +377,10 @@ public final class StoreWriter {
 
   /** Persists what another standby has persisted. */
   void adoptState(int otherTimeline, Watermark watermark, Retention committed) {
+    droppedCutGuard.checkRetention(durableState, committed);
+    if (!getDroppedCuts().isEmpty()) {
+      return;
+    }
     reportedEpoch = Math.max(reportedEpoch, watermark.epoch());
     fenceTimeline(otherTimeline);
     adoptWatermark(watermark);
@@ -411,6 +431,7 @@ public final class StoreWriter {
 
   void updatePeer(String name, PeerState peer, boolean ignoresRetention) {
     PeerState previous = peers.put(name, peer);
+    droppedCutGuard.recordPeerWatermark(durableState, name, peer.watermark());
     adoptState(peer.timeline(), peer.watermark(), ignoresRetention ? retention : peer.retention());
     // A full node writes no more batches, and the floor reaches only a cut that is known to be
     // announced.

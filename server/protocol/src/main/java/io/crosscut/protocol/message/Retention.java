@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,19 +88,32 @@ public record Retention(
     return newer.addDecisions(older, Math.max(version, other.version) + 1);
   }
 
+  /**
+   * Returns whether {@code other} must not adopt this higher floor: it is from a member that was
+   * absent at a recovery, and a promotion has dropped its cut or may still do so.
+   *
+   * @param isPromotionPending whether the caller is fenced and lacks the final cut's watermark
+   */
+  public boolean mayHaveDroppedFloor(Retention other, boolean isPromotionPending) {
+    return floorEpoch > other.floorEpoch
+        && getPolicy().recoveryCount() < other.getPolicy().recoveryCount()
+        && (isPromotionPending || floorEpoch > findLastValidEpoch(other));
+  }
+
   private Retention addDecisions(Retention other, long newVersion) {
     Policy own = getPolicy();
     return new Retention(
         newVersion,
         floorEpoch,
-        uniteEpochs(heldEpochs, other.heldEpochs),
-        uniteEpochs(leasedEpochs, other.leasedEpochs),
+        uniteEpochs(other, Retention::heldEpochs),
+        uniteEpochs(other, Retention::leasedEpochs),
         new Policy(
             Math.max(own.periodMs(), other.getPolicy().periodMs()),
             other.heldEpochs.contains(own.provisionalEpoch())
+                    || own.provisionalEpoch() > findLastValidEpoch(other)
                 ? other.getPolicy().provisionalEpoch()
                 : own.provisionalEpoch(),
-            uniteEpochs(listValidAcknowledgements(other), other.listValidAcknowledgements(this)),
+            uniteEpochs(other, retention -> retention.getPolicy().acknowledgedEpochs()),
             Stream.concat(
                     own.unreportedBreaks().stream(), other.getPolicy().unreportedBreaks().stream())
                 .distinct()
@@ -108,19 +122,23 @@ public record Retention(
             own.recoveryCount()));
   }
 
-  /** Omits the acknowledgements of cuts that a promotion known only to {@code other} dropped. */
-  private List<Long> listValidAcknowledgements(Retention other) {
+  /** Returns the final cut of a promotion that only {@code other} has, or else no limit. */
+  private long findLastValidEpoch(Retention other) {
     Promotion own = getPolicy().promotion();
     Promotion later = other.getPolicy().promotion();
-    if (later == null || (own != null && own.timeline() >= later.timeline())) {
-      return getPolicy().acknowledgedEpochs();
-    }
-    long finalEpoch = later.finalWatermark().epoch();
-    return getPolicy().acknowledgedEpochs().stream().filter(epoch -> epoch <= finalEpoch).toList();
+    return later == null || (own != null && own.timeline() >= later.timeline())
+        ? Long.MAX_VALUE
+        : later.finalWatermark().epoch();
   }
 
-  private static List<Long> uniteEpochs(List<Long> first, List<Long> second) {
-    return Stream.concat(first.stream(), second.stream()).distinct().sorted().toList();
+  /** Omits the epochs of cuts that a promotion known only to the other side has dropped. */
+  private List<Long> uniteEpochs(Retention other, Function<Retention, List<Long>> field) {
+    return Stream.concat(
+            field.apply(this).stream().filter(epoch -> epoch <= findLastValidEpoch(other)),
+            field.apply(other).stream().filter(epoch -> epoch <= other.findLastValidEpoch(this)))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /**

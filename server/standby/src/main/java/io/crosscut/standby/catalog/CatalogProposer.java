@@ -124,7 +124,9 @@ final class CatalogProposer {
     }
     Tick tick = createTick();
     Optional<HoldClosedCut> breakHold = AutomaticHolds.findBreakHold(state, host, tick.timeMs());
-    if (host.getRetention().isNewerThan(state.retention())) {
+    boolean isPromotionPending = host.getTimeline() > host.getWatermark().timeline();
+    if (host.getRetention().isNewerThan(state.retention())
+        && !host.getRetention().mayHaveDroppedFloor(state.retention(), isPromotionPending)) {
       // A deposed leader also gets here, but cannot commit.
       proposeOwnCommand(new RecoverRetention(tick.timeMs(), host.getRetention()));
     } else if (tick.retentionMs() > state.retention().getPolicy().periodMs()) {

@@ -177,6 +177,11 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
           acknowledgedEpochs.tailSet(promotion.finalWatermark().epoch(), false).clear();
           unreportedBreaks.addAll(requireNonNullElse(commit.unreportedBreaks(), List.of()));
           updatesRetention = commit.updatesRetention();
+          if (updatesRetention && recoveryCount > 0) {
+            // A member that has returned after the fence can have added holds of dropped cuts.
+            holdVersions.tailMap(promotion.finalWatermark().epoch(), false).clear();
+            provisionalEpoch = holdVersions.containsKey(provisionalEpoch) ? provisionalEpoch : 0;
+          }
         }
       }
     }

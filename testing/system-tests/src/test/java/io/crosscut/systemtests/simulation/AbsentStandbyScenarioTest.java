@@ -12,13 +12,18 @@ import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.CatalogProtocol.Query;
 import io.crosscut.protocol.message.CatalogProtocol.ReadLocalReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadReport;
+import io.crosscut.protocol.message.DecisionProtocol.CheckPromotion;
+import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
+import io.crosscut.protocol.message.DecisionProtocol.DecisionRequest;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -145,6 +150,91 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
         .containsOnly(0L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void floorOfAStandbyThatReturnsBeforeTheCommitIsNotAdopted(boolean restartsSurvivors)
+      throws IOException {
+    recoverWithoutCuts(new Retention(900, 3, List.of(), List.of()));
+
+    promoteWithDelayedCommit(
+        () -> {
+          startStandbys(1, List.of("standby-0"));
+          if (restartsSurvivors) {
+            SURVIVORS.forEach(name -> restartProcesses(List.of(name)));
+          }
+        });
+
+    assertThat(SURVIVORS)
+        .map(name -> createReport(name).storage().retention().floorEpoch())
+        .as("floors after the commit")
+        .containsOnly(0L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "3"})
+  void standbyThatReturnsBeforeTheCommitKeepsTheDroppedCuts(long floorEpoch) throws IOException {
+    recoverWithoutCuts(new Retention(900, floorEpoch, List.of(), List.of()));
+
+    promoteWithDelayedCommit(() -> startStandbys(1, List.of("standby-0")));
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      NodeReport report = sendQuery(0, new ReadLocalReport());
+      assertThat(report.watermark().epoch()).as("after %d restarts", restartCount).isEqualTo(5);
+      assertThat(report.obstacle()).contains("a promotion has dropped", "restore --cut 5");
+      restartProcesses(List.of("standby-0"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void holdOfADroppedCutIsNotImported(boolean returnsBeforeCommit) throws IOException {
+    recoverWithoutCuts(new Retention(900, 0, List.of(4L), List.of()));
+
+    if (returnsBeforeCommit) {
+      promoteWithDelayedCommit(() -> startStandbys(1, List.of("standby-0")));
+    } else {
+      assertThat(promoteTimeline().finalWatermark().epoch()).isZero();
+      startStandbys(1, List.of("standby-0"));
+    }
+
+    assertThat(SURVIVORS)
+        .flatMap(name -> createReport(name).storage().retention().heldEpochs())
+        .as("holds after the return")
+        .isEmpty();
+  }
+
+  /** Leaves standby 0 as the only node that has cuts 1 to 5 and {@code retention}. */
+  private void recoverWithoutCuts(Retention retention) throws IOException {
+    storeAnnouncedCuts(STANDBYS, 0, Retention.NONE);
+    startStandbys(1, STANDBYS);
+    SimulatedDisk.Snapshot oldDisk = stopStandby2AndCopyDisk();
+    storeAnnouncedCuts(STANDBYS.subList(0, 2), 5, retention);
+    recoverWithOldDisk(oldDisk);
+  }
+
+  /** Runs {@code task} between the fence and the commit of a promotion of cut 0. */
+  private void promoteWithDelayedCommit(Runnable task) {
+    AtomicBoolean isCommitRequested = new AtomicBoolean();
+    simulation
+        .getNetwork()
+        .setMessageFilter(
+            (_, message) -> {
+              if (message instanceof DecisionRequest(long id, CommitPromotion _, _, _)) {
+                isCommitRequested.set(true);
+                // The reply is Unavailable, so the session repeats its request.
+                return List.of(new DecisionRequest(id, new CheckPromotion(2), 0, false));
+              }
+              return List.of(message);
+            });
+    CompletableFuture<Promotion> promotion =
+        startRequest(() -> requestPromotion(SETTLING_DURATION.multipliedBy(5)));
+    simulation.runUntil("the final cut is chosen", isCommitRequested::get, Scenario.TIMEOUT);
+    task.run();
+    simulation.getNetwork().setMessageFilter((_, message) -> List.of(message));
+    assertThat(awaitResult(() -> promotion).finalWatermark().epoch()).isZero();
+    simulation.runFor(SETTLING_DURATION);
+  }
+
   private SimulatedDisk.Snapshot stopStandby2AndCopyDisk() {
     simulation.getHost("standby-2").losePower();
     return simulation.getHost("standby-1").getDisk().takeSnapshot();
@@ -173,11 +263,12 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
   }
 
   private Promotion promoteTimeline() {
-    return awaitResult(
-        () ->
-            decisions.promoteTimeline(
-                new DecisionSession.PromotionRequest(
-                    2, new UUID(2, 2), "simulation", null, SETTLING_DURATION)));
+    return awaitResult(() -> requestPromotion(SETTLING_DURATION));
+  }
+
+  private CompletableFuture<Promotion> requestPromotion(Duration timeout) {
+    return decisions.promoteTimeline(
+        new DecisionSession.PromotionRequest(2, new UUID(2, 2), "simulation", null, timeout));
   }
 
   private NodeReport sendQuery(int standbyIndex, Query query) {
@@ -185,9 +276,13 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
         () -> clients.get(standbyIndex).sendQuery(query, NodeReport.class, SETTLING_DURATION));
   }
 
+  private <T> CompletableFuture<T> startRequest(Supplier<CompletableFuture<T>> request) {
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(Supplier::get, platform.loop());
+  }
+
   private <T> T awaitResult(Supplier<CompletableFuture<T>> request) {
-    CompletableFuture<T> result =
-        CompletableFuture.completedFuture(request).thenComposeAsync(Supplier::get, platform.loop());
+    CompletableFuture<T> result = startRequest(request);
     simulation.runUntil("the request has ended", result::isDone, Scenario.TIMEOUT);
     return result.join();
   }
