@@ -12,3 +12,7 @@
 
 **Cost.** After such a recovery, an old cut that a restore or a lagging follower had leased stays for up to an hour. A catalog member of protocol 3 applies the
 command without the grace period; that mix was not tested.
+
+**Open.** An upgraded leader's `promote` or `recover` raises the retention version, which a member of protocol 3 takes for a lost log once it leads ([KB258](kb258-upgrade-ended-grace-period.md)).
+The leader does not know the release of an absent member. Without that version, a promotion would not survive the loss of the logs, so no fix was built.
+`CatalogUpgradeTest.promotionBesideAMemberOfProtocol3KeepsTheRetentionVersion` is the expected failure. It shows the raised version, and does not run the earlier release.

@@ -3,11 +3,13 @@ package io.crosscut.standby.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.decision.DecisionSession.PromotionRequest;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
 import io.crosscut.protocol.message.DecisionProtocol.PlaceHold;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.DecisionProtocol.ReadCatalog;
+import io.crosscut.protocol.message.NodeVersion;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.standby.catalog.CatalogCommand.Execute;
@@ -77,6 +79,29 @@ final class CatalogUpgradeTest {
         catalog.startOperator().runCall(session -> session.promoteTimeline(request));
 
     assertThat(catalog.getRetention().getPolicy().promotion()).isEqualTo(promotion);
+  }
+
+  @Test
+  @KnownBug(ids = "KB232", failure = "retention version beside a member of protocol 3")
+  void promotionBesideAMemberOfProtocol3KeepsTheRetentionVersion() {
+    SimulatedCatalog catalog = new SimulatedCatalog(1, Duration.ofDays(1));
+    catalog.simulation.runFor(Duration.ofSeconds(10));
+    String memberName = SimulatedCatalog.NAMES.getLast();
+    catalog.standbys.get(memberName).process.kill();
+    catalog.simulation.runFor(Duration.ofSeconds(10));
+    catalog.versionsByName.put(memberName, new NodeVersion("earlier", 3, 3));
+    catalog.startStandby(memberName);
+    catalog.simulation.runFor(Duration.ofSeconds(10));
+    long expectedVersion = catalog.getRetention().version();
+    PromotionRequest request =
+        new PromotionRequest(
+            2, PROMOTION.ownerId(), PROMOTION.location(), null, SimulatedCatalog.TIMEOUT);
+
+    catalog.startOperator().runCall(session -> session.promoteTimeline(request));
+
+    assertThat(catalog.getRetention().version())
+        .as("retention version beside a member of protocol 3")
+        .isEqualTo(expectedVersion);
   }
 
   private static Retention computeRetention(CatalogState state, CatalogCommand command)

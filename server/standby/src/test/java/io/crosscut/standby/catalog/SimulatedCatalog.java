@@ -10,6 +10,7 @@ import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.DecisionProtocol;
+import io.crosscut.protocol.message.NodeVersion;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.session.Acceptor;
@@ -63,6 +64,10 @@ final class SimulatedCatalog {
 
   final Simulation simulation;
   final Map<String, FakeStandby> standbys = new TreeMap<>();
+
+  /** The version that a standby announces at its next start, if it is not the current one. */
+  final Map<String, NodeVersion> versionsByName = new TreeMap<>();
+
   boolean primaryRunning = true;
   boolean repairEnabled = true;
   private ClusterConfig config;
@@ -123,7 +128,13 @@ final class SimulatedCatalog {
       return;
     }
     standby.sealRequested = false;
-    Hello hello = Hello.create(config, Role.STANDBY, name);
+    Hello hello =
+        new Hello(
+            versionsByName.getOrDefault(name, NodeVersion.CURRENT),
+            config.clusterId(),
+            config.getTimeline(),
+            Role.STANDBY,
+            name);
     standby.process =
         simulation
             .getHost(name)
