@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What one witness of the {@link WriterElection} has answered on the current connection. */
 final class Ballot implements Dialer.Listener {
+  /** Four seconds of claims: a witness stores one each second, and its failure is noticed later. */
+  private static final int MAX_SENT_TAIL_COUNT = 40;
+
+  private final SequencedSet<Long> sentTailHashes = new LinkedHashSet<>();
   private final SequencedSet<Proof> absentProofs = new LinkedHashSet<>();
   private Runnable listener = () -> {};
   private List<CompetingClaim> containedClaims = List.of();
@@ -99,6 +103,20 @@ final class Ballot implements Dialer.Listener {
     return vote == null
         ? List.of()
         : vote.competitors().stream().filter(CompetingClaim::running).toList();
+  }
+
+  /** Records the tail of a claim, unless the witness is disconnected. */
+  void recordSentTail(long tailHash) {
+    if (vote != null
+        && sentTailHashes.add(tailHash)
+        && sentTailHashes.size() > MAX_SENT_TAIL_COUNT) {
+      sentTailHashes.removeFirst();
+    }
+  }
+
+  /** Returns the last arguments of {@link #recordSentTail}, also those of closed connections. */
+  List<Long> listSentTailHashes() {
+    return List.copyOf(sentTailHashes);
   }
 
   /** With {@code isSourceFailing}, the claim refuses no competitor, which may be a replacement. */

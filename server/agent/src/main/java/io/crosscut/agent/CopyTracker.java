@@ -61,6 +61,9 @@ final class CopyTracker {
     /** The greatest tail that this source lacks; null if there is none. */
     @Nullable Position foreignPosition;
 
+    /** The {@link Candidate#earlierTailHashes} of the claim with {@code foreignPosition}. */
+    List<Long> earlierTailHashes = List.of();
+
     boolean needsReport;
 
     /** The {@link HistoryBreak#getReportEpoch} of its location's newest break, or 0. */
@@ -118,8 +121,9 @@ final class CopyTracker {
       copy.foreignPosition = position;
       copy.needsReport = false;
       copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, candidate.savedEpoch());
-    } else if (order > 0) {
+    } else if (order > 0 && reported.filter(known -> known.coversEarlierTail(position)).isEmpty()) {
       observeCommit(copy, reported);
+      copy.earlierTailHashes = candidate.earlierTailHashes();
       copy.foreignPosition = position;
       copy.needsReport |= reported.isEmpty() || !compared.competitor().isCompared();
     }
@@ -192,7 +196,8 @@ final class CopyTracker {
         lastClosedEpoch,
         detail,
         replacedEpoch,
-        HistoryBreak.hashTail(requireNonNull(copy.foreignPosition)));
+        HistoryBreak.hashTail(requireNonNull(copy.foreignPosition)),
+        copy.earlierTailHashes);
   }
 
   /**

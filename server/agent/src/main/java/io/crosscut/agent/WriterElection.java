@@ -632,7 +632,14 @@ final class WriterElection {
                     .isPresent());
   }
 
+  private boolean isOutdated() {
+    return priority == Priority.OUTDATED || isRefused();
+  }
+
   private void sendClaims() {
+    if (isOutdated() && inspection != null && inspection.tail() != null) {
+      witnesses.recordSentTail(inspection.tail());
+    }
     createCandidate()
         .filter(_ -> !withdrawal.isActive())
         .ifPresent(
@@ -665,6 +672,7 @@ final class WriterElection {
                 unreportedBreak,
                 inspection.journalEnd(),
                 new WriterHost(
-                    clock.getBootId(), process.macAddresses, witnesses.listVotingStandbys())));
+                    clock.getBootId(), process.macAddresses, witnesses.listVotingStandbys()),
+                isOutdated() ? witnesses.listSentTailHashes() : List.of()));
   }
 }

@@ -3,6 +3,7 @@ package io.crosscut.agent;
 import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Message;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
@@ -12,6 +13,7 @@ import io.crosscut.protocol.message.WriterProtocol.WriterHost;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
+import io.crosscut.protocol.topology.HistoryBreak;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,6 +58,20 @@ final class WriterWitnesses {
 
   void sendClaims(Function<Ballot, Message> claimFactory) {
     listSenders().forEach((ballot, sender) -> sender.accept(claimFactory.apply(ballot)));
+  }
+
+  void recordSentTail(Marker tail) {
+    long tailHash = HistoryBreak.hashTail(tail.positions().getFirst());
+    listBallots().forEach(ballot -> ballot.recordSentTail(tailHash));
+  }
+
+  /** See {@link Candidate#earlierTailHashes}. */
+  List<Long> listSentTailHashes() {
+    return listBallots().stream()
+        .flatMap(ballot -> ballot.listSentTailHashes().stream())
+        .distinct()
+        .limit(HistoryBreak.MAX_EARLIER_TAIL_COUNT)
+        .toList();
   }
 
   /** Counts the granted votes of the coordinators that know the last writer. */

@@ -78,7 +78,8 @@ class WriterRegistryTest {
             false,
             null,
             null,
-            null);
+            null,
+            List.of());
     WriterClaim claim = new WriterClaim(candidate, 0, false, List.of(), List.of(), 0);
     simulation
         .getHost(host)

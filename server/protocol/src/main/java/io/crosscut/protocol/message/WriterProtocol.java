@@ -7,6 +7,7 @@ import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.MissingDependency;
 import java.util.Collections;
 import java.util.Comparator;
@@ -57,6 +58,9 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param unreportedBreak null unless the process has evidence of a break that its topology lacks
    * @param journalEnd null for an empty journal, and from an earlier release
    * @param host null from an earlier release
+   * @param earlierTailHashes from an outdated process, the {@link HistoryBreak#hashTail} of the
+   *     last tails that it sent to each witness, up to {@code tail}. A failed witness still stores
+   *     one
    */
   record Candidate(
       long processId,
@@ -72,7 +76,8 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       boolean ranConcurrentlyWithWriter,
       @Nullable UnreportedBreak unreportedBreak,
       @Nullable JournalEnd journalEnd,
-      @Nullable WriterHost host) {
+      @Nullable WriterHost host,
+      List<Long> earlierTailHashes) {
     /** The greatest candidate gets a free vote. */
     public static final Comparator<Candidate> ORDER =
         Comparator.comparing(Candidate::priority)

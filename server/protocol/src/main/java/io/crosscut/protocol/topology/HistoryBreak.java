@@ -1,10 +1,12 @@
 package io.crosscut.protocol.topology;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.crosscut.connector.source.Position;
 import io.crosscut.platform.codec.Hashes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param copyReportEpoch the epoch in which a copy's writes were last reported; null for any other
  *     loss
  * @param copyTailHash the {@link #hashTail} of the copy's log at that report; 0 if it is unknown
+ * @param earlierTailHashes the {@link #hashTail} of some tails that the same log had until then
  */
 public record HistoryBreak(
     String source,
@@ -22,15 +25,24 @@ public record HistoryBreak(
     long lastClosedEpoch,
     String detail,
     @Nullable Long copyReportEpoch,
-    @JsonIgnore long copyTailHash) {
+    @JsonIgnore long copyTailHash,
+    @JsonIgnore List<Long> earlierTailHashes) {
+  /** Bounds {@code earlierTailHashes} at about 1.2 KiB. */
+  public static final int MAX_EARLIER_TAIL_COUNT = 120;
+
+  /** A break that is read from a JSON report has no {@code earlierTailHashes}. */
+  public HistoryBreak {
+    earlierTailHashes = requireNonNullElse(earlierTailHashes, List.of());
+  }
+
   /** Creates the break that ends {@code generation}. */
   public HistoryBreak(String source, long generation, long lastClosedEpoch, String detail) {
-    this(source, generation, lastClosedEpoch, detail, null, 0);
+    this(source, generation, lastClosedEpoch, detail, null, 0, List.of());
   }
 
   public static HistoryBreak createFromCopy(
       String source, long reportEpoch, long lastClosedEpoch, String detail) {
-    return new HistoryBreak(source, 0, lastClosedEpoch, detail, reportEpoch, 0);
+    return new HistoryBreak(source, 0, lastClosedEpoch, detail, reportEpoch, 0, List.of());
   }
 
   public static long hashTail(Position tail) {
@@ -42,6 +54,11 @@ public record HistoryBreak(
    */
   public boolean coversTail(Position tail) {
     return copyTailHash == hashTail(tail);
+  }
+
+  /** Returns whether {@code tail} is known to end a prefix of the reported log. */
+  public boolean coversEarlierTail(Position tail) {
+    return earlierTailHashes.contains(hashTail(tail));
   }
 
   /**

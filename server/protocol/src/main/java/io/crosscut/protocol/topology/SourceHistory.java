@@ -285,8 +285,23 @@ public record SourceHistory(
                 epoch,
                 report.tailHash() != 0
                     ? report.tailHash()
-                    : earlier.map(HistoryBreak::copyTailHash).orElse(0L))),
+                    : earlier.map(HistoryBreak::copyTailHash).orElse(0L),
+                mergeTailHashes(
+                    report.earlierTailHashes(),
+                    earlier.map(HistoryBreak::earlierTailHashes).orElse(List.of())))),
         state);
+  }
+
+  /** All breaks together keep at most ten full lists, so that no agent fills the topology. */
+  private List<Long> mergeTailHashes(List<Long> addedHashes, List<Long> replacedHashes) {
+    int otherCount =
+        breaks.stream().mapToInt(known -> known.earlierTailHashes().size()).sum()
+            - replacedHashes.size();
+    int maxCount = HistoryBreak.MAX_EARLIER_TAIL_COUNT;
+    return concatenateLists(addedHashes, replacedHashes).stream()
+        .distinct()
+        .limit(Math.clamp(10L * maxCount - otherCount, 0, maxCount))
+        .toList();
   }
 
   private SourceHistory replaceBreak(

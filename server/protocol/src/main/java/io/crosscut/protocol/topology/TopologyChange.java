@@ -86,6 +86,7 @@ public sealed interface TopologyChange {
    *
    * @param replacedEpoch the {@link HistoryBreak#getReportEpoch} of the break to renew, or 0
    * @param tailHash see {@link HistoryBreak#copyTailHash}; 0 keeps that of the renewed break
+   * @param earlierTailHashes added to the {@link HistoryBreak#earlierTailHashes}
    */
   record ReportCopy(
       String source,
@@ -93,12 +94,13 @@ public sealed interface TopologyChange {
       long lastClosedEpoch,
       String detail,
       long replacedEpoch,
-      long tailHash)
+      long tailHash,
+      List<Long> earlierTailHashes)
       implements SourceChange {
     /** Creates the report of writes whose log is unknown. */
     public ReportCopy(
         String source, long generation, long lastClosedEpoch, String detail, long replacedEpoch) {
-      this(source, generation, lastClosedEpoch, detail, replacedEpoch, 0);
+      this(source, generation, lastClosedEpoch, detail, replacedEpoch, 0, List.of());
     }
   }
 

@@ -90,7 +90,6 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB281", failure = "unacknowledged breaks after the standby's return")
   void standbyWithAnEarlierTailOfACloneDoesNotReopenItsBreak() {
     clone = bootClone(copyDisk(database));
     clone.startAgent(CLONE);
@@ -119,6 +118,22 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
     assertThat(getFlags().listUnacknowledged())
         .as("unacknowledged breaks after the standby's return")
         .isEmpty();
+  }
+
+  @Test
+  void otherWriteBelowTheReportedTailOfACloneIsFlagged() {
+    SimulatedDisk.Snapshot image = copyDisk(database);
+    clone = bootClone(image);
+    writePayment(clone.getService());
+    runCloneWithPayment();
+    acknowledgeBreaks();
+    databaseAgent.getProcess().kill();
+    simulation.getHost(CLONE).losePower();
+    clone = bootClone(image);
+    runCloneWithPayment();
+    databaseAgent.startIfStopped();
+
+    assertCutsAreClosedOrFlagged();
   }
 
   @Test
