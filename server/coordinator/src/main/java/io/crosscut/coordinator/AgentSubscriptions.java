@@ -64,8 +64,10 @@ final class AgentSubscriptions {
 
   private final EventLoop loop;
   private final Clock clock;
-  private final long startedAtNanos;
+
+  /** The values are readings of {@link #getLeadershipNanos}. */
   private final Map<String, Long> closedAtNanosByAgent = new LinkedHashMap<>();
+
   private final int timeline;
   private final Listener listener;
   private final Map<String, List<Subscription>> subscriptionsByAgent = new LinkedHashMap<>();
@@ -84,10 +86,12 @@ final class AgentSubscriptions {
   private long requestedIncarnation;
   private boolean requestingTopology;
   private boolean isLogVerified;
+  private boolean isLeader;
+  private long roleChangedAtNanos;
+  private long earlierLeadershipNanos;
 
   AgentSubscriptions(EventLoop loop, Clock clock, int timeline, Listener listener) {
     this.clock = clock;
-    startedAtNanos = clock.getMonotonicNanos();
     this.loop = loop;
     this.timeline = timeline;
     this.listener = listener;
@@ -188,11 +192,25 @@ final class AgentSubscriptions {
                 subscription -> subscription.storedVersion.equals(Topology.NONE.getVersion()));
   }
 
-  /** Returns for how long {@code agent} has had no connection to this process. */
+  void setLeader(boolean isLeader) {
+    earlierLeadershipNanos = getLeadershipNanos();
+    roleChangedAtNanos = clock.getMonotonicNanos();
+    this.isLeader = isLeader;
+  }
+
+  /** Returns the total duration of this process's terms as the leader. */
+  private long getLeadershipNanos() {
+    return earlierLeadershipNanos + (isLeader ? clock.getMonotonicNanos() - roleChangedAtNanos : 0);
+  }
+
+  /**
+   * Returns for how long this process has been the leader since its last connection from {@code
+   * agent}. At other times the process itself may have been partitioned.
+   */
   long getDisconnectedNanos(String agent) {
     return isConnected(agent)
         ? 0
-        : clock.getMonotonicNanos() - closedAtNanosByAgent.getOrDefault(agent, startedAtNanos);
+        : getLeadershipNanos() - closedAtNanosByAgent.getOrDefault(agent, 0L);
   }
 
   boolean isConnected(String agent) {
@@ -332,7 +350,7 @@ final class AgentSubscriptions {
     @Override
     public void onClose() {
       closed = true;
-      closedAtNanosByAgent.put(agent, clock.getMonotonicNanos());
+      closedAtNanosByAgent.put(agent, getLeadershipNanos());
       requireNonNull(subscriptionsByAgent.get(agent)).remove(this);
       subscriptionsByAgent.remove(agent, List.of());
     }

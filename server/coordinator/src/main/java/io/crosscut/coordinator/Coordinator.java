@@ -161,6 +161,7 @@ public final class Coordinator implements Closeable {
           "{} in term {} at epoch {}", newStatus.state(), newStatus.term(), state.getLastEpoch());
     }
     status = newStatus;
+    agents.setLeader(newStatus.isLeader());
     if (opener != null) {
       opener.stop();
       opener = null;

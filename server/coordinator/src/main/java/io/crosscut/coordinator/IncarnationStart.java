@@ -237,9 +237,7 @@ final class IncarnationStart {
             .isPresent();
   }
 
-  /**
-   * Counts the time before the election too, so that frequent elections cannot prevent a rename.
-   */
+  /** Counts this leader's earlier terms too, so that frequent elections cannot prevent a rename. */
   private boolean isAbsent(String agent) {
     return hasUnlistedAgentTimeoutElapsed()
         ? !agents.isConnected(agent)
