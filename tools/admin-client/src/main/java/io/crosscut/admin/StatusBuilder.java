@@ -100,7 +100,7 @@ final class StatusBuilder {
     PromotionStatus promotion = findPromotion();
     boolean overdue = ageMs == null || ageMs > epochIntervalMs + OVERDUE_MARGIN_MS;
     Map<String, String> reasonsBySource =
-        overdue && promotion == null ? findBlockingReasons() : Map.of();
+        overdue && promotion == null ? explainOverdueCut(ageMs) : Map.of();
     List<SourceStatus> sources =
         listSources(ageMs == null ? estimatedAgeMs : ageMs, reasonsBySource.keySet());
     List<NodeStatus> nodes = nodeBuilder.listNodes(sourcesByName);
@@ -325,8 +325,36 @@ final class StatusBuilder {
     return streams;
   }
 
-  private Map<String, String> findBlockingReasons() {
+  /**
+   * If two standbys have the next cut's data, explains the larger part of {@code ageMs}: the lag of
+   * the slowest sources, or the delay in saving what they have shipped.
+   */
+  private Map<String, String> explainOverdueCut(@Nullable Double ageMs) {
     long nextEpoch = findNextEpoch();
+    Map<String, String> reasons = findBlockingReasons(nextEpoch);
+    if (!reasons.isEmpty() || ageMs == null) {
+      return reasons;
+    }
+    List<SourceStatusBuilder> sources =
+        sourcesByName.values().stream()
+            .filter(source -> source.getHistory().getFirstEpoch() <= nextEpoch)
+            .toList();
+    long replicatedEpoch =
+        sources.stream()
+            .mapToLong(SourceStatusBuilder::findReplicatedEpoch)
+            .min()
+            .orElse(nextEpoch);
+    long lagMs =
+        estimateLagMs(replicatedEpoch, (long) Math.ceil(ageMs), nodeBuilder.findOpenEpoch());
+    if (lagMs >= ageMs / 2) {
+      return findBlockingReasons(replicatedEpoch + 1);
+    }
+    String reason = "two standbys store epoch " + nextEpoch + ", but have not yet saved its cut";
+    sources.forEach(source -> reasons.put(source.getHistory().getName(), reason));
+    return reasons;
+  }
+
+  private Map<String, String> findBlockingReasons(long nextEpoch) {
     boolean primaryReachable =
         nodeBuilder.isAnyCoordinatorReachable()
             || sourcesByName.values().stream()

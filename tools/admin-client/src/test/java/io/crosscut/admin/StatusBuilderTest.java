@@ -59,6 +59,7 @@ class StatusBuilderTest {
   private static final class ReportBuilder {
     Long provenAgeMs = 2000L;
     int timeline = 1;
+    long databaseEpoch = 10;
     boolean full;
     IntervalSet missingCuts = IntervalSet.EMPTY;
     LostCuts lostCuts = LostCuts.NONE;
@@ -89,7 +90,8 @@ class StatusBuilderTest {
           provenAgeMs == null ? null : MILLISECONDS.toNanos(provenAgeMs),
           5L,
           List.of(
-              new SourceReport("db-0", IntervalSet.ofRange(1, 10), false, databaseAgent, 300),
+              new SourceReport(
+                  "db-0", IntervalSet.ofRange(1, databaseEpoch), false, databaseAgent, 300),
               new SourceReport("queue-0", IntervalSet.ofRange(1, 30), false, queueAgent, 50)),
           coordinators,
           promotion,
@@ -145,6 +147,35 @@ class StatusBuilderTest {
         .extracting(SourceStatus::blocking, SourceStatus::lagMs, SourceStatus::backlogMs)
         .containsExactly(tuple(true, 2021L, null), tuple(false, 100L, 0L));
     assertThat(status.link().backlogMs()).as("backlog beside an unknown one").isNull();
+  }
+
+  @Test
+  void namesTheSourceWithABacklogWhileTheNextCutIsStoredButUnsaved() {
+    addReports(3, report -> report.databaseEpoch = 12);
+    assertThat(buildStatus().blockingStreams())
+        .extracting(BlockingStream::stream)
+        .containsExactly("db/0", "db/1");
+    assertThat(getFirstReason()).contains("db-0 is still sending: 18 epochs of backlog");
+  }
+
+  @Test
+  void namesAllStreamsWhenTheStandbysDoNotSaveTheStoredCuts() {
+    addReports(3, report -> report.databaseEpoch = 29);
+    assertThat(buildStatus().blockingStreams())
+        .extracting(BlockingStream::stream)
+        .containsExactly("db/0", "db/1", "queue/t/0");
+    assertThat(getFirstReason()).contains("store epoch 11, but have not yet saved its cut");
+  }
+
+  @Test
+  void namesNoStreamOfAStoredCutIfOnlyTheAgeIsUnproven() {
+    addReports(
+        3,
+        report -> {
+          report.databaseEpoch = 11;
+          report.provenAgeMs = null;
+        });
+    assertThat(buildStatus().blockingStreams()).isEmpty();
   }
 
   @Test
