@@ -136,6 +136,9 @@ public final class WatermarkReader {
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PERSIST_WAIT = Duration.ofSeconds(1);
 
+  /** The transport's limit for a TLS handshake. */
+  private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofSeconds(10);
+
   /** By how much the reader's wall clock may raise a fresh age without a further read. */
   private static final Duration WALL_CLOCK_TOLERANCE = Duration.ofMillis(50);
 
@@ -150,6 +153,8 @@ public final class WatermarkReader {
   private final AgeCalculator ages;
   private final AtomicLong backupId;
   private final boolean readsCatalog;
+  private final long createdAtNanos;
+  private volatile boolean hasReceivedAnswer;
 
   /** By node, the {@link NodeReport#peerConnectionIds} of its last report. */
   private final Map<String, Map<String, Long>> connectionIdsByNode = new TreeMap<>();
@@ -180,6 +185,7 @@ public final class WatermarkReader {
         standbys.stream().allMatch(standby -> standby.getGroup() == ClusterConfig.CATALOG_GROUP);
     this.platform = platform;
     ages = new AgeCalculator(platform.clock());
+    createdAtNanos = platform.clock().getMonotonicNanos();
 
     nodes =
         standbys.stream()
@@ -201,12 +207,26 @@ public final class WatermarkReader {
 
   /** Like {@link #awaitWatermark}, but with detailed reports. */
   public CompletableFuture<Reading> readWatermark(long awaitedEpoch, Duration maxWait) {
+    long requestedAtNanos = platform.clock().getMonotonicNanos();
     return readWatermark(new ReadReport(Watermark.NONE, awaitedEpoch, maxWait.toMillis(), true, 0))
         .thenCompose(
             reading ->
                 isContradictedByWallClock(reading)
                     ? readWatermark(reading.watermark().epoch() + 1, PERSIST_WAIT)
-                    : CompletableFuture.completedFuture(reading));
+                    : CompletableFuture.completedFuture(reading))
+        .exceptionallyCompose(
+            failure ->
+                mayHaveTimedOutInHandshakes(requestedAtNanos)
+                    ? readWatermark(awaitedEpoch, maxWait)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** A process's first TLS handshakes can exceed {@link #ANSWER_TIMEOUT} on a loaded host. */
+  private boolean mayHaveTimedOutInHandshakes(long requestedAtNanos) {
+    long nowNanos = platform.clock().getMonotonicNanos();
+    return !hasReceivedAnswer
+        && nowNanos - requestedAtNanos >= ANSWER_TIMEOUT.toNanos()
+        && nowNanos - createdAtNanos < FIRST_ANSWER_TIMEOUT.toNanos();
   }
 
   /** Returns whether only a later cut can distinguish a pause of the nodes from wall-clock skew. */
@@ -398,6 +418,9 @@ public final class WatermarkReader {
                     ANSWER_TIMEOUT.plusMillis(query.maxWaitMs()))
                 .whenComplete(
                     (report, failure) -> {
+                      if (failure == null) {
+                        hasReceivedAnswer = true;
+                      }
                       if (failure != null) {
                         failures.add(Futures.describeFailure(failure));
                       } else if (!mayBelongToBackup(report, queryBackupId)) {
