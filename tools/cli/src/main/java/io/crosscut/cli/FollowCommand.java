@@ -73,6 +73,8 @@ final class FollowCommand extends ClusterCommand implements Callable<Integer> {
                 reportOption::printWarning);
         RestoreDirectory directory =
             new RestoreDirectory(outputDirectory, config.clusterId(), true)) {
+      // Status lists a follower whose lease lapses as one that hangs.
+      Runtime.getRuntime().addShutdownHook(new Thread(lease::releaseLease, "lease-release"));
       FollowerControl control = new FollowerControl(outputDirectory);
       control.lockForFollower(directory);
       Restorer restorer = directory.createRestorer(catalog, deltas);

@@ -22,6 +22,7 @@ public final class BackgroundLease implements AutoCloseable {
   private final DecisionClient decisions;
   private final TaskScope scope = new TaskScope(Executors.newVirtualThreadPerTaskExecutor());
   private final Future<Lease> lease;
+  private boolean isReleased;
 
   /**
    * Tries to lease the cut that {@code cutEpoch} returns until it succeeds or is closed. Each read
@@ -65,10 +66,18 @@ public final class BackgroundLease implements AutoCloseable {
         : Optional.empty();
   }
 
+  /** Releases the lease once. Any thread may call it, while the owner continues. */
+  public synchronized void releaseLease() {
+    if (!isReleased) {
+      isReleased = true;
+      scope.close();
+      findLease().ifPresent(Lease::close);
+    }
+  }
+
   @Override
   public void close() {
-    scope.close();
-    findLease().ifPresent(Lease::close);
+    releaseLease();
     decisions.close();
   }
 }
