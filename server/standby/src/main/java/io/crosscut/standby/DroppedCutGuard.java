@@ -50,15 +50,24 @@ final class DroppedCutGuard {
     }
   }
 
-  /** Detects the cuts that the promotion of {@code received} drops, if the floor is one of them. */
+  /**
+   * Detects the cuts that the promotion of {@code received} drops, if the floor is one of them, or
+   * if they counted as lost in this node's absence.
+   */
   void checkRetention(DurableState state, Retention received) {
     Promotion promotion = received.getPolicy().promotion();
     Watermark own = state.getWatermark();
     if (promotion == null || promotion.timeline() != own.timeline() + 1) {
       return;
     }
+    IntervalSet laterCuts = selectLaterCuts(own, promotion.finalWatermark().epoch());
     if (state.getRetention().mayHaveDroppedFloor(received, /* isPromotionPending= */ false)) {
-      droppedCuts = selectLaterCuts(own, promotion.finalWatermark().epoch());
+      droppedCuts = laterCuts;
+    } else if (promotion.dropsLostCuts()
+        && state.view().getGroup() != ClusterConfig.CATALOG_GROUP
+        && state.getState().timeline() < promotion.timeline()) {
+      // At most one node of a group misses the fence (rule 16), so the group keeps its quorum.
+      droppedCuts = laterCuts.intersect(state.getStoredCuts());
     }
   }
 

@@ -124,8 +124,13 @@ final class PeerAdmission {
     return droppedCuts.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "keeps the announced cuts %s, which a promotion has dropped; save them with 'crosscut restore --cut %d' and --from this node, and then restart it with an empty data_directory"
-                .formatted(droppedCuts, droppedCuts.getLast()));
+            "keeps the announced cuts %s, which a promotion has dropped; save them with 'crosscut restore --cut %d' and --from this node%s, and then restart it with an empty data_directory"
+                .formatted(
+                    droppedCuts,
+                    droppedCuts.getLast(),
+                    writer.getView().getGroup() == ClusterConfig.CATALOG_GROUP
+                        ? ""
+                        : " and two of each other group"));
   }
 
   /**

@@ -271,7 +271,7 @@ class DamageTest extends ClusterTestBase {
   }
 
   /** Returns whether the log of {@code standby} has {@code value}, which does not compress. */
-  private static boolean damageValue(LocalNode standby, byte[] value) throws IOException {
+  static boolean damageValue(LocalNode standby, byte[] value) throws IOException {
     boolean found = false;
     for (Path segment : listFiles(standby.dataDirectory().resolve("log"))) {
       int offset =

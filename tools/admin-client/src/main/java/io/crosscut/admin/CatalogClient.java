@@ -15,6 +15,7 @@ import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
+import io.crosscut.protocol.message.CatalogProtocol.ReadLocalReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadTopology;
 import io.crosscut.protocol.message.CatalogProtocol.StoredTopology;
 import io.crosscut.protocol.message.CutFlags;
@@ -48,6 +49,8 @@ public final class CatalogClient implements Closeable {
 
   private static final Duration SLOW_NODE_TIMEOUT = Duration.ofMillis(500);
 
+  private static final Duration LOCAL_REPORT_TIMEOUT = Duration.ofSeconds(10);
+
   /** Exceeds the time after which a standby reports a pending break as overdue. */
   private static final Duration PENDING_BREAK_TIMEOUT = Duration.ofSeconds(4);
 
@@ -67,6 +70,7 @@ public final class CatalogClient implements Closeable {
   private final GroupRouter router;
   private final ClusterStatusReader statusReader;
   private volatile boolean acceptsLastStandby;
+  private volatile Optional<NodeReport> droppedCutReport = Optional.empty();
   private volatile Topology topology = Topology.NONE;
 
   public CatalogClient(ClusterConfig config) {
@@ -215,8 +219,58 @@ public final class CatalogClient implements Closeable {
     return this;
   }
 
-  /** Returns the announced watermark. */
+  /**
+   * If a promotion has dropped cut {@code epoch} and a standby outside the catalog's group keeps
+   * it, makes this client use that standby's watermark, which is unconfirmed.
+   */
+  public void acceptDroppedCut(long epoch) throws IOException {
+    if (standbysByGroup.size() == 1) {
+      return;
+    }
+    Reading reading = readCatalogWatermark();
+    if (reading.watermark().savedEpochs().contains(epoch)) {
+      return;
+    }
+    List<SourceHistory> sources = getTopology(reading).listSourcesAt(epoch);
+    List<CompletableFuture<Optional<NodeReport>>> reports =
+        getNodes().stream()
+            .filter(node -> !watermarkReader.getNodes().contains(node))
+            .map(
+                node ->
+                    node.sendQuery(new ReadLocalReport(), NodeReport.class, LOCAL_REPORT_TIMEOUT)
+                        .handle((report, _) -> Optional.ofNullable(report)))
+            .toList();
+    droppedCutReport =
+        Futures.awaitResult(Futures.collectResults(reports)).stream()
+            .flatMap(Optional::stream)
+            .filter(
+                report -> report.recovering() && report.watermark().savedEpochs().contains(epoch))
+            .filter(report -> report.watermark().timeline() < reading.watermark().timeline())
+            // The next timeline can have reused epoch.
+            .filter(
+                report ->
+                    sources.stream()
+                        .allMatch(source -> source.timeline() == report.watermark().timeline()))
+            .findFirst();
+  }
+
+  /** Returns the announced watermark, or the one that {@link #acceptDroppedCut} has found. */
   public Reading readWatermark() throws IOException {
+    Reading reading = readCatalogWatermark();
+    // The catalog nodes' reports have the breaks, and the floor of the other groups' shares.
+    return droppedCutReport
+        .map(
+            report ->
+                new Reading(
+                    report.watermark(),
+                    false,
+                    reading.reports(),
+                    List.of(),
+                    reading.requestedAtNanos()))
+        .orElse(reading);
+  }
+
+  private Reading readCatalogWatermark() throws IOException {
     try {
       return Futures.awaitResult(watermarkReader.readWatermark(0, SLOW_NODE_TIMEOUT));
     } catch (IOException failure) {

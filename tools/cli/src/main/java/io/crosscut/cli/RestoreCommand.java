@@ -119,6 +119,10 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
       Instant endedAt;
       CutCaveats caveats;
       try (CatalogClient catalog = new CatalogClient(config, standbys).acceptLastStandby()) {
+        Long requestedEpoch = selection.cut.epoch();
+        if (requestedEpoch != null && !standbyNames.isEmpty()) {
+          catalog.acceptDroppedCut(requestedEpoch);
+        }
         ColdRestore restore =
             new ColdRestore(
                 config,

@@ -49,9 +49,21 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
    * @param location the host and path of that directory, for messages
    * @param sealed whether the sources were sealed, so that the final cut has every acknowledged
    *     write
+   * @param dropsLostCuts whether {@code finalWatermark} omits saved cuts of which no reachable
+   *     standby had an intact copy
    */
   record Promotion(
-      int timeline, Watermark finalWatermark, UUID ownerId, String location, boolean sealed) {}
+      int timeline,
+      Watermark finalWatermark,
+      UUID ownerId,
+      String location,
+      boolean sealed,
+      boolean dropsLostCuts) {
+    public Promotion(
+        int timeline, Watermark finalWatermark, UUID ownerId, String location, boolean sealed) {
+      this(timeline, finalWatermark, ownerId, location, sealed, false);
+    }
+  }
 
   /** The content of a request. */
   sealed interface Operation {

@@ -169,6 +169,9 @@ public final class CatalogService {
           member.ifPresentOrElse(
               log -> log.getProposer().submitOperation(logOperation, callback),
               () -> callback.accept(new Unavailable("is not in the catalog's group")));
+      // A request that was queued while this node was down must not hide its absence from
+      // DroppedCutGuard.
+      case Fence _ when member.isEmpty() && host.isRecovering() -> callback.accept(RECOVERING);
       case Fence fence -> fenceController.fenceTimeline(fence, callback);
       case RequestSeal request -> callback.accept(fenceController.requestSeal(request));
       case CheckSeal(int timeline) -> callback.accept(fenceController.checkSeal(timeline));

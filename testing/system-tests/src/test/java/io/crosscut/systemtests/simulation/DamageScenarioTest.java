@@ -8,7 +8,6 @@ import io.crosscut.admin.WatermarkReader;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationWriter;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.Platform;
@@ -162,7 +161,6 @@ final class DamageScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB273", failure = "obstacle of the returned standby")
   void returningStandbyOfAnotherGroupKeepsTheDroppedCuts() {
     assertReturningStandbyKeepsTheDroppedCuts(2);
   }
@@ -206,6 +204,11 @@ final class DamageScenarioTest extends Scenario {
     assertThat(returned.getFirst().createReport(true).obstacle())
         .as("obstacle of the returned standby")
         .contains("keeps the announced cuts");
+    long announcedEpoch = system.checker.getAnnouncedEpoch();
+    system.runUntil(
+        "the other standbys announce a cut of the new timeline",
+        () -> system.checker.getAnnouncedEpoch() > announcedEpoch,
+        TIMEOUT);
   }
 
   /** Returns the newest saved cut. */

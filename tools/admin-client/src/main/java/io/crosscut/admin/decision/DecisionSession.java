@@ -233,7 +233,8 @@ public final class DecisionSession {
             watermark,
             request.ownerId(),
             request.location(),
-            request.seal() != null);
+            request.seal() != null,
+            /* dropsLostCuts= */ nodes.droppedCuts().getLast() > watermark.epoch());
     return awaitStoredCut(watermark.epoch(), request.timeout())
         .thenCompose(
             _ ->
