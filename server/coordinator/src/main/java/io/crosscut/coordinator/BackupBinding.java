@@ -30,6 +30,7 @@ final class BackupBinding {
   private final int timeline;
   private final Set<Long> loggedBackupIds = new HashSet<>();
   private boolean isRefusing;
+  private boolean isPersistent = true;
   private long backupId;
 
   BackupBinding(Disk disk, Path dataDirectory, int timeline) throws IOException {
@@ -70,6 +71,14 @@ final class BackupBinding {
     return true;
   }
 
+  /** Sets whether the binding survives a restart. It need not if its backup can save no cut. */
+  void setPersistent(boolean persistent) {
+    if (persistent != isPersistent) {
+      isPersistent = persistent;
+      storeBackupId(backupId);
+    }
+  }
+
   /** Returns why the standbys are refused, and the remedy. */
   Optional<String> findObstacle() {
     return !isRefusing
@@ -86,7 +95,8 @@ final class BackupBinding {
   private void storeBackupId(long newBackupId) {
     backupId = newBackupId;
     try {
-      AtomicFiles.writeValue(disk, file, FORMAT, new BoundBackup(timeline, backupId));
+      AtomicFiles.writeValue(
+          disk, file, FORMAT, new BoundBackup(timeline, isPersistent ? backupId : 0));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }

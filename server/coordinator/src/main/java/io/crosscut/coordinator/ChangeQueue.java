@@ -40,7 +40,7 @@ final class ChangeQueue {
   private static final int EVENT_BYTES = 32;
 
   /** Leaves room for the rest of a command. */
-  private static final int MAX_TOPOLOGY_BYTES = GroupMember.MAX_COMMAND_BYTES - (256 << 10);
+  static final int MAX_TOPOLOGY_BYTES = GroupMember.MAX_COMMAND_BYTES - (256 << 10);
 
   private final ClusterConfig config;
   private final AgentSubscriptions agents;

@@ -41,6 +41,7 @@ public final class Coordinator implements Closeable {
   private final AgentSubscriptions agents;
   private final WriterRegistry writers;
   private final BackupBinding binding;
+  private final TimelineSizeCheck sizeCheck;
   private final StandbyLinks standbys;
   private final GroupMember<CoordinatorState> member;
   private final OperatorSessions operators;
@@ -60,6 +61,7 @@ public final class Coordinator implements Closeable {
     writers = new WriterRegistry(platform, node.dataDirectory(), new WriterRegistry.Witness() {});
     operators = new OperatorSessions(this::submitChange);
     binding = new BackupBinding(platform.disk(), node.dataDirectory(), config.getTimeline());
+    sizeCheck = new TimelineSizeCheck(config);
     standbys = new StandbyLinks(platform, config, self, agents, binding);
     Map<String, Address> peers =
         config.coordinators().stream()
@@ -87,11 +89,7 @@ public final class Coordinator implements Closeable {
           Acceptor.requireTimeline(peer, self.timeline());
           return coordinator.openSession(peer, connection);
         });
-    platform
-        .loop()
-        .scheduleRepeatedly(
-            REPORT_INTERVAL_NANOS,
-            () -> coordinator.standbys.sendReport(coordinator.createReport()));
+    platform.loop().scheduleRepeatedly(REPORT_INTERVAL_NANOS, coordinator::sendReport);
     return coordinator;
   }
 
@@ -102,7 +100,16 @@ public final class Coordinator implements Closeable {
         status.term(),
         state.getLastEpoch(),
         opener == null ? List.of() : opener.getAwaitedStandbys(),
-        binding.findObstacle().orElse(null));
+        binding.findObstacle().or(this::findSizeObstacle).orElse(null));
+  }
+
+  private void sendReport() {
+    binding.setPersistent(findSizeObstacle().isEmpty());
+    standbys.sendReport(createReport());
+  }
+
+  private Optional<String> findSizeObstacle() {
+    return sizeCheck.findObstacle(state.topology().getNewest(standbys.getReportedTopology()));
   }
 
   /** Releases the data directory. The platform's event loop must have stopped. */

@@ -51,6 +51,7 @@ final class EpochOpener {
   private final StandbyLinks standbys;
   private final Consumer<byte[]> proposer;
   private final ChangeQueue changes;
+  private final TimelineSizeCheck sizeCheck;
   private final EpochKeySelector keys;
   private final Map<Connection, Query> queries = new LinkedHashMap<>();
   private CoordinatorState state = CoordinatorState.INITIAL;
@@ -76,6 +77,7 @@ final class EpochOpener {
     this.standbys = standbys;
     this.proposer = proposer;
     changes = new ChangeQueue(config, agents);
+    sizeCheck = new TimelineSizeCheck(config);
     keys = new EpochKeySelector(agents, platform.random());
   }
 
@@ -146,6 +148,7 @@ final class EpochOpener {
     dueAtNanos = platform.clock().getMonotonicNanos();
     start
         .pollBaseline()
+        .filter(baseline -> sizeCheck.findObstacle(baseline.topology()).isEmpty())
         .ifPresentOrElse(
             this::proposeEpoch, () -> scheduleTask(EVIDENCE_POLL_NANOS, () -> pollEvidence(start)));
     awaitedStandbys = start.getAwaitedStandbys();

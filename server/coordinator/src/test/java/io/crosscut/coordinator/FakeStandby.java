@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class FakeStandby {
   final Map<String, CoordinatorReport> reports = new ConcurrentHashMap<>();
   long highestEpoch;
+  long backupId;
   Topology topology = Topology.NONE;
 
   void start(Platform platform, ClusterConfig config, String name) {
@@ -68,7 +69,7 @@ final class FakeStandby {
                                   topology.timeline(),
                                   topology.epoch(),
                                   List.of(),
-                                  /* backupId= */ 0)));
+                                  backupId)));
             });
   }
 }

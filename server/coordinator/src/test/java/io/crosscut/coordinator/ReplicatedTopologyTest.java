@@ -196,8 +196,30 @@ class ReplicatedTopologyTest {
     assertReseedAfterLargeTimelines(3);
   }
 
+  @Test
+  void timelineThatExceedsTheLimitStartsOnEmptyStandbys() {
+    startAfterLargeTimelines(4);
+    cluster.standbys.values().forEach(standby -> standby.backupId = 1);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(COORDINATORS)
+        .map(name -> cluster.findReport(name).orElseThrow().obstacle())
+        .allSatisfy(obstacle -> assertThat(obstacle).contains("name empty standbys"));
+
+    cluster.standbys.forEach(
+        (name, standby) -> {
+          cluster.getProcess(name).kill();
+          standby.topology = Topology.NONE;
+          standby.backupId = 2;
+        });
+    COORDINATORS.forEach(name -> cluster.getProcess(name).kill());
+    cluster.startStoppedNodes();
+    cluster.runUntilConverged();
+    assertAllNodesHave(cluster.agents.get("agent-0").topology);
+  }
+
   /** The stream names of each earlier timeline take 1.3 MB. */
-  private void assertReseedAfterLargeTimelines(int timelineCount) {
+  private void startAfterLargeTimelines(int timelineCount) {
     List<String> streams =
         IntStream.range(0, 6400).mapToObj(index -> "t".repeat(200) + "/" + index).toList();
     DefineSources definition =
@@ -217,6 +239,15 @@ class ReplicatedTopologyTest {
     cluster.config =
         ConfigTrees.fromTree(ConfigTrees.toTree(cluster.config).put("timeline", timelineCount + 1));
     cluster.startStoppedNodes();
+  }
+
+  private void assertReseedAfterLargeTimelines(int timelineCount) {
+    startAfterLargeTimelines(timelineCount);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(COORDINATORS)
+        .map(name -> cluster.findReport(name).orElseThrow().obstacle())
+        .as("obstacles to a reseed after %d large timelines", timelineCount)
+        .containsOnlyNulls();
     cluster.runUntilConverged();
     simulation.runFor(Duration.ofSeconds(1));
     SourceHistory source = cluster.agents.get("agent-0").topology.listCurrentSources().getFirst();
