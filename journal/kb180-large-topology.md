@@ -8,3 +8,7 @@
 Removing this limit needs a new encoding of stored topologies, which was not attempted.
 
 **Tests:** `RestoredServicesTest.largeTopologyCanBeSeededAfterAPromotion`; `ReplicatedTopologyTest` also has the remaining case. **Cost:** none.
+
+**Beyond the limit.** The leader used to stop at an oversized command, or to start a timeline that could not be seeded. `TimelineSizeCheck` now keeps the timeline from starting,
+and status names the remedy: empty standbys. The coordinators store no binding to the old ones, so a restart suffices. `promote` does not refuse, because that would prevent every further failover.
+`ReplicatedTopologyTest.timelineThatExceedsTheLimitStartsOnEmptyStandbys` fails without the check. The remedy also passed one run on real processes, with 9,700 streams.
