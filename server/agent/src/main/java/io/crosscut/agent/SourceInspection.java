@@ -125,6 +125,9 @@ record SourceInspection(
           competitors,
           source.listLostWrites());
     } catch (SourceDivergedException | SourceTrimmedException unreadable) {
+      if (unreadable instanceof SourceDivergedException divergence) {
+        context.access().recordDivergence(divergence);
+      }
       // The source has lost records, so its comparison with the competitors' tails is void.
       return new SourceInspection(
           null,

@@ -3,6 +3,7 @@ package io.crosscut.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.connector.source.SourceDamagedException;
+import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
@@ -10,6 +11,19 @@ import org.junit.jupiter.api.Test;
 
 class DamagedSourceLogTest {
   private final FakeCluster cluster = new FakeCluster();
+
+  @Test
+  void singleDivergenceOfReadTailIsReported() {
+    cluster.openEpochs(3);
+    cluster.startAgent();
+
+    cluster.source.tailFailure = new SourceDivergedException("the log was truncated");
+    cluster.openEpochs(30);
+
+    assertThat(cluster.source.tailFailure).as("pending failure").isNull();
+    assertThat(cluster.getReport().state()).isEqualTo(AgentState.DIVERGED);
+    assertThat(cluster.getReport().detail()).contains("the log was truncated");
+  }
 
   @Test
   void damageOutsideASnapshotIsNotReportedAsADroppedBacklog() {

@@ -43,6 +43,9 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
   /** If set, {@link #placeMarkers} throws it once. */
   @Nullable IOException placementFailure;
 
+  /** If set, {@link #readTail} throws it once. */
+  @Nullable IOException tailFailure;
+
   /** Makes {@link #placeMarkers} break its contract, by omitting the last marker. */
   boolean omitsLastMarker;
 
@@ -176,7 +179,12 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
   }
 
   @Override
-  public Marker readTail() {
+  public Marker readTail() throws IOException {
+    IOException failure = tailFailure;
+    if (failure != null) {
+      tailFailure = null;
+      throw failure;
+    }
     return createMarker(0);
   }
 
