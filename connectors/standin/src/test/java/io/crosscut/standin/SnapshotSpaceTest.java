@@ -3,7 +3,9 @@ package io.crosscut.standin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.storage.AtomicFiles;
+import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -99,6 +101,43 @@ final class SnapshotSpaceTest {
     persistSnapshotAndRestartAgent();
     standin.source.openSnapshot().close();
     assertThat(listSnapshotFiles()).isEmpty();
+  }
+
+  @Test
+  void persistedSnapshotWithAnUnknownVersionIsDeleted() throws IOException {
+    persistSnapshotAndRestartAgent();
+    damagePersistedVersion();
+
+    assertOverwrittenBlobIsFreed();
+    assertThat(listSnapshotFiles()).isEmpty();
+  }
+
+  @Test
+  void openSnapshotWithAnUnknownVersionKeepsItsBlob() throws IOException {
+    standin.host.getDisk().setCapacityBytes(10L * BLOB_BYTES);
+    try (SourceSnapshot snapshot = standin.source.openSnapshot()) {
+      snapshot.persistSnapshot(SNAPSHOT_ID, 1);
+      damagePersistedVersion();
+
+      standin.writeAndTrim(3);
+      standin.releaseHistory();
+
+      assertThat(standin.listLiveBlobIds()).doesNotContain(blobId);
+      assertThat(standin.listStoredBlobIds()).contains(blobId);
+    }
+  }
+
+  /** Flips two bits of the version in the file {@code persisted}. */
+  private void damagePersistedVersion() throws IOException {
+    Path path =
+        standin
+            .directory
+            .resolve("snapshots")
+            .resolve(listSnapshotFiles().getFirst())
+            .resolve("persisted");
+    try (DiskFile file = standin.host.getDisk().openDirectly().openForWriting(path)) {
+      file.write(ByteBuffer.wrap(new byte[] {1 ^ 0b110}), FileFormat.HEADER_BYTES - 1);
+    }
   }
 
   private void persistSnapshotAndRestartAgent() throws IOException {

@@ -6,6 +6,7 @@ import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.codec.UnsupportedFormatException;
 import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.FileFormat;
 import java.io.Closeable;
@@ -158,7 +159,7 @@ public final class SnapshotPin implements Closeable {
     AtomicFiles.writeValue(disk, directory.resolve(PERSISTED_FILE), PERSISTED_FORMAT, snapshot);
   }
 
-  /** Returns the argument of {@link #writePersistedSnapshot}; empty if it is absent or damaged. */
+  /** Returns the argument of {@link #writePersistedSnapshot}; empty if it is absent or unusable. */
   public Optional<PersistedSnapshot> readPersistedSnapshot() throws IOException {
     return readPersistedSnapshot(disk, directory);
   }
@@ -168,7 +169,8 @@ public final class SnapshotPin implements Closeable {
     try {
       return AtomicFiles.readUndamagedValue(
           disk, directory.resolve(PERSISTED_FILE), PERSISTED_FORMAT, PersistedSnapshot.class);
-    } catch (NoSuchFileException | CorruptDataException closedOrDamaged) {
+    } catch (NoSuchFileException | CorruptDataException | UnsupportedFormatException unusable) {
+      // Damage can look like another release's version, and a new seeding replaces the snapshot.
       return Optional.empty();
     }
   }
