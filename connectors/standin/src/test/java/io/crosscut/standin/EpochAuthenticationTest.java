@@ -78,6 +78,50 @@ final class EpochAuthenticationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serviceWithoutAnEnforcedKeyApprovesNoImport(boolean hasUnenforcedKey) throws Exception {
+    if (hasUnenforcedKey) {
+      installObjectStoreKey(KEY.enforceFrom(Long.MAX_VALUE));
+    }
+    client.createScope().getCausalContext().importOrdering(createForgedToken());
+
+    client.getObjectStore().get("key").join();
+
+    assertThat(publishMessage(client.createScope())).succeedsWithin(Duration.ofSeconds(30));
+    client.getObjectStore().put("key", new byte[1]).join();
+    assertThat(cluster.openSource("objects").getHighestEpoch()).isOne();
+  }
+
+  @Test
+  void importsFromBeforeTheKeyAreVerifiedAtTheNextWrite() throws Exception {
+    importIntoNewScope(readDatabaseClock());
+    client.createScope().getCausalContext().importOrdering(createForgedToken());
+    client.getObjectStore().get("key").join();
+    installObjectStoreKey(KEY);
+
+    client.getObjectStore().put("key", new byte[1]).join();
+
+    assertThat(cluster.openSource("objects").getHighestEpoch()).isEqualTo(DATABASE_EPOCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serviceWithoutTheKeyOrdersWritesAfterAnImport(boolean isVerifiedElsewhere)
+      throws IOException {
+    importIntoNewScope(readDatabaseClock());
+    client.getObjectStore().get("key").join();
+    if (isVerifiedElsewhere) {
+      publishMessage().join();
+    }
+
+    client.createScope().getObjectStore().put("key", new byte[1]).join();
+    publishMessage().join();
+
+    assertThat(cluster.openSource("objects").getHighestEpoch()).isEqualTo(DATABASE_EPOCH);
+    assertThat(getQueueEpoch()).isEqualTo(DATABASE_EPOCH);
+  }
+
   @Test
   void writeOfAScopeCarriesItsImport() throws IOException {
     StandinClient scope = client.createScope();
@@ -291,6 +335,11 @@ final class EpochAuthenticationTest {
     client.getDatabase().put(0, "key", new byte[1]).join();
     publishMessage().join();
     assertThat(client.getCausalContext().getTimestamp().physicalMicros()).isLessThan(1L << 60);
+  }
+
+  private void installObjectStoreKey(EpochKey key) throws Exception {
+    StandinSource source = cluster.openSource("objects");
+    waitUntil(() -> source.installEpochKey(key));
   }
 
   private void rebootQueue() throws IOException {

@@ -355,6 +355,11 @@ public final class CommitLog implements Closeable {
     EpochKeyStore.restoreFiles(disk, dataDirectory, key);
   }
 
+  /** Returns false while {@link #verifyToken} accepts forged epochs. */
+  public boolean isKeyEnforced() {
+    return authenticator.isKeyEnforced();
+  }
+
   /** Returns {@link #getCheckpoint} with the MAC that a service without the key must keep. */
   public Checkpoint createStoredCheckpoint() {
     Checkpoint end = published;

@@ -66,6 +66,11 @@ final class EpochAuthenticator {
         new CachedMac(null, timestamp.epoch(), extractMac(timestamp)));
   }
 
+  boolean isKeyEnforced() {
+    EpochKey key = keys.findKey();
+    return key != null && key.isEnforced();
+  }
+
   private static long extractMac(HybridTimestamp timestamp) {
     return (timestamp.physicalMicros() & PHYSICAL_MASK) << LOGICAL_BITS
         | timestamp.logicalCounter();

@@ -62,6 +62,9 @@ final class ClientConnection {
   /** Covers the authentic timestamps of each {@link ImportCheck}, and precedes later writes. */
   private HybridTimestamp verifiedImport = HybridTimestamp.ZERO;
 
+  /** The content of the last {@link ImportCheck}, until {@link #verifiedImport} covers it. */
+  private List<HybridTimestamp> pendingImports = List.of();
+
   /** The position of the last {@link ProofFrame}; -1 before the first. Guarded by this. */
   private long provenPosition = -1;
 
@@ -181,6 +184,9 @@ final class ClientConnection {
                         + " 'crosscut reseed'")
                 + "; the server's configuration must have the streams of 'crosscut topology show'");
       }
+      if (request.operation().getKind() == Operation.Kind.WRITE && !pendingImports.isEmpty()) {
+        var _ = verifyPendingImports();
+      }
       // Only a write adopts the epoch of its token.
       if (request.operation().getKind() == Operation.Kind.WRITE
           && !server.log().verifyToken(request.token())) {
@@ -228,15 +234,33 @@ final class ClientConnection {
     sendReplies(List.of(Reply.startSuccess(request.sequence())));
   }
 
+  /**
+   * Sends no verdict on an epoch that it cannot verify, because the client would put an approved
+   * epoch into the requests of all scopes.
+   */
   private void checkImports(List<HybridTimestamp> imports) {
+    pendingImports = imports;
+    long reachedEpoch = server.log().readClock().epoch();
+    if (server.log().isKeyEnforced()
+        || imports.stream().allMatch(timestamp -> timestamp.epoch() <= reachedEpoch)) {
+      sendReplies(List.of(ImportCheck.startReply(imports, verifyPendingImports())));
+    }
+  }
+
+  /** Returns a timestamp that covers the accepted imports, and orders later writes after it. */
+  private HybridTimestamp verifyPendingImports() {
     HybridTimestamp accepted =
-        imports.stream()
+        pendingImports.stream()
             .filter(server.log()::verifyToken)
-            .reduce(verifiedImport, HybridTimestamp::max);
+            .reduce(HybridTimestamp.ZERO, HybridTimestamp::max);
+    pendingImports = List.of();
     // The MAC of an epoch that the service has reached was not verified, so the clock replaces it.
     HybridTimestamp clock = server.log().readClock();
-    verifiedImport = accepted.epoch() > clock.epoch() ? accepted : clock;
-    sendReplies(List.of(ImportCheck.startReply(imports, verifiedImport)));
+    HybridTimestamp verified = accepted.epoch() > clock.epoch() ? accepted : clock;
+    if (verified.epoch() >= verifiedImport.epoch()) {
+      verifiedImport = verified;
+    }
+    return verified;
   }
 
   private void checkProofs(FrameReader arguments, FrameWriter reply) throws IOException {
