@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.standin.service.ConditionalRead;
 import io.crosscut.standin.service.Service;
+import io.crosscut.standin.service.SnapshotRead;
 import io.crosscut.standinclient.StandinException;
 import io.crosscut.standinclient.wire.Limits;
 import io.crosscut.standinclient.wire.Request;
@@ -144,7 +145,7 @@ final class ReadScheduler implements Closeable {
   private void runReads() {
     try {
       for (RunnableRead read; (read = takeRead()) != null; ) {
-        executor.executeRead(read.sequence(), read.read());
+        runRead(read.sequence(), read.read());
         // Virtual threads are not preempted, and other connections have reads too.
         Thread.yield();
       }
@@ -152,6 +153,46 @@ final class ReadScheduler implements Closeable {
       endThread();
       throw e;
     }
+  }
+
+  private void runRead(long sequence, Service.Read read) {
+    try {
+      Service.Read selected = ConditionalRead.selectRead(read);
+      if (selected instanceof SnapshotRead snapshotRead) {
+        continueRead(sequence, snapshotRead.snapshotOpener().get());
+      } else {
+        executor.executeRead(sequence, selected);
+      }
+    } finally {
+      read.releaseSnapshot();
+    }
+  }
+
+  private void continueRead(long sequence, SnapshotRead.Continuation continuation) {
+    try {
+      if (tryDeferRead(sequence, continuation)) {
+        return;
+      }
+    } catch (StandinException overloaded) {
+      continuation.read().releaseSnapshot();
+      executor.executeRead(
+          sequence,
+          _ -> {
+            throw overloaded;
+          });
+      return;
+    }
+    runRead(sequence, continuation.read());
+  }
+
+  private synchronized boolean tryDeferRead(long sequence, SnapshotRead.Continuation continuation) {
+    if (isClosed || ConditionalRead.findUnmetCondition(continuation.read()) == null) {
+      return false;
+    }
+    addWaiter(
+        new Waiter(
+            sequence, continuation.read(), WAITING_OVERHEAD_BYTES + continuation.byteCount()));
+    return true;
   }
 
   /** Returns null if the calling thread must end. */
@@ -165,6 +206,7 @@ final class ReadScheduler implements Closeable {
       if (!isClosed) {
         return read;
       }
+      read.read().releaseSnapshot();
     }
     endThread();
     return null;

@@ -27,8 +27,24 @@ public record ConditionalRead(
         : conditional;
   }
 
+  /** Returns the unconditional read that answers {@code read} now. */
+  public static Service.Read selectRead(Service.Read read) {
+    if (!(read instanceof ConditionalRead conditional)) {
+      return read;
+    }
+    return selectRead(
+        conditional.signal.hasReached(conditional.minValue)
+            ? conditional.read
+            : conditional.timeoutRead);
+  }
+
   @Override
   public void writeReply(FrameWriter reply) throws IOException {
-    (signal.hasReached(minValue) ? read : timeoutRead).writeReply(reply);
+    selectRead(this).writeReply(reply);
+  }
+
+  @Override
+  public void releaseSnapshot() {
+    read.releaseSnapshot();
   }
 }

@@ -197,17 +197,12 @@ public final class DatabaseService implements Service {
         yield transactions.deferUntilUnlocked(read, row, readLockTimeoutMs(request.arguments()));
       }
       case SCAN_ROWS -> {
-        Read read =
-            KeyPages.createRead(
-                store,
-                streamIndex,
-                request.arguments(),
-                (reply, value) -> {
-                  reply.writeValue(value.getContent());
-                  return value.getSize();
-                });
+        byte[] startKey = request.arguments().readKey().getBytes(UTF_8);
+        int maxCount = KeyPages.readMaxCount(request.arguments());
         yield transactions.deferUntilResolved(
-            read, streamIndex, readLockTimeoutMs(request.arguments()));
+            new RowScan(streamIndex, startKey, maxCount),
+            streamIndex,
+            readLockTimeoutMs(request.arguments()));
       }
       default -> throw Service.createUnsupportedError(request);
     };

@@ -20,6 +20,11 @@ final class KeyPages {
     long writeValue(FrameWriter reply, StoredValue value) throws IOException;
   }
 
+  /** Visits the keys from a page's start in unsigned byte order. */
+  interface KeyScanner {
+    void scanKeys(StateStore.KeyVisitor visitor) throws IOException;
+  }
+
   /** A page ends with the entry that reaches this size, which keeps it within the frame limit. */
   static final int TARGET_PAGE_BYTES = 1 << 20;
 
@@ -30,8 +35,13 @@ final class KeyPages {
   static Service.Read createRead(
       StateStore store, int streamIndex, FrameReader arguments, ValueWriter valueWriter) {
     byte[] startKey = arguments.readKey().getBytes(UTF_8);
-    int maxCount = arguments.readInt();
-    Limits.checkRange("maxCount", maxCount, 1, Limits.MAX_PAGE_ENTRIES);
+    return createRead(
+        visitor -> store.scanKeys(streamIndex, startKey, visitor),
+        readMaxCount(arguments),
+        valueWriter);
+  }
+
+  static Service.Read createRead(KeyScanner scanner, int maxCount, ValueWriter valueWriter) {
     return reply -> {
       var page =
           new StateStore.KeyVisitor() {
@@ -54,12 +64,18 @@ final class KeyPages {
               return true;
             }
           };
-      store.scanKeys(streamIndex, startKey, page);
+      scanner.scanKeys(page);
       reply.writeBoolean(false).writeBoolean(page.nextKey != null);
       if (page.nextKey != null) {
         reply.writeValue(page.nextKey);
       }
     };
+  }
+
+  static int readMaxCount(FrameReader arguments) {
+    int maxCount = arguments.readInt();
+    Limits.checkRange("maxCount", maxCount, 1, Limits.MAX_PAGE_ENTRIES);
+    return maxCount;
   }
 
   static ByteBuffer encodeKey(String key) {

@@ -19,6 +19,9 @@ public interface Service extends Closeable {
   @FunctionalInterface
   interface Read {
     void writeReply(FrameWriter reply) throws IOException;
+
+    /** Called once, on a reader thread, after the read has run, failed or been discarded. */
+    default void releaseSnapshot() {}
   }
 
   /** Adds records that no client requested. */

@@ -11,17 +11,19 @@ import io.crosscut.standin.store.StateStore;
 import io.crosscut.standin.store.StoredValue;
 import io.crosscut.standinclient.StandinException;
 import io.crosscut.standinclient.TransactionDriver;
+import io.crosscut.standinclient.wire.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -42,6 +44,9 @@ final class TransactionTable {
     static final DriverLease NONE = new DriverLease(0, () -> false);
   }
 
+  /** {@code isCommitted} is final once the prepare of transaction {@code id} is released. */
+  record PrepareOutcome(UUID id, AtomicBoolean isCommitted) {}
+
   private record TransactionKey(int streamIndex, UUID id) {}
 
   /**
@@ -58,11 +63,13 @@ final class TransactionTable {
       boolean hasValues,
       int byteCount,
       ProgressSignal released,
+      PrepareOutcome outcome,
       RecoveryTimer timer) {}
 
   /** The prepares that lock rows of one shard. */
   private static final class ShardPrepares {
-    final SequencedSet<Long> lockingNumbers = new LinkedHashSet<>();
+    /** Changes, and reads by other threads than the commit thread, lock this instance. */
+    final SequencedMap<Long, PrepareOutcome> outcomesByNumber = new LinkedHashMap<>();
 
     /** All prepares up to this number are released. */
     final ProgressSignal releasedNumber = new ProgressSignal(0);
@@ -79,6 +86,9 @@ final class TransactionTable {
 
   /** An estimate of the heap that a transaction or a row takes besides its encoded bytes. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  /** An estimate of a waiting scan's share of a {@link PrepareOutcome}. */
+  private static final int OUTCOME_BYTES = 16;
 
   /** The values of a larger prepare are read from the store when it commits. */
   private static final int MAX_CACHED_PREPARE_BYTES = 64 << 10;
@@ -140,14 +150,28 @@ final class TransactionTable {
   }
 
   /**
-   * Defers {@code read} for the transfers that are prepared on a shard now. Later ones follow it.
+   * Defers {@code scan} for the transfers that are prepared on a shard now, so that it keeps no
+   * snapshot during an outage, and then for those that are prepared in its snapshot.
    */
-  Service.Read deferUntilResolved(Service.Read read, int streamIndex, int timeoutMs) {
+  Service.Read deferUntilResolved(RowScan scan, int streamIndex, int timeoutMs) {
     ShardPrepares shard = getShard(streamIndex);
+    SnapshotRead read = new SnapshotRead(() -> openSnapshot(scan, shard, timeoutMs));
     return deferRead(read, shard.releasedNumber, shard.lastNumber.get(), timeoutMs);
   }
 
-  private static Service.Read deferRead(
+  private SnapshotRead.Continuation openSnapshot(RowScan scan, ShardPrepares shard, int timeoutMs) {
+    // A prepare is listed before the store shows it, and until the store shows its resolution.
+    synchronized (shard) {
+      List<PrepareOutcome> outcomes = List.copyOf(shard.outcomesByNumber.values());
+      long lastNumber = outcomes.isEmpty() ? 0 : shard.outcomesByNumber.sequencedKeySet().getLast();
+      Service.Read read = scan.createRead(store.openSnapshot(), outcomes);
+      return new SnapshotRead.Continuation(
+          deferRead(read, shard.releasedNumber, lastNumber, timeoutMs),
+          Limits.MAX_KEY_BYTES + OUTCOME_BYTES * outcomes.size());
+    }
+  }
+
+  private static ConditionalRead deferRead(
       Service.Read read, ProgressSignal signal, long minValue, int timeoutMs) {
     return new ConditionalRead(
         read,
@@ -224,6 +248,7 @@ final class TransactionTable {
       Prepare prepare = isCommitted && !pending.hasValues() ? readPrepare(key) : pending.prepare();
       prepare.writeResolution(id, isCommitted, mutations);
       prepares.remove(key);
+      pending.outcome().isCommitted().set(isCommitted);
       resolvedPrepares.add(pending);
     }
     return pending != null;
@@ -260,11 +285,13 @@ final class TransactionTable {
       pendingBytes -= pending.byteCount();
       pending.released().raiseValue(1);
       ShardPrepares shard = getShard(pending.streamIndex());
-      shard.lockingNumbers.remove(pending.number());
+      synchronized (shard) {
+        shard.outcomesByNumber.remove(pending.number());
+      }
       shard.releasedNumber.raiseValue(
-          shard.lockingNumbers.isEmpty()
+          shard.outcomesByNumber.isEmpty()
               ? shard.lastNumber.get()
-              : shard.lockingNumbers.getFirst() - 1);
+              : shard.outcomesByNumber.sequencedKeySet().getFirst() - 1);
     }
     resolvedPrepares.clear();
     uncommittedPrepares.clear();
@@ -314,7 +341,10 @@ final class TransactionTable {
     }
     ShardPrepares shard = getShard(streamIndex);
     long number = shard.lastNumber.incrementAndGet();
-    shard.lockingNumbers.add(number);
+    PrepareOutcome outcome = new PrepareOutcome(id, new AtomicBoolean());
+    synchronized (shard) {
+      shard.outcomesByNumber.put(number, outcome);
+    }
     PendingPrepare pending =
         new PendingPrepare(
             streamIndex,
@@ -323,6 +353,7 @@ final class TransactionTable {
             hasValues,
             byteCount,
             new ProgressSignal(0),
+            outcome,
             new RecoveryTimer(lease));
     prepares.put(new TransactionKey(streamIndex, id), pending);
     prepare.rows().keySet().forEach(key -> locks.put(new RowKey(streamIndex, key), pending));

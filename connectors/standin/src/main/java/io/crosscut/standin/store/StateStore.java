@@ -40,6 +40,34 @@ public final class StateStore implements Closeable {
     boolean visitPair(byte[] key, byte[] value) throws IOException;
   }
 
+  /** The streams' keys at one moment. Close it once, and before the store. */
+  public final class Snapshot implements Closeable {
+    private final org.rocksdb.Snapshot handle = getHandle().getSnapshot();
+
+    private Snapshot() {}
+
+    /** See {@link StateStore#findValue}. */
+    public @Nullable StoredValue findValue(int streamIndex, byte[] key) throws IOException {
+      try (ReadOptions options = new ReadOptions().setSnapshot(handle)) {
+        byte[] value =
+            getHandle().get(options, StoreKeys.createKey(streamIndex, StoreKeys.MAP_ENTRY, key));
+        return value == null ? null : StoredValue.decode(value);
+      } catch (RocksDBException e) {
+        throw createReadError(e);
+      }
+    }
+
+    /** See {@link StateStore#scanKeys(int, byte[], KeyVisitor)}. */
+    public void scanKeys(int streamIndex, byte[] startKey, KeyVisitor visitor) throws IOException {
+      StateStore.this.scanKeys(handle, streamIndex, startKey, visitor);
+    }
+
+    @Override
+    public void close() {
+      getHandle().releaseSnapshot(handle);
+    }
+  }
+
   private final RocksDatabase database;
   private final TrimmedRanges trimmedRanges = new TrimmedRanges();
   private final StateWriter writer;
@@ -90,6 +118,10 @@ public final class StateStore implements Closeable {
     return Files.exists(dataDirectory.resolve(RocksDatabase.DIRECTORY_NAME).resolve("CURRENT"));
   }
 
+  public Snapshot openSnapshot() {
+    return new Snapshot();
+  }
+
   public StateWriter getWriter() {
     return writer;
   }
@@ -101,7 +133,14 @@ public final class StateStore implements Closeable {
 
   /** Visits a stream's keys from {@code startKey} in unsigned byte order. */
   public void scanKeys(int streamIndex, byte[] startKey, KeyVisitor visitor) throws IOException {
+    scanKeys(null, streamIndex, startKey, visitor);
+  }
+
+  private void scanKeys(
+      org.rocksdb.@Nullable Snapshot snapshot, int streamIndex, byte[] startKey, KeyVisitor visitor)
+      throws IOException {
     scanRange(
+        snapshot,
         streamIndex,
         StoreKeys.MAP_ENTRY,
         startKey,
@@ -241,10 +280,24 @@ public final class StateStore implements Closeable {
   void scanRange(
       int streamIndex, byte kind, byte[] minSuffix, boolean isDescending, RawVisitor visitor)
       throws IOException {
+    scanRange(null, streamIndex, kind, minSuffix, isDescending, visitor);
+  }
+
+  private void scanRange(
+      org.rocksdb.@Nullable Snapshot snapshot,
+      int streamIndex,
+      byte kind,
+      byte[] minSuffix,
+      boolean isDescending,
+      RawVisitor visitor)
+      throws IOException {
     try (Slice lowerBound = new Slice(StoreKeys.createKey(streamIndex, kind, minSuffix));
         Slice upperBound = new Slice(StoreKeys.createKey(streamIndex, kind + 1));
         ReadOptions options =
-            new ReadOptions().setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound);
+            new ReadOptions()
+                .setSnapshot(snapshot)
+                .setIterateLowerBound(lowerBound)
+                .setIterateUpperBound(upperBound);
         RocksIterator iterator = database.getHandle().newIterator(options)) {
       Runnable seek = isDescending ? iterator::seekToLast : iterator::seekToFirst;
       Runnable step = isDescending ? iterator::prev : iterator::next;
