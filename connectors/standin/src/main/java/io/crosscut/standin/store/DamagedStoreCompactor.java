@@ -9,6 +9,7 @@ import java.util.List;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -34,6 +35,14 @@ final class DamagedStoreCompactor {
             + " over with 'crosscut promote --planned', or stop the server, repair the file that {}"
             + " names, and delete that marker",
         getMarkerFile(dataDirectory));
+  }
+
+  /**
+   * By default, a compaction rewrites only the oldest quarter of the value files, which belongs to
+   * tables that are no longer merged.
+   */
+  static void editOptions(Options options) {
+    options.setDisableAutoCompactions(true).setBlobGarbageCollectionAgeCutoff(1);
   }
 
   static boolean isDamaged(Path dataDirectory) {

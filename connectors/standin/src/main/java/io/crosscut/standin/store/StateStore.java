@@ -94,7 +94,7 @@ public final class StateStore implements Closeable {
             RocksDatabase.open(
                 dataDirectory,
                 createsIfAbsent,
-                options -> options.setDisableAutoCompactions(isDamaged)));
+                isDamaged ? DamagedStoreCompactor::editOptions : _ -> {}));
     if (isDamaged) {
       store.compactor = new DamagedStoreCompactor(dataDirectory, store.getHandle());
     }

@@ -49,6 +49,43 @@ final class DamagedTableTest {
     }
   }
 
+  /** Each flush has one value that stays live. The first merge reveals the garbage. */
+  @Test
+  void reopenedStoreFreesOverwrittenValues(@TempDir Path directory) throws Exception {
+    byte[] value = new byte[4096];
+    int earlierFileCount = 15;
+    int overwrittenKeyCount = 20;
+    int flushCount = 2 * RocksDatabase.COMPACTION_FILE_COUNT - 1;
+    var _ = writeAfterFailedCompaction(directory);
+    try (StateStore store = StateStore.open(directory, false)) {
+      for (int index = 0; index < earlierFileCount; index++) {
+        store.getWriter().putRawValue(StoreKeys.createSequenceKey(3, index), value);
+        writeTable(store);
+      }
+    }
+
+    try (StateStore store = StateStore.open(directory, false)) {
+      ValueFileCollector collector = new ValueFileCollector(store);
+      for (int index = 0; index < flushCount; index++) {
+        store
+            .getWriter()
+            .putRawValue(StoreKeys.createSequenceKey(3, earlierFileCount + index), value);
+        for (int keyIndex = 0; keyIndex < overwrittenKeyCount; keyIndex++) {
+          store.getWriter().putRawValue(StoreKeys.createSequenceKey(4, keyIndex), value);
+        }
+        writeTable(store);
+        collector.updateOption();
+        store.compactIfDamaged();
+      }
+
+      assertThat(store.getHandle().getLongProperty("rocksdb.live-blob-file-size"))
+          .isLessThan(2L * value.length * (earlierFileCount + flushCount + overwrittenKeyCount));
+      for (int index = 0; index < earlierFileCount + flushCount; index++) {
+        assertThat(store.findRawValue(StoreKeys.createSequenceKey(3, index))).isEqualTo(value);
+      }
+    }
+  }
+
   /** Returns the failure of the write, or null. */
   private static Throwable writeAfterFailedCompaction(Path directory) throws IOException {
     try (StateStore store = StateStore.open(directory, true)) {
