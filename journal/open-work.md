@@ -32,11 +32,9 @@ None of these is reproduced on a quiet machine.
 - **Flags:** a copy with its original's host name, addresses and directory is dated like a
   rollback.
 - **Failover:** most refusals before the fence leave `follow` stopped.
-- **Sources and clients:** One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in without the epoch key may approve a forged import. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
+- **Sources and clients:** One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps because of KB241.
-- **Connectors and scans:** `SourceInspection` ignores a single `SourceDivergedException` of `readTail`. A scan that waits for one transfer may omit a later transfer's row, yet return a write that depends on it.
-- **Damaged stand-ins:** status is `healthy` beside `state/damaged`, and a `reseed` then stops all cuts. Such a store's value files kept growing.
-- **Seeding:** two damaged bits in the version of `snapshots/ID/persisted` may stop the deletion of obsolete blobs.
+- **Damaged stand-ins:** neither status nor `reseed` [checks `state/damaged`](kb293-value-files-of-a-damaged-store.md).
 - **Returning standbys:** one that returns between a promotion's fence and its commit may [still discard the dropped cuts](kb284-return-before-the-commit.md).
 - **Known losses:** the 256 entries of a source may cover only 13 s of distinct tokens.
 - **Tests:** the statistical P5 checks of `BenchTest` fail at load averages of about 80 and above ([write-stall.md](write-stall.md)). Emulated power loss never
