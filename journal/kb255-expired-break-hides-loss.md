@@ -19,6 +19,8 @@ time is reported, and a cut that depends on it waits for the report. The same ho
 **Tests.** In `RepeatedLossScenarioTest`, `writeToAnImageFromWithinAnAcknowledgedBreakIsFlagged` was an expected failure; the next case needs no service. `KnownLossesTest` has the rules.
 
 **Cost.** A write that the rollback itself lost looks the same if neither a backup node nor the service had heard of it. Its first proof after `acknowledge` flags all cuts since the incident again.
+An agent of protocol 3 ignored such a proof, so its upgrade reports it late. That is a new break for evidence that the acknowledgement did not have; ignoring it would keep the cuts
+after an image's write unflagged. `LostWritesReportsTest` has both cases. A rolling upgrade of real processes with a proof from before `acknowledge` flagged nothing.
 
 **What remains.** A proof from before the last closed cut normally names a saved write, and only a query of that cut tells. Waiting for that would stall the backup for each old token, so this flag
 takes about 4 s and needs the service (`dependencyOnAnImageFromBeforeAnAcknowledgedBreakIsFlaggedWithoutTheService`, an expected failure). An image with memory keeps its run id, so its proof is

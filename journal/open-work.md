@@ -8,14 +8,14 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
 file `kbNNN-*.md` here. The next free id is KB284.
 
-No fix has been built for KB21, KB36, KB38, KB60, KB105, KB180, KB232, KB281 and KB282; most have a file here with the reason.
+No fix has been built for KB21, KB36, KB38, KB60, KB105, KB180, KB232 and KB282; most have a file here with the reason.
 
 ## Checks that are weaker than they should be
 
 | Ids | State |
 |---|---|
 | KB68 for standbys, KB72 | Lifted: the seeds inject undetectable standby rollbacks and wide log damage |
-| None | `GroupImage.isFullAfterExpiry` accepts a reseed from 5/8 of a disk instead of 3/4. `PromiseChecker` exempts destroyed cuts below the floor. `SavedCuts` exempts a retention under 8 epochs from rule 20, and accepts any earlier break of the source. `promiseOfAnImageDoesNotCount…` runs without relays. No test checks that `TopologyClient` sends its topology epoch, or asserts `OVERLOADED` for transfers and waiting reads |
+| None | `GroupImage.isFullAfterExpiry` accepts a reseed from 5/8 of a disk instead of 3/4. `PromiseChecker` exempts destroyed cuts below the floor. For rule 20, `SavedCuts` accepts a break that was acknowledged after the loss, even if that loss was unknown then. `promiseOfAnImageDoesNotCount…` runs without relays. No test checks that `TopologyClient` sends its topology epoch, or asserts `OVERLOADED` for transfers and waiting reads |
 | KB37 | `overlappingRestoresDoNotStopExpiry` now needs full standbys. `LostCopyFaults` also exempts consecutive destroyed cuts from the floor on |
 | KB211 | `ScaleTest` applies its bound of 1.5 times only without dependencies, and 3 times with them |
 | KB71, KB73, KB74, KB80 | Lifted; each has its file here |
@@ -31,6 +31,7 @@ None of these is reproduced on a quiet machine.
   delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
 - **Flags:** a copy with its original's host name, addresses and directory is dated like a
   rollback.
+- **Rule 20:** one of 100 seeds with only `SOURCE_IMAGE,SOURCE_UNNOTICED_ROLLBACK,BREAK_ACKNOWLEDGEMENT,KILL` (seed 79) saved an unflagged cut. Its dependent write carried no proof, as in KB11, for an unknown reason.
 - **Failover:** most refusals before the fence leave `follow` stopped.
 - **Sources and clients:** One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps because of KB241.

@@ -18,6 +18,7 @@ import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +86,33 @@ final class LostWritesReportsTest {
     earlierLosses = Set.of(loss);
     reportLosses(100, loss);
     assertThat(listClosedEpochs()).containsExactly(20L);
+  }
+
+  /** An agent of protocol 3 reported neither, so an upgrade can be the first to report one. */
+  @Test
+  void storedProofFromWithinABreakIsReportedOnlyIfItsDetectionFollowsTheAcknowledgement() {
+    applyChange(new ReportBreak(SOURCE, FIRST_EPOCH, FIRST_EPOCH, 50, "old disk"), 100);
+    applyChange(RequestReseed.fromHistory(getHistory()), 110);
+    startGeneration(Generation.Cause.OPERATOR_REQUEST, 120);
+    List<LostWrites> losses = List.of(createLoss(50, 60, 140));
+
+    assertThat(LostWritesReports.findReport(losses, Set.of(), getHistory(), 140)).isEmpty();
+    assertThat(LostWritesReports.findReport(losses, Set.of(), getHistory(), 139))
+        .hasValueSatisfying(report -> assertThat(report.replacedEpoch()).isZero());
+  }
+
+  @Test
+  void breaksOfOneSourceKeepABoundedNumberOfTailHashes() {
+    List<Long> hashes = LongStream.range(0, 500).boxed().toList();
+    for (int index = 0; index < 12; index++) {
+      applyChange(
+          new ReportCopy(SOURCE, FIRST_EPOCH, 20, "clone " + index, 0, 1, hashes), 100 + index);
+    }
+
+    assertThat(getHistory().breaks())
+        .hasSize(12)
+        .flatMap(HistoryBreak::earlierTailHashes)
+        .hasSize(10 * HistoryBreak.MAX_EARLIER_TAIL_COUNT);
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ProofChecker {
   private final StoreReader reader;
   private final SequenceId sequence;
+  private final SequenceSnapshot content;
   private final Marker cutMarker;
 
   /** The deltas from here to the cut are stored, and each continues its predecessor. */
@@ -38,6 +39,7 @@ final class ProofChecker {
       throws IOException {
     this.reader = reader;
     this.sequence = sequence;
+    this.content = content;
     cutMarker = cut.markerEntry().marker();
     firstEpoch = content.findChainStart(cut.getEpoch());
     cutIndex =
@@ -78,6 +80,12 @@ final class ProofChecker {
   private Verdict compareRun(Proof proof) throws IOException {
     if (runIndex == null) {
       lastReadEpoch = cutMarker.epoch() - cutMarker.epoch() % CommitIndex.RUN_LIST_INTERVAL;
+      long nextListEpoch = lastReadEpoch + CommitIndex.RUN_LIST_INTERVAL;
+      // During a long outage, compaction deletes the last list before the oldest unsaved cut.
+      if (lastReadEpoch < firstEpoch
+          && content.findChainStart(nextListEpoch) <= cutMarker.epoch()) {
+        lastReadEpoch = nextListEpoch;
+      }
       runIndex =
           lastReadEpoch < firstEpoch
               ? CommitIndex.NONE

@@ -1,6 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.admin.ProofReader;
 import io.crosscut.admin.StandbyClient;
@@ -8,11 +9,14 @@ import io.crosscut.admin.WatermarkReader;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.Proof;
+import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.protocol.frame.CommitIndex;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.simulation.SimulatedDisk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,6 +105,59 @@ final class DependencyScenarioTest extends PaymentScenario {
     writePayment(bootClone(image).getService());
 
     assertCutsAreClosedOrFlagged();
+  }
+
+  @Test
+  void writeToAnImageIsFlaggedAfterAnAgentOutageLongerThanTheRetention() {
+    checkWriteToImageDuringOutage(node -> node.equals(getQueueAgent()));
+  }
+
+  @Test
+  @KnownBug(ids = "KB294", failure = UNCLOSED_CUTS)
+  void writeToAnImageIsFlaggedAfterACoordinatorOutageLongerThanTheRetention() {
+    checkWriteToImageDuringOutage(node -> node.name.startsWith("coordinator"));
+  }
+
+  /** The retention has 20 epochs, but during the outage the last list of runs expires. */
+  private void checkWriteToImageDuringOutage(Predicate<SimulatedNode> isStopped) {
+    startGroups(1, 1, SystemParameters.createBuilder().withRetentionS(2.0));
+    SourceCopy image = bootClone(copyDisk(database));
+    system.runUntil(
+        "the open epoch follows a list of runs",
+        () -> region.findOpenEpoch() % CommitIndex.RUN_LIST_INTERVAL == 1,
+        TIMEOUT);
+    Write largeRow =
+        writeRecord(database, region.getService(database.name), HybridTimestamp.ZERO, 30_000);
+    long rowEpoch = largeRow.replyClock.epoch();
+    system.runUntil("the row is saved", () -> system.checker.getSavedEpoch() >= rowEpoch, TIMEOUT);
+    region.nodes.stream().filter(isStopped).forEach(node -> node.getProcess().kill());
+    simulation.runFor(TIMEOUT);
+    assertThat(system.checker.expected.getRetention().floorEpoch())
+        .isGreaterThanOrEqualTo(rowEpoch);
+
+    writePayment(image.getService());
+    region.nodes.forEach(SimulatedNode::startIfStopped);
+
+    assertCutsAreClosedOrFlagged();
+  }
+
+  /** The queue never receives the proof, so the checker sees a cut that breaks rule 20. */
+  @Test
+  void checkerAcceptsNoBreakThatWasAcknowledgedBeforeTheLoss() {
+    startGroups(1, 1);
+    SourceCopy clone = bootClone(copyDisk(database));
+    writePayment(clone.getService());
+    simulation.runFor(FAULT_DURATION);
+    operator.acknowledgeBreaks();
+    simulation.runFor(FAULT_DURATION);
+    assertThat(getFlags().flags()).singleElement().matches(flag -> flag.lastFlaggedEpoch() != null);
+    Write lostRow = writeRecord(database, clone.getService(), HybridTimestamp.ZERO, 1);
+    Write dependent = new Write(queue.name, 0, lostRow.mutations, List.of(lostRow));
+    region.getService(queue.name).submitWrite(dependent, lostRow.replyClock, _ -> {});
+    awaitAcknowledgement(dependent);
+    dependent.proofs = List.of(lostRow.replyProof);
+
+    assertThatThrownBy(() -> simulation.runFor(FAULT_DURATION)).hasStackTraceContaining("rule 20");
   }
 
   /**

@@ -111,6 +111,17 @@ final class ExpectedBackup {
         .anyMatch(history -> history.hasIdentity(source.timeline, source.name));
   }
 
+  /**
+   * Returns whether {@code position} is within {@code source}'s share of saved cut {@code epoch}.
+   */
+  boolean isPositionInCut(String source, long position, long epoch) {
+    return topology.listSourcesAt(epoch).stream()
+        .filter(history -> history.getName().equals(source))
+        .anyMatch(
+            history ->
+                position <= getVerifier(history.getSequenceAt(epoch)).getMarkerPosition(epoch));
+  }
+
   void acceptTopology(Topology stored) {
     Topology first =
         topologies.computeIfAbsent(List.of((long) stored.timeline(), stored.epoch()), _ -> stored);

@@ -219,7 +219,7 @@ final class ExpectedSource {
   }
 
   /** Removes the writes that a restarted service lacks. Without a break, nobody has seen them. */
-  void truncateWrites(int recoveredCount) {
+  void truncateWrites(int recoveredCount, long nowNanos) {
     if (lineage.lastEpoch != Long.MAX_VALUE) {
       // Every old disk dates from the first lineage.
       lineage.successor =
@@ -232,6 +232,7 @@ final class ExpectedSource {
     while (lineage.writes.size() > recoveredCount) {
       Write lost = lineage.writes.removeLast();
       lost.isRolledBack = lost.logIndex >= firstRolledBackIndex;
+      lost.rolledBackAtNanos = nowNanos;
       requireTrue(
           !lost.revealed || lost.isRolledBack,
           "rule 3: %s was revealed, but the service did not recover it",

@@ -70,6 +70,11 @@ final class GenerationVerifier {
     return sealedEpochs.contains(epoch);
   }
 
+  long getMarkerPosition(long epoch) {
+    return LogPosition.fromMarker(firstCopies.get(epoch).delta().manifest().markerEntry().marker())
+        .offset();
+  }
+
   void checkBase(SequenceId base, List<StoredDelta> parts) throws IOException {
     List<ModelState.Element> elements = new ArrayList<>();
     RecordRestorer baseRestorer =
@@ -115,7 +120,7 @@ final class GenerationVerifier {
           new DeltaRange(sequence, sequence.generation(), next, new long[0]),
           delta.manifest(),
           delta.frames());
-      long position = LogPosition.fromMarker(delta.manifest().markerEntry().marker()).offset();
+      long position = getMarkerPosition(next);
       requireTrue(
           new Lineage.Prefix(lineage, recordCount).endsAt(position),
           "P1: the deltas of %s up to %d have %d records, which do not end at marker position %d",

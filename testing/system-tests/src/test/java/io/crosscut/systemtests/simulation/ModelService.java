@@ -270,7 +270,7 @@ final class ModelService {
     evidence =
         new ClientEvidence(config, history.name, platform.clock(), platform.disk(), recovered);
     startedEmpty = recovered.getServedStreamCount() == 0;
-    history.truncateWrites(visibleState.writeCount());
+    history.truncateWrites(visibleState.writeCount(), simulation.getNowNanos());
     history.getLineage().writes.forEach(this::publishWrite);
     List<UUID> committedBlobs =
         history.getLineage().getContent().listBlobs().stream().map(BlobReference::id).toList();

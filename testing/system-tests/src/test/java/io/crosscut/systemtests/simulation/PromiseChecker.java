@@ -58,7 +58,9 @@ final class PromiseChecker {
   PromiseChecker(Simulation simulation, ClusterConfig config) {
     this.simulation = simulation;
     minRetention = config.getRetention();
-    savedCuts = new SavedCuts(simulation, expected);
+    savedCuts =
+        new SavedCuts(
+            simulation, expected, () -> minRetention.dividedBy(config.getEpochInterval()));
     StandbyConfig.indexByGroup(config.standbys()).values().forEach(this::addGroup);
     observeDiskUse();
     simulation.addInvariant(this::checkDisks);

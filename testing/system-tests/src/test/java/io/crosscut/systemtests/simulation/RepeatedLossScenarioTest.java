@@ -3,9 +3,11 @@ package io.crosscut.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,25 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
 
   @Test
   void standbyWithAnEarlierTailOfACloneDoesNotReopenItsBreak() {
+    checkReturnOfStandbyWithEarlierTail(() -> {});
+  }
+
+  @Test
+  @KnownBug(ids = "KB281", failure = "unacknowledged breaks after the standby's return")
+  void standbyWithATailOfAnEarlierAgentOfACloneDoesNotReopenItsBreak() {
+    checkReturnOfStandbyWithEarlierTail(
+        () -> {
+          clone.stopAgent();
+          clone.startAgent(CLONE);
+          databaseAgent.startIfStopped();
+          for (int index = 0; index < HistoryBreak.MAX_EARLIER_TAIL_COUNT + 40; index++) {
+            writePayment(clone.getService());
+            simulation.runFor(Duration.ofMillis(100));
+          }
+        });
+  }
+
+  private void checkReturnOfStandbyWithEarlierTail(Runnable afterStandbyStop) {
     clone = bootClone(copyDisk(database));
     clone.startAgent(CLONE);
     simulation.runFor(FAULT_DURATION);
@@ -100,6 +121,7 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
     simulation.runFor(FAULT_DURATION);
     SimulatedNode standby = system.getNode(SimulatedClusters.STANDBYS.getLast());
     standby.getProcess().kill();
+    afterStandbyStop.run();
     databaseAgent.startIfStopped();
     writePayment(clone.getService());
     simulation.runFor(FAULT_DURATION);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The content of every saved cut, checked for closure and containment when it is added. */
@@ -24,6 +25,7 @@ final class SavedCuts {
 
   private final Simulation simulation;
   private final ExpectedBackup expected;
+  private final LongSupplier retentionEpochCount;
   private final NavigableMap<Long, SavedCut> cuts = new TreeMap<>();
 
   /** For each source, the first cut that a break of it must flag. */
@@ -32,7 +34,8 @@ final class SavedCuts {
   /** For each source, the first cut that depends on a write which only a clone of it has. */
   private final Map<ExpectedSource, Long> firstForkedEpochs = new LinkedHashMap<>();
 
-  SavedCuts(Simulation simulation, ExpectedBackup expected) {
+  SavedCuts(Simulation simulation, ExpectedBackup expected, LongSupplier retentionEpochCount) {
+    this.retentionEpochCount = retentionEpochCount;
     this.simulation = simulation;
     this.expected = expected;
   }
@@ -199,16 +202,36 @@ final class SavedCuts {
     }
   }
 
-  /** With a very short retention, no stored delta may have the runs of the compacted base. */
   private void checkFlagPrecedesCut(long epoch, Write write, Write lost) {
-    long floorEpoch = expected.getRetention().floorEpoch();
     requireTrue(
-        (floorEpoch > 0 && floorEpoch >= epoch - epoch % CommitIndex.RUN_LIST_INTERVAL)
-            || expected.getTopology().listBreaksBefore(epoch).stream()
-                .anyMatch(loss -> loss.source().equals(lost.source)),
+        areRunsCompacted(epoch, lost)
+            || CutFlags.create(expected.getTopology(), expected.getRetention()).flags().stream()
+                .anyMatch(flag -> coversLoss(flag, epoch, lost)),
         "rule 20: cut %d is saved without a flag, although %s has the proof of %s",
         epoch,
         write,
         lost);
+  }
+
+  /** An acknowledged break excuses a later cut only if the acknowledged cut follows the loss. */
+  private boolean coversLoss(CutFlags.Flag flag, long epoch, Write lost) {
+    if (!flag.historyBreak().source().equals(lost.source)
+        || flag.historyBreak().lastClosedEpoch() >= epoch) {
+      return false;
+    }
+    Long lastFlaggedEpoch = flag.lastFlaggedEpoch();
+    long lostAtNanos = lost.isRolledBack ? lost.rolledBackAtNanos : lost.acknowledgedAtNanos;
+    return lastFlaggedEpoch == null
+        || lastFlaggedEpoch >= epoch
+        || cuts.get(lastFlaggedEpoch).savedAtNanos() >= lostAtNanos;
+  }
+
+  /** With a very short retention, no stored delta may have the runs of the compacted base. */
+  private boolean areRunsCompacted(long epoch, Write lost) {
+    long floorEpoch = expected.getRetention().floorEpoch();
+    return retentionEpochCount.getAsLong() < CommitIndex.RUN_LIST_INTERVAL
+        && floorEpoch > 0
+        && floorEpoch >= epoch - epoch % CommitIndex.RUN_LIST_INTERVAL
+        && expected.isPositionInCut(lost.source, lost.position, floorEpoch);
   }
 }

@@ -28,6 +28,8 @@ final class Write {
   /** A rollback that no backup node can notice has removed it from its lineage. */
   boolean isRolledBack;
 
+  long rolledBackAtNanos = NEVER;
+
   /**
    * The input of {@link TokenChecker}. No expected result is derived from a timestamp or an epoch.
    */
