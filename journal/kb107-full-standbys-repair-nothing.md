@@ -19,3 +19,5 @@ A copy that lowers the limit from 40 to 38 MB after the uploads, so that all thr
 **What remains.** `LossDetector` still intersects cuts, not deltas, so such cuts count as lost until one node has repaired its copy.
 
 **An independent test of the fix** read the copy, and ran it. It only lowers the limit before the damage, still requires three full standbys, and has the same check, so it is as strict.
+
+**Open.** `repairOfDamageStaysWithinTheDiskLimit` and `cutIsNotLostWhileEachDeltaHasAnIntactCopy` of `DiskCapacityScenarioTest` are expected failures. The second delays the repair by dropping its replies.

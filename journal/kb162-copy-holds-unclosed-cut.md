@@ -17,3 +17,5 @@
 **An independent test of the fix** only read the change and its two new scenarios, and found nothing. No existing test was changed.
 
 **Rerun on 794c9a23.** The case passes in a copy that creates the [takeover file](kb17-clone-becomes-writer.md) and restores with `--accept-flagged`, with today's client library and with that of dffd5f36.
+
+`UnreportedBreakScenarioTest.copyAtTheSameLocationFlagsTheCutsAfterItsFirstWrite` is the expected failure of what remains.

@@ -14,3 +14,5 @@ A process that had made a request did not show it in one run; its periodic check
 **Cost.** None.
 
 **What remains.** An import between 7 greater forged ones and 1,016 lesser ones orders only its own scope.
+
+`ScopeImportTokenTest.importOrdersOtherScopesDespiteSevenForgedOnesInAFullContext` is its expected failure.

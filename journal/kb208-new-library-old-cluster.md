@@ -12,4 +12,8 @@
 
 **Cost.** One more byte in that reply. The new library cannot use earlier stand-ins.
 
-**What remains.** The library does not check the standbys' release. New stand-ins with standbys of dffd5f36 were not tested, and may still give the false `HISTORY_BREAK`.
+**A second cause.** A process's token names the imports of its scopes before its timestamp covers them. Standbys of dffd5f36 await only the timestamp's epoch, and take
+a later proof for a lost write. `SavedCutClient` now sends such a token with the greatest epoch of its proofs, which today's standbys compute themselves.
+
+`SavedCutClientTest.requestHasTheEpochOfAnUnverifiedImport` fails without that. On a real cluster of dffd5f36, 9 of 10 such waits ended with `HISTORY_BREAK` before, and all 10 were confirmed after.
+A program that posts tokens to the wait endpoint itself still needs the documented order: the standbys before the libraries.

@@ -10,3 +10,5 @@ The newest cut had the message without its object, unflagged.
 **Test.** `CausalContextTest.importIntoAFullContextIsPresentedUntilItsServiceHasIt`. The size in `ProofCapacityTest` grows by those 1,024. The reproduction passes.
 
 **Cost.** Up to 1,024 more proofs in memory and in each check. A proof is still dropped if 1,024 further connections are imported before the next write or check.
+
+**Open.** `CausalContextTest.fullContextKeepsEveryImportUntilItsNextWrite` is an expected failure. Keeping every proof needs unbounded memory, or an import that blocks or fails.

@@ -13,3 +13,6 @@
 **Cost and limits.** The proof is then only in the service's directory. If the service stays down until that disk is lost, only another wait or an import presents it again.
 A wait in the last second before the disk loss, or after it, still flags closed cuts, as in [KB15](kb15-later-break-hides-loss.md).
 By a reading of `PublishedLog.forwardProofs`, a later proof replaces an earlier one in `forwarded-proofs`, even if a stopped service has not checked that.
+
+**Open.** The simulator confirms that: `laterWaitKeepsAProofThatTheServiceHasNotChecked` is an expected failure. A disk rollback is normally not affected,
+because the standbys recognize a proof of another run without its fingerprint.

@@ -6,8 +6,9 @@
 
 **Cause.** `CutSelection` ignored the file's timeline.
 
-**Fix.** It reports on standard error that the standbys have no cut of that timeline. It does not refuse: until a promoted timeline is seeded, the final cut is the right one.
+**Fix.** `latest` is refused with exit code 2 if the standbys have no cut of that timeline. The error names both remedies: the other standbys, or the epoch of the
+earlier cut. The first fix only printed a warning, which a script does not see.
 
-**Test.** `PromotionSafetyTest.latestCutOfAnEarlierTimelineGetsAWarning` fails without the fix.
+**Test.** `PromotionSafetyTest.latestCutOfAnEarlierTimelineIsRefused` got exit code 0 without the fix. It also restores the cut that the error names.
 
-**Cost.** One more read of the watermark and the topology. The exit code and the fields of `--json` are unchanged.
+**Cost.** One more read of the watermark and the topology. Until a promoted timeline has saved a cut, `restore` and `cuts` need the final cut's epoch.

@@ -123,6 +123,14 @@ public record CausalToken(
         : createIncomplete(clusterId, timeline, timestamp, proofs).attachImports(imports);
   }
 
+  /**
+   * Returns the first epoch whose cut can have every write that this token names. That can follow
+   * the timestamp: a process's token names the imports of its scopes before they are verified.
+   */
+  public long findGreatestEpoch() {
+    return proofs.stream().mapToLong(WriteProof::epoch).reduce(timestamp.epoch(), Math::max);
+  }
+
   /** Returns the token as URL-safe Base64, for HTTP and message headers. */
   public String encode() {
     List<WriteProof> entries = new ArrayList<>(proofs);

@@ -3,6 +3,7 @@ package io.crosscut.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -174,6 +175,18 @@ final class CausalContextTest {
     assertThat(context.listDependencies()).contains(last);
     context.replaceProofs(Set.of(last), TIMESTAMP, createProof(1, count + 1, -1));
     assertThat(context.listProofs()).doesNotContain(last);
+  }
+
+  @Test
+  @KnownBug(ids = "KB221", failure = "dependencies of the next write")
+  void fullContextKeepsEveryImportUntilItsNextWrite() {
+    int importCount = 2 * ProofSet.MAX_PROOF_COUNT + 1;
+
+    importConnections(importCount);
+
+    assertThat(context.listDependencies().stream().distinct().count())
+        .as("dependencies of the next write")
+        .isEqualTo(importCount);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.client.CausalToken;
+import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.InvalidTokenException;
 import io.crosscut.client.net.ClientThreads;
 import io.crosscut.client.wait.NotSavedException.Reason;
@@ -52,6 +53,11 @@ public final class SavedCutClient {
     standbys = uris.stream().map(uri -> new StandbyPoller(uri, http::sendRequest)).toList();
   }
 
+  SavedCutClient(UUID clusterId, List<StandbyPoller> standbys) {
+    this.clusterId = clusterId;
+    this.standbys = standbys;
+  }
+
   /**
    * Blocks until an announced cut contains every write that {@code token} covers.
    *
@@ -91,8 +97,24 @@ public final class SavedCutClient {
     if (timeout.isNegative() || timeout.isZero()) {
       throw new IllegalArgumentException("timeout is " + timeout + "; it must be positive");
     }
-    return new Wait(CausalToken.parse(token).requireCluster(clusterId).requireWrites(), token)
-        .startPolling(timeout);
+    return createWait(token).startPolling(timeout);
+  }
+
+  private Wait createWait(String encodedToken) {
+    CausalToken token = CausalToken.parse(encodedToken).requireCluster(clusterId).requireWrites();
+    long epoch = token.findGreatestEpoch();
+    if (epoch == token.timestamp().epoch()) {
+      return new Wait(token, encodedToken);
+    }
+    // A standby of protocol 3 awaits only the timestamp's epoch, and reports later proofs as lost.
+    CausalToken raisedToken =
+        new CausalToken(
+            clusterId,
+            token.timeline(),
+            new HybridTimestamp(epoch, 0, 0),
+            token.isComplete(),
+            token.proofs());
+    return new Wait(raisedToken, raisedToken.encode());
   }
 
   private static URI parseAddress(String address) {

@@ -99,7 +99,7 @@ class PromotionSafetyTest {
   }
 
   @Test
-  void latestCutOfAnEarlierTimelineGetsAWarning() throws Exception {
+  void latestCutOfAnEarlierTimelineIsRefused() throws Exception {
     startProduction(cluster.getDirectory(), UnaryOperator.identity());
     promoteTo(warmDirectory).requireSuccess();
     configFile = LocalCluster.getConfigFile(warmDirectory);
@@ -107,7 +107,11 @@ class PromotionSafetyTest {
       "restore", "--cut=latest", "--dry-run", "--output=" + directory.resolve("restored")
     };
 
-    assertThat(runCommand(arguments).errorOutput()).contains("have no cut of timeline 2");
+    Result refusal = runCommand(arguments);
+    assertFailure(refusal, 2, "have no cut of timeline 2");
+    String finalEpoch = refusal.errorOutput().replaceFirst("(?s).*--cut (\\d+).*", "$1");
+    runCommand("restore", "--cut", finalEpoch, "--output", directory.resolve("final"))
+        .requireSuccess();
 
     backUpToEmptyStandbys();
     saveObject("second-timeline");

@@ -97,6 +97,23 @@ final class ScopeImportTokenTest {
   }
 
   @Test
+  @KnownBug(ids = "KB203", failure = "the next request presents the authentic import")
+  void importOrdersOtherScopesDespiteSevenForgedOnesInAFullContext() {
+    for (int epoch = 1; epoch <= CausalContext.MAX_SCOPE_IMPORT_COUNT; epoch++) {
+      importIntoNewScope(new HybridTimestamp(epoch, 0, 0));
+    }
+    for (int index = 0; index < 7; index++) {
+      importIntoNewScope(new HybridTimestamp(1_000_000_000 + index, 0, 0));
+    }
+
+    importIntoNewScope(IMPORTED);
+
+    assertThat(exporter.listScopeImports())
+        .as("the next request presents the authentic import")
+        .contains(IMPORTED);
+  }
+
+  @Test
   void fullTokenOfAnotherScopeCarriesAnImportInsteadOfItsProofs() {
     CausalContext scope = exporter.createScope();
     for (int index = 0; index < CausalToken.MAX_PROOF_COUNT; index++) {

@@ -7,6 +7,7 @@ import io.crosscut.client.HybridTimestamp;
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -131,23 +132,11 @@ final class DiskCapacityScenarioTest extends Scenario {
 
   @Test
   void startsAndRepairsSavedDataWithoutFreeSpace() throws IOException {
-    startSystem(3600);
-    writeValues(40, 40);
-    awaitFreshCut();
-    // Only frames before a checkpoint can be damaged without a restart noticing it.
-    restartStandbys();
+    startSystemWithCheckpoints();
     limitFreeBytes(0);
     awaitFullStandbys();
     restartStandbys();
-    for (int index = 0; index < STANDBYS.size(); index++) {
-      LogImage log = system.checker.getImage(STANDBYS.get(index)).listLogs().getFirst();
-      log.damageFrame(
-          listDisks().get(index),
-          log.listCheckpointedFrames().stream()
-              .filter(frame -> frame.set().kind() == FrameSetId.Kind.RECORDS)
-              .toList()
-              .get(5 * index));
-    }
+    damageOneDeltaOnEachStandby();
 
     operator.getOperator().verifyStandbys();
     simulation.runFor(FAULT_DURATION);
@@ -155,6 +144,44 @@ final class DiskCapacityScenarioTest extends Scenario {
     assertThat(system.getLatestReading().confirmed()).isTrue();
     assertThat(system.getLatestReading().getLostCuts()).isEqualTo(LostCuts.NONE);
     assertThat(system.checker.getGroupOf(STANDBYS.getFirst()).isRepaired()).isTrue();
+  }
+
+  @Test
+  @KnownBug(ids = "KB107", failure = "stored bytes after the repair")
+  void repairOfDamageStaysWithinTheDiskLimit() throws IOException {
+    startSystemWithCheckpoints();
+    long limitBytes = getMaxStoredBytes() + VALUE_BYTES / 2;
+    STANDBYS.forEach(name -> system.setDiskLimit(name, limitBytes));
+    awaitFullStandbys();
+    simulation.runFor(FAULT_DURATION);
+    assertThat(getMaxStoredBytes()).isLessThanOrEqualTo(limitBytes);
+    damageOneDeltaOnEachStandby();
+
+    operator.getOperator().verifyStandbys();
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(system.checker.getGroupOf(STANDBYS.getFirst()).isRepaired()).isTrue();
+    assertThat(getMaxStoredBytes())
+        .as("stored bytes after the repair")
+        .isLessThanOrEqualTo(limitBytes);
+  }
+
+  @Test
+  @KnownBug(ids = "KB107", failure = "lost cuts before the repair")
+  void cutIsNotLostWhileEachDeltaHasAnIntactCopy() throws IOException {
+    startSystemWithCheckpoints();
+    simulation
+        .getNetwork()
+        .setMessageFilter(
+            (_, message) -> message instanceof RepairReply ? List.of() : List.of(message));
+    damageOneDeltaOnEachStandby();
+
+    operator.getOperator().verifyStandbys();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(system.getLatestReading().getLostCuts())
+        .as("lost cuts before the repair")
+        .isEqualTo(LostCuts.NONE);
   }
 
   /** Its expired deltas take all of its space, and the peers have deleted the following ones. */
@@ -175,6 +202,14 @@ final class DiskCapacityScenarioTest extends Scenario {
         SystemParameters.createBuilder().withClientCount(0).withRetentionS(retentionS).build(),
         ClusterLayout.ONE_GROUP,
         2);
+  }
+
+  private void startSystemWithCheckpoints() {
+    startSystem(3600);
+    writeValues(40, 40);
+    awaitFreshCut();
+    // Only frames before a checkpoint can be damaged without a restart noticing it.
+    restartStandbys();
   }
 
   private void writeValues(int count, int keyCount) {
@@ -198,6 +233,25 @@ final class DiskCapacityScenarioTest extends Scenario {
         BlobDamageFaults.createWrite(source, writer -> writer.put(key, ByteBuffer.wrap(value)));
     system.getPrimary().getService(source.name).submitWrite(write, HybridTimestamp.ZERO, _ -> {});
     simulation.runFor(WRITE_INTERVAL);
+  }
+
+  private void damageOneDeltaOnEachStandby() throws IOException {
+    for (int index = 0; index < STANDBYS.size(); index++) {
+      LogImage log = system.checker.getImage(STANDBYS.get(index)).listLogs().getFirst();
+      log.damageFrame(
+          listDisks().get(index),
+          log.listCheckpointedFrames().stream()
+              .filter(frame -> frame.set().kind() == FrameSetId.Kind.RECORDS)
+              .toList()
+              .get(5 * index));
+    }
+  }
+
+  private long getMaxStoredBytes() {
+    return system.getLatestReading().reports().stream()
+        .mapToLong(report -> report.storage().usedBytes())
+        .max()
+        .orElseThrow();
   }
 
   private void limitFreeBytes(long freeBytes) {

@@ -3,6 +3,7 @@ package io.crosscut.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.SavedHistory;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.simulation.SimulatedClusters;
@@ -10,6 +11,7 @@ import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +74,21 @@ final class UnreportedBreakScenarioTest extends Scenario {
     }
   }
 
+  @Test
+  @KnownBug(ids = "KB238", failure = "breaks while the groups are partitioned")
+  void cutStaysFlaggedWhileTheGroupWithTheClaimReachesNoCatalogNode() {
+    startSystem(2);
+    runImageWhileTheAgentIsDown();
+    region.hosts.forEach(name -> simulation.getHost(name).losePower());
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(listBreaksOfNewestCut()).hasSize(1);
+
+    simulation.getNetwork().partition(ClusterLayout.listStandbys(1), ClusterLayout.listStandbys(2));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(listBreaksOfNewestCut()).as("breaks while the groups are partitioned").hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void copyThatKeepsWritingDoesNotFlagItsLastClosedCut(int group) {
@@ -121,6 +138,22 @@ final class UnreportedBreakScenarioTest extends Scenario {
 
   @Test
   void copyThatReplacesItsOriginalFlagsTheCutsAfterItsFirstWrite() throws IOException {
+    assertReplacementFlagsTheCutsAfterItsFirstWrite(
+        copy -> {
+          copy.startAgent(CLONE);
+          copy.confirmTakeover(system);
+        });
+  }
+
+  @Test
+  @KnownBug(ids = "KB162", failure = "last closed cut of the copy's break")
+  void copyAtTheSameLocationFlagsTheCutsAfterItsFirstWrite() throws IOException {
+    assertReplacementFlagsTheCutsAfterItsFirstWrite(
+        copy -> copy.startAgent(region.getHost(source).getName()));
+  }
+
+  private void assertReplacementFlagsTheCutsAfterItsFirstWrite(Consumer<SourceCopy> agentStarter)
+      throws IOException {
     startSystem(1);
     SourceCopy copy = SourceCopy.bootClone(system, source, oldDisk, CLONE);
     simulation.runFor(Duration.ofMillis(100));
@@ -130,14 +163,14 @@ final class UnreportedBreakScenarioTest extends Scenario {
     region.recordBreak(source);
     region.getHost(source).losePower();
 
-    copy.startAgent(CLONE);
-    copy.confirmTakeover(system);
+    agentStarter.accept(copy);
     system.runUntil(
         "the copy has reported a break",
         () -> getHistory(source).isCurrentGenerationBroken(),
         TIMEOUT);
 
     assertThat(getHistory(source).findCurrentBreak().orElseThrow().lastClosedEpoch())
+        .as("last closed cut of the copy's break")
         .isBetween(10L, closedEpoch);
   }
 

@@ -52,7 +52,7 @@ final class TokenRules {
   }
 
   private boolean isEpochSaved() {
-    return savedEpoch >= Math.max(1, findTokenEpoch());
+    return savedEpoch >= Math.max(1, token.findGreatestEpoch());
   }
 
   /**
@@ -75,7 +75,7 @@ final class TokenRules {
    */
   private Optional<WaitResult> findUnconfirmedResult() {
     int timeline = token.timeline();
-    long epoch = findTokenEpoch();
+    long epoch = token.findGreatestEpoch();
     List<SourceHistory> sources =
         history.topology().sources().stream()
             .filter(source -> source.timeline() >= timeline && !source.breaks().isEmpty())
@@ -179,19 +179,12 @@ final class TokenRules {
     return result.flagged() ? createFlaggedResult() : findAcknowledgedLossResult().orElse(result);
   }
 
-  /** A process's token names the imports of its scopes, but has only their verified timestamps. */
-  private long findTokenEpoch() {
-    return token.proofs().stream()
-        .mapToLong(WriteProof::epoch)
-        .reduce(token.timestamp().epoch(), Math::max);
-  }
-
   /**
    * An acknowledgement restores no write. So a token from the time of a copy's break is refused, as
    * one from before a reseeding is.
    */
   private Optional<WaitResult> findAcknowledgedLossResult() {
-    long epoch = findTokenEpoch();
+    long epoch = token.findGreatestEpoch();
     return history.flags().flags().stream()
         .filter(flag -> flag.historyBreak().isFromCopy())
         .filter(flag -> flag.historyBreak().lastClosedEpoch() < epoch)
@@ -251,7 +244,8 @@ final class TokenRules {
   }
 
   private WaitResult createLostEpochResult() {
-    return createLostResult("the token's epoch " + findTokenEpoch() + " will never be saved");
+    return createLostResult(
+        "the token's epoch " + token.findGreatestEpoch() + " will never be saved");
   }
 
   private WaitResult createLostResult(String consequence) {

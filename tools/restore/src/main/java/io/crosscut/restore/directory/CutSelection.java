@@ -47,20 +47,21 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
                         config,
                         catalog,
                         listener));
+    if (epoch == null && !cuts.confirmed()) {
+      listener.printWarningOnce(CutCaveats.NEWER_CUTS_WARNING);
+      selectedEpoch =
+          limitToAnnouncedCut(
+              selectedEpoch,
+              catalog.readWatermark().findAnnouncedEpoch(),
+              cuts.getRestorableEpochs(),
+              listener::printWarning);
+    }
     if (epoch == null && time == null && lacksConfiguredTimeline(config, catalog)) {
-      listener.printWarningOnce(
-          "these standbys have no cut of timeline %d, so their latest cut lacks its writes; if other standbys back it up, name those in the [[standby]] tables"
-              .formatted(config.getTimeline()));
+      throw new UsageException(
+          "these standbys have no cut of timeline %d, so their latest cut lacks its writes; if other standbys back it up, name those in the [[standby]] tables. To accept that loss, name the cut, as in 'crosscut restore --cut %d'"
+              .formatted(config.getTimeline(), selectedEpoch));
     }
-    if (epoch != null || cuts.confirmed()) {
-      return selectedEpoch;
-    }
-    listener.printWarningOnce(CutCaveats.NEWER_CUTS_WARNING);
-    return limitToAnnouncedCut(
-        selectedEpoch,
-        catalog.readWatermark().findAnnouncedEpoch(),
-        cuts.getRestorableEpochs(),
-        listener::printWarning);
+    return selectedEpoch;
   }
 
   /** Returns whether all saved cuts are of earlier timelines than that of {@code config}. */
