@@ -3,6 +3,7 @@ package io.crosscut.standin;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.standinclient.DatabaseClient;
 import io.crosscut.standinclient.Page;
 import io.crosscut.standinclient.Row;
@@ -128,7 +129,40 @@ final class WaitingScanTest {
     assertThat(scan.join().entries()).extracting(Row::key).containsExactly("earlier", "later");
   }
 
+  @Test
+  void scanOfTheDecisionShardReturnsNoTransferWithoutAnEarlierWrite() throws IOException {
+    assertScanOrdersWriteBeforeTransfer(2);
+  }
+
+  @Test
+  @KnownBug(ids = "KB302", failure = "keys of a scan during a write and a later decision")
+  void scanOfAnotherShardReturnsNoTransferWithoutAnEarlierWrite() throws IOException {
+    assertScanOrdersWriteBeforeTransfer(0);
+  }
+
+  /** A delete after the write can let the transfer prepare its last shard. */
+  private void assertScanOrdersWriteBeforeTransfer(int decisionShard) throws IOException {
+    UUID earlierId = prepareRows(new byte[1], "earlier");
+    CompletableFuture<Page<Row>> scan = startScan("", 9);
+    UUID laterId = prepareRows(decisionShard, new byte[1], "later");
+    resolvePrepare(earlierId, 2, true);
+    // The scan takes its snapshot meanwhile.
+    scan.thenApply(_ -> true).completeOnTimeout(false, 2, SECONDS).join();
+
+    database.put(2, "write", new byte[1]).join();
+    resolvePrepare(laterId, 2, true);
+
+    assertThat(scan.join().entries().stream().map(Row::key).toList())
+        .as("keys of a scan during a write and a later decision")
+        .isIn(
+            List.of("earlier"), List.of("earlier", "write"), List.of("earlier", "later", "write"));
+  }
+
   private UUID prepareRows(byte[] value, String... keys) throws IOException {
+    return prepareRows(0, value, keys);
+  }
+
+  private UUID prepareRows(int decisionShard, byte[] value, String... keys) throws IOException {
     UUID id = UUID.randomUUID();
     Reply reply =
         driver.sendRequest(
@@ -138,7 +172,7 @@ final class WaitingScanTest {
             arguments ->
                 arguments
                     .writeUuid(id)
-                    .writeInt(0)
+                    .writeInt(decisionShard)
                     .writeList(List.of(keys), key -> arguments.writeKey(key).writeValue(value)));
     assertThat(reply.failure()).isNull();
     return id;

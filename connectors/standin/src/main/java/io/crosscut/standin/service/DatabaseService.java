@@ -200,7 +200,8 @@ public final class DatabaseService implements Service {
         byte[] startKey = request.arguments().readKey().getBytes(UTF_8);
         int maxCount = KeyPages.readMaxCount(request.arguments());
         yield transactions.deferUntilResolved(
-            new RowScan(streamIndex, startKey, maxCount),
+            new RowScan(
+                streamIndex, routing.shardsByStreamIndex().get(streamIndex), startKey, maxCount),
             streamIndex,
             readLockTimeoutMs(request.arguments()));
       }

@@ -25,11 +25,13 @@ final class RowScan {
       KeyPages.TARGET_PAGE_BYTES + 2 * (Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES);
 
   private final int streamIndex;
+  private final int shard;
   private final byte[] startKey;
   private final int maxCount;
 
-  RowScan(int streamIndex, byte[] startKey, int maxCount) {
+  RowScan(int streamIndex, int shard, byte[] startKey, int maxCount) {
     this.streamIndex = streamIndex;
+    this.shard = shard;
     this.startKey = startKey;
     this.maxCount = maxCount;
   }
@@ -71,8 +73,12 @@ final class RowScan {
       if (prepare == null) {
         continue;
       }
-      for (Map.Entry<String, ByteBuffer> row :
-          Prepare.decode(prepare.getContent()).rows().entrySet()) {
+      Prepare decoded = Prepare.decode(prepare.getContent());
+      // The decision deletes this prepare, so it can depend on writes after the snapshot.
+      if (decoded.decisionShard() == shard) {
+        continue;
+      }
+      for (Map.Entry<String, ByteBuffer> row : decoded.rows().entrySet()) {
         byte[] key = row.getKey().getBytes(UTF_8);
         if (Arrays.compareUnsigned(key, startKey) >= 0) {
           rows.put(key, copyBytes(row.getValue()));
