@@ -1,5 +1,6 @@
 package io.crosscut.agent;
 
+import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.platform.Worker;
@@ -37,6 +38,9 @@ final class PromotedDataCheck {
       for (boolean isAtEnd = false; !isAtEnd && recordCount[0] == 0; ) {
         isAtEnd = snapshot.readRecords(1, (_, _, _, _) -> recordCount[0]++);
       }
+    } catch (SourceDamagedException e) {
+      // Only a seeding clears reported damage, and none follows this check. A failure is retried.
+      throw new SourceFailedException("read the promoted data", e);
     }
     return recordCount[0];
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Source;
+import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.connector.source.TopologyBinding;
 import io.crosscut.knownbugs.KnownBug;
@@ -159,6 +160,27 @@ class CommittedStreamsTest {
     assertThat(promoted.getReport().markerEpoch()).isEqualTo(promoted.getOpenEpoch() - 1);
     assertThat(promoted.source.calls).containsOnlyOnce("openSnapshot");
     assertThat(promoted.source.openSnapshotCount).isZero();
+  }
+
+  @Test
+  void promotedSourceRecoversOnceItsDamageIsRepaired() {
+    FakeCluster promoted = new FakeCluster(2);
+    promoted.source.hasSnapshotRecord = true;
+    promoted.source.snapshotFailure = new SourceDamagedException("checksum mismatch");
+    promoted.openEpochs(4);
+    promoted.commitChange(DefineSources.fromConfig(FakeCluster.CONFIG));
+    promoted.startAgent();
+    promoted.openEpochs(4);
+    assertThat(promoted.getReport().detail()).contains("checksum mismatch");
+    assertThat(promoted.getReport().markerEpoch())
+        .isLessThan(promoted.getHistory().getFirstEpoch());
+
+    promoted.source.snapshotFailure = null;
+    promoted.openEpochs(30);
+
+    assertThat(promoted.getReport().state())
+        .isNotIn(AgentState.SOURCE_DAMAGED, AgentState.SOURCE_FAILING, AgentState.DIVERGED);
+    assertThat(promoted.getReport().markerEpoch()).isEqualTo(promoted.getOpenEpoch() - 1);
   }
 
   /** An agent with a new directory can receive an older topology than its predecessor admitted. */

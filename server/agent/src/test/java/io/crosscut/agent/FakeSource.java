@@ -43,6 +43,9 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
   /** If set, {@link #placeMarkers} throws it once. */
   @Nullable IOException placementFailure;
 
+  /** If set, {@link SourceSnapshot#readRecords} throws it. */
+  @Nullable IOException snapshotFailure;
+
   /** If set, {@link #readTail} throws it once. */
   @Nullable IOException tailFailure;
 
@@ -97,6 +100,9 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
 
       @Override
       public boolean readRecords(int maxBytes, RecordSink sink) throws IOException {
+        if (snapshotFailure != null) {
+          throw snapshotFailure;
+        }
         if (hasSnapshotRecord) {
           sink.acceptRecord(0, new byte[0], 0, 0);
         }
