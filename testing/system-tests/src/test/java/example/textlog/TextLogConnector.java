@@ -14,6 +14,7 @@ import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.system.PortReservation;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -47,7 +48,11 @@ public final class TextLogConnector implements Connector, DrillSupport, Stranded
   @Override
   public Source createSource(
       Supplier<? extends ClusterView> cluster, String sourceName, Clock clock, Disk disk) {
-    return new TextLogSource(cluster.get().getSource(sourceName, TextLogConfig.class));
+    TextLogConfig config = cluster.get().getSource(sourceName, TextLogConfig.class);
+    if (!Files.isDirectory(config.file().resolveSibling("."))) {
+      throw new IllegalStateException("this host lacks the directory of " + config.file());
+    }
+    return new TextLogSource(config);
   }
 
   @Override

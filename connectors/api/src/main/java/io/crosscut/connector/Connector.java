@@ -51,7 +51,8 @@ public interface Connector {
 
   /**
    * Creates the source for an agent. This must neither contact nor change the service, because a
-   * warm spare and {@code promote --planned} also call it.
+   * warm spare also calls it. So do commands, which only test the interfaces of the result and do
+   * not close it.
    *
    * @param cluster supplies the newest configuration, which always has {@code sourceName}
    */
@@ -65,6 +66,14 @@ public interface Connector {
    * @param isBulkLoad true for one long load, and false for a warm copy
    */
   RestoreTarget openRestoreTarget(Disk disk, Path directory, boolean isBulkLoad) throws IOException;
+
+  /**
+   * Returns whether {@link RestoreTarget#openSource} still finds a source's data and progress after
+   * {@link RestoreTarget#completeRestore} has started. If so, a repeated command verifies them.
+   */
+  default boolean canVerifyCompletedRestore() {
+    return false;
+  }
 
   /**
    * Returns the table of a restored source, with paths relative to the output directory, and only

@@ -89,6 +89,11 @@ public final class StandinConnector
   }
 
   @Override
+  public boolean canVerifyCompletedRestore() {
+    return true;
+  }
+
+  @Override
   public StandinConfig createRestoredConfig(
       SourceTopology source, ClusterView production, PortReservation ports) throws IOException {
     Optional<StandinConfig> original =

@@ -100,6 +100,15 @@ class ExternalConnectorTest {
   }
 
   @Test
+  void configCheckSucceedsOnAHostThatCannotCreateTheSource() throws Exception {
+    Files.writeString(
+        configFile, Files.readString(configFile).replace("notes.txt", "absent/notes.txt"));
+
+    assertThat(runCommand("config", "check", "--json").requireSuccess().output())
+        .contains("the capabilities of source 'notes' are not checked", "lacks the directory");
+  }
+
+  @Test
   void sourceIsBackedUpRestoredAndPromoted() throws Exception {
     startCluster();
     awaitSavedLines(1);

@@ -7,8 +7,6 @@ import io.crosscut.connector.source.SourceLimits;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,12 +17,17 @@ final class ConnectorWarnings {
   static List<String> listWarnings(ClusterConfig config) {
     List<String> warnings = new ArrayList<>();
     for (SourceConfig table : config.sources()) {
-      try (Source source =
-          Connectors.getByConfig(table)
-              .createSource(() -> config, table.name(), new SystemClock(), new SystemDisk())) {
+      try {
+        // The source is not closed, because no method may precede isReady.
+        Source source =
+            Connectors.getByConfig(table)
+                .createSource(() -> config, table.name(), new SystemClock(), new SystemDisk());
         warnings.addAll(SourceLimits.listWarnings(table.name(), source));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+      } catch (RuntimeException | LinkageError e) {
+        // createSource can need files of the agent's host.
+        warnings.add(
+            "the capabilities of source '%s' are not checked, because its connector cannot create it on this host: %s"
+                .formatted(table.name(), e));
       }
     }
     return warnings;

@@ -84,18 +84,30 @@ public final class Restorer {
   public static void verifySources(
       RestoreTarget target, List<SourceTopology> sources, long expectedByteCount)
       throws IOException {
-    long byteCount = 0;
     for (SourceTopology source : sources) {
       SourceWriter writer = target.openSource(source);
       SourceVerifier verifier = new SourceVerifier(writer, source.streams().size());
       verifier.readStoredData();
       verifier.requireIntactBlobs();
-      byteCount += SourceProgress.readFrom(writer).map(SourceProgress::byteCount).orElse(0L);
     }
+    long byteCount = countAppliedBytes(target, sources);
     if (byteCount != expectedByteCount) {
       throw new CorruptDataException(
           "the sources have " + byteCount + " of the " + expectedByteCount + " applied bytes");
     }
+  }
+
+  /** Returns the bytes that {@code sources} of {@code target} have applied, by their progress. */
+  public static long countAppliedBytes(RestoreTarget target, List<SourceTopology> sources)
+      throws IOException {
+    long byteCount = 0;
+    for (SourceTopology source : sources) {
+      byteCount +=
+          SourceProgress.readFrom(target.openSource(source))
+              .map(SourceProgress::byteCount)
+              .orElse(0L);
+    }
+    return byteCount;
   }
 
   /** Returns whether applying {@code plan} would delete data of a later cut from the target. */

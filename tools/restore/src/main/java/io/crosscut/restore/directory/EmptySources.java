@@ -5,7 +5,6 @@ import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationVisitor;
-import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.connector.source.TopologyBinding;
 import io.crosscut.platform.system.SystemClock;
@@ -22,28 +21,33 @@ import java.util.List;
  * could not otherwise tell an empty promoted source from one that has lost its data.
  */
 final class EmptySources {
-  private static final class EntryFoundException extends IOException {}
-
   /** Ends a scan at its first entry. */
   private static final class FirstEntryVisitor implements MutationVisitor {
+    private volatile boolean hasEntry;
+
+    private void abortScan() throws IOException {
+      hasEntry = true;
+      throw new IOException("the scan needs only the first entry");
+    }
+
     @Override
     public void put(ByteBuffer key, ByteBuffer value) throws IOException {
-      throw new EntryFoundException();
+      abortScan();
     }
 
     @Override
     public void putBlob(ByteBuffer key, BlobReference blob) throws IOException {
-      throw new EntryFoundException();
+      abortScan();
     }
 
     @Override
     public void append(long offset, ByteBuffer key, ByteBuffer value) throws IOException {
-      throw new EntryFoundException();
+      abortScan();
     }
 
     @Override
     public void trim(long startOffset) throws IOException {
-      throw new EntryFoundException();
+      abortScan();
     }
 
     @Override
@@ -52,37 +56,54 @@ final class EmptySources {
 
   private EmptySources() {}
 
-  /** Returns {@code config} with the key for those of {@code sources} that need it. */
-  static ClusterConfig markAgents(
+  /** Returns the names of those of {@code sources} that need the key. */
+  static List<String> listNames(
       ClusterConfig config, List<SourceTopology> sources, RestoreTarget target) throws IOException {
-    List<AgentConfig> agents = new ArrayList<>(config.agents());
+    List<String> names = new ArrayList<>();
     for (SourceTopology source : sources) {
-      AgentConfig agent = config.findAgentOf(source.name()).orElse(null);
-      if (agent != null && !hasTopologyBinding(config, source) && isEmpty(target, source)) {
-        agents.set(agents.indexOf(agent), agent.withPromotedEmpty());
+      if (config.findAgentOf(source.name()).isPresent()
+          && !isKnownToBindTopology(config, source)
+          && isEmpty(target, source)) {
+        names.add(source.name());
       }
     }
-    return config.withAgents(agents);
+    return names;
   }
 
-  private static boolean hasTopologyBinding(ClusterConfig config, SourceTopology definition)
-      throws IOException {
-    try (Source source =
-        Connectors.getBySource(definition)
-            .createSource(() -> config, definition.name(), new SystemClock(), new SystemDisk())) {
-      return source instanceof TopologyBinding;
+  /** Returns {@code config} with the key for the agents of {@code sourceNames}. */
+  static ClusterConfig markAgents(ClusterConfig config, List<String> sourceNames) {
+    return config.withAgents(
+        config.agents().stream()
+            .map(agent -> sourceNames.contains(agent.source()) ? agent.withPromotedEmpty() : agent)
+            .toList());
+  }
+
+  /** Does not close the source, because no method may precede {@code isReady}. */
+  private static boolean isKnownToBindTopology(ClusterConfig config, SourceTopology definition) {
+    try {
+      return Connectors.getBySource(definition)
+              .createSource(() -> config, definition.name(), new SystemClock(), new SystemDisk())
+          instanceof TopologyBinding;
+    } catch (RuntimeException | LinkageError _) {
+      // createSource can need files of the agent's host. With TopologyBinding, the key has no
+      // effect.
+      return false;
     }
   }
 
   private static boolean isEmpty(RestoreTarget target, SourceTopology source) throws IOException {
     SourceWriter writer = target.openSource(source);
+    FirstEntryVisitor visitor = new FirstEntryVisitor();
     try {
-      for (int index = 0; index < source.streams().size(); index++) {
-        writer.scanStream(index, new FirstEntryVisitor());
+      for (int index = 0; index < source.streams().size() && !visitor.hasEntry; index++) {
+        writer.scanStream(index, visitor);
       }
-      return true;
-    } catch (EntryFoundException _) {
-      return false;
+    } catch (IOException | RuntimeException e) {
+      // A connector can wrap or replace the visitor's exception.
+      if (!visitor.hasEntry) {
+        throw e;
+      }
     }
+    return !visitor.hasEntry;
   }
 }

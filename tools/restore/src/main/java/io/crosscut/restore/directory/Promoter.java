@@ -141,18 +141,18 @@ public record Promoter(
    * Otherwise the other sources would refuse writes until the timeout, and the switchover would
    * fail.
    */
-  private void requireSealableSources() throws IOException {
+  private void requireSealableSources() {
     for (SourceConfig table : config.sources()) {
-      try (Source source =
+      // The source is not closed, because no method may precede isReady.
+      Source source =
           Connectors.getByConfig(table)
-              .createSource(() -> config, table.name(), new SystemClock(), new SystemDisk())) {
-        if (!(source instanceof Sealing)) {
-          throw new UsageException(
-              "the connector of source '"
-                  + table.name()
-                  + "' cannot stop its writes; stop its clients, wait for their writes to be saved,"
-                  + " and promote without --planned");
-        }
+              .createSource(() -> config, table.name(), new SystemClock(), new SystemDisk());
+      if (!(source instanceof Sealing)) {
+        throw new UsageException(
+            "the connector of source '"
+                + table.name()
+                + "' cannot stop its writes; stop its clients, wait for their writes to be saved,"
+                + " and promote without --planned");
       }
     }
   }

@@ -124,7 +124,7 @@ public final class RestoreDirectory implements Closeable {
   /** Records what the locked directory is for, unless an earlier run has done so. */
   void initializeState(RestoreState.@Nullable Request request) throws IOException {
     if (readState().isEmpty()) {
-      new RestoreState(clusterId, request, null, 0).writeTo(disk, directory);
+      new RestoreState(clusterId, request, null, 0, null).writeTo(disk, directory);
     }
   }
 
@@ -142,7 +142,7 @@ public final class RestoreDirectory implements Closeable {
           "has data of another backup than these standbys; correct the [[standby]] tables, or"
               + " choose a new directory");
     }
-    new RestoreState(clusterId, state.request(), state.finalCut(), backupId)
+    new RestoreState(clusterId, state.request(), state.finalCut(), backupId, state.completion())
         .writeTo(disk, directory);
   }
 
@@ -164,7 +164,8 @@ public final class RestoreDirectory implements Closeable {
   /** Records that every source has durably applied {@code cut}. */
   void writeAppliedCut(AppliedCut cut) throws IOException {
     RestoreState state = readState().orElseThrow();
-    new RestoreState(clusterId, state.request(), cut, state.backupId()).writeTo(disk, directory);
+    new RestoreState(clusterId, state.request(), cut, state.backupId(), state.completion())
+        .writeTo(disk, directory);
     hasWrittenAppliedCut = true;
   }
 
@@ -173,7 +174,12 @@ public final class RestoreDirectory implements Closeable {
     RestoreState state = readState().orElseThrow();
     AppliedCut cut = requireNonNull(state.finalCut());
     if (!cut.breaks().equals(breaks)) {
-      new RestoreState(clusterId, state.request(), cut.withBreaks(breaks), state.backupId())
+      new RestoreState(
+              clusterId,
+              state.request(),
+              cut.withBreaks(breaks),
+              state.backupId(),
+              state.completion())
           .writeTo(disk, directory);
     }
   }
@@ -213,7 +219,7 @@ public final class RestoreDirectory implements Closeable {
           }
           config =
               EmptySources.markAgents(
-                  config, readAppliedCut().orElseThrow().sources(), completedTarget);
+                  config, startCompletion(config, completedTarget).emptySourceNames());
           completedTarget.completeRestore(config);
         }
         ConfigFiles.write(disk, configFile, config);
@@ -222,11 +228,43 @@ public final class RestoreDirectory implements Closeable {
     return configFile;
   }
 
+  /** Durably records the start of the completion, or returns the record of an earlier run. */
+  private RestoreState.Completion startCompletion(ClusterConfig config, RestoreTarget openedTarget)
+      throws IOException {
+    RestoreState state = readState().orElseThrow();
+    RestoreState.Completion completion = state.completion();
+    if (completion == null) {
+      AppliedCut cut = requireNonNull(state.finalCut());
+      completion =
+          new RestoreState.Completion(
+              EmptySources.listNames(config, cut.sources(), openedTarget),
+              Restorer.countAppliedBytes(openedTarget, listVerifiableSources(cut)));
+      new RestoreState(clusterId, state.request(), cut, state.backupId(), completion)
+          .writeTo(disk, directory);
+    }
+    return completion;
+  }
+
+  /**
+   * Returns the sources of {@code cut} that can be read after {@code completeRestore} has started.
+   */
+  private static List<SourceTopology> listVerifiableSources(AppliedCut cut) {
+    return cut.sources().stream()
+        .filter(source -> Connectors.getBySource(source).canVerifyCompletedRestore())
+        .toList();
+  }
+
   /** No source can be restored again, because transactions may already be resolved in others. */
   private void verifyAppliedCut(RestoreTarget openedTarget) throws IOException {
     AppliedCut cut = readAppliedCut().orElseThrow();
+    RestoreState.Completion completion = readState().orElseThrow().completion();
     try {
-      Restorer.verifySources(openedTarget, cut.sources(), cut.byteCount());
+      if (completion == null) {
+        Restorer.verifySources(openedTarget, cut.sources(), cut.byteCount());
+      } else {
+        Restorer.verifySources(
+            openedTarget, listVerifiableSources(cut), completion.verifiableByteCount());
+      }
     } catch (CorruptDataException e) {
       throw new CorruptDataException(
           "--output %s was damaged after an earlier run wrote it (%s); check the disk, and %s"
