@@ -76,22 +76,41 @@ final class ChangeQueue {
     return topology;
   }
 
-  /** A continued backup knows the breaks of its promoted cut. A new one has only the file's. */
+  /**
+   * Adds each inherited break that {@code previous} lacks. A continued backup can have one only on
+   * its standbys, which an operator may replace.
+   */
   private Topology startTimeline(Topology previous, long epoch) {
     int timeline = config.getTimeline();
     Topology topology = previous.applyChange(DefineSources.fromConfig(config), timeline, epoch);
     for (AgentConfig agent : config.agents()) {
       String detail = agent.inheritedBreak();
-      if (detail != null && previous.sources().isEmpty()) {
+      if (detail != null && !containsBreak(previous, detail)) {
         long generation =
             topology.findSource(timeline, agent.source()).orElseThrow().getFirstEpoch();
-        // This kind of break flags the cuts and ends no generation.
+        // This kind of break flags this timeline's cuts and ends no generation.
         topology =
             topology.applyChange(
-                new ReportCopy(agent.source(), generation, 0, detail, 0), timeline, epoch);
+                new ReportCopy(
+                    agent.source(),
+                    generation,
+                    previous.sources().isEmpty() ? 0 : epoch - 1,
+                    detail,
+                    0),
+                timeline,
+                epoch);
       }
     }
     return topology;
+  }
+
+  private static boolean containsBreak(Topology topology, String inheritedBreak) {
+    return topology.sources().stream()
+        .flatMap(source -> source.breaks().stream())
+        .anyMatch(
+            known ->
+                inheritedBreak.startsWith(known.source() + ",")
+                    && inheritedBreak.endsWith(known.detail()));
   }
 
   private Topology applyRequest(Topology topology, Request request, long epoch) {

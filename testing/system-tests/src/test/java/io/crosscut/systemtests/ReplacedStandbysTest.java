@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.local.LocalCluster;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.codec.Json;
 import io.crosscut.platform.system.PortReservation;
@@ -38,10 +39,7 @@ class ReplacedStandbysTest extends OperatorTestBase {
     writeAndSaveRow("on-old-standbys");
 
     workspace.discardCluster(oldPrimary);
-    replaceStandbys();
-    cluster.startNodes(cluster.listNodes(Role.STANDBY));
-    Files.createFile(awaitConfirmationPath());
-    startStoppedNodes();
+    abandonBackup();
     writeAndSaveRow("on-new-standbys");
 
     assertThat(runCommand("wait", "--timeout=1m", tokenOption).errorOutput())
@@ -90,6 +88,33 @@ class ReplacedStandbysTest extends OperatorTestBase {
     waitUntil(
         "no coordinator refuses the standbys",
         () -> !runCommand("status").output().contains("abandon-"));
+  }
+
+  @Test
+  @KnownBug(ids = "KB297", failure = "flag of the acknowledged break")
+  void acknowledgementSurvivesTheReplacementOfAllStandbys() throws Exception {
+    createCluster(Map.of(), 100);
+    editConfig(tree -> tree.withObject("/agent/0").put("inherited_break", "an earlier loss"));
+    startStoppedNodes();
+    runCommand("acknowledge").requireSuccess();
+    waitUntil("new cuts have no flag", () -> !isNewestCutFlagged());
+
+    cluster.killNodes(cluster.listNodes(Role.STANDBY));
+    abandonBackup();
+
+    assertThat(isNewestCutFlagged()).as("flag of the acknowledged break").isFalse();
+  }
+
+  private boolean isNewestCutFlagged() {
+    return !runCommand("cuts", "show", "latest").parseJson().required("breaks").isEmpty();
+  }
+
+  /** Moves the backup, whose standbys are stopped, to empty ones. */
+  private void abandonBackup() throws Exception {
+    replaceStandbys();
+    cluster.startNodes(cluster.listNodes(Role.STANDBY));
+    Files.createFile(awaitConfirmationPath());
+    startStoppedNodes();
   }
 
   /** Returns the file that status names to abandon the former backup. */

@@ -90,15 +90,20 @@ public final class ConfigFiles {
                 element ->
                     appendTable(subtables.append("\n[[" + name + "]]\n"), name + ".", element));
           } else if (!isOmitted) {
-            text.append(TomlFiles.MAPPER.writeValueAsString(Map.of(key, value)));
+            text.append(formatAssignment(key, value));
           }
         });
     text.append(subtables);
   }
 
+  /** Returns the line that sets {@code key} to {@code value}, with its terminator. */
+  public static String formatAssignment(String key, Object value) {
+    return TomlFiles.MAPPER.writeValueAsString(Map.of(key, value));
+  }
+
   /** Quotes {@code key} if TOML requires it. */
   private static String formatKey(String key) {
-    String assignment = TomlFiles.MAPPER.writeValueAsString(Map.of(key, 0));
+    String assignment = formatAssignment(key, 0);
     return assignment.substring(0, assignment.lastIndexOf(" = "));
   }
 }

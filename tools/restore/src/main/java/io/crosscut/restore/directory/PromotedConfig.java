@@ -1,13 +1,20 @@
 package io.crosscut.restore.directory;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.crosscut.admin.process.NodeSupervisor;
+import io.crosscut.platform.UsageException;
+import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.system.PortReservation;
+import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.topology.HistoryBreak;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +34,9 @@ final class PromotedConfig {
   /** The files of a promoted directory whose names are valid for a node. */
   private static final Set<String> RESERVED_NAMES =
       Set.of(OwnerFile.FILE_NAME, NodeSupervisor.LOG_DIRECTORY);
+
+  private static final Pattern AGENT_HEADER =
+      Pattern.compile("(?m)^\\h*\\[\\[\\h*agent\\h*]].*\\R");
 
   private final ClusterConfig production;
   private final List<CoordinatorConfig> coordinators = new ArrayList<>();
@@ -72,6 +84,37 @@ final class PromotedConfig {
         agents,
         null,
         production.tls());
+  }
+
+  /**
+   * Inserts {@code breaks} into a {@code configFile} that was written before its cut was flagged.
+   * Preserves the other lines, which an operator may have edited.
+   */
+  static void addLateBreaks(Path configFile, List<HistoryBreak> breaks) throws IOException {
+    if (breaks.isEmpty()) {
+      return;
+    }
+    ClusterConfig config = ConfigFiles.read(configFile);
+    List<AgentConfig> agents = config.agents();
+    if (agents.stream().anyMatch(agent -> agent.inheritedBreak() != null)) {
+      return;
+    }
+    StringBuilder text = new StringBuilder(Files.readString(configFile));
+    List<Integer> offsets = AGENT_HEADER.matcher(text).results().map(MatchResult::end).toList();
+    if (offsets.size() != agents.size()) {
+      throw new UsageException(
+          ("the promoted cut is flagged, but no agent in %s has inherited_break; set that key of"
+                  + " one agent to a description of the break, and repeat this command")
+              .formatted(configFile));
+    }
+    Map<String, String> breaksBySource = describeBreaks(config, breaks);
+    for (int index = agents.size() - 1; index >= 0; index--) {
+      String detail = breaksBySource.get(agents.get(index).source());
+      if (detail != null) {
+        text.insert(offsets.get(index), ConfigFiles.formatAssignment("inherited_break", detail));
+      }
+    }
+    AtomicFiles.replace(new SystemDisk(), configFile.toRealPath(), UTF_8.encode(text.toString()));
   }
 
   /** The break of a source that only an earlier timeline has is assigned to the first source. */

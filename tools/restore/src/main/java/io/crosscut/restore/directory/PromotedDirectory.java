@@ -125,11 +125,14 @@ final class PromotedDirectory implements Closeable {
    */
   Path finishPromotion(CatalogClient catalog, Promotion promotion, List<HistoryBreak> breaks)
       throws IOException {
-    return copy.finishPromotion(
-        catalog,
-        promotion.finalWatermark().epoch(),
-        promotion.timeline(),
-        createConfigEditor(breaks));
+    Path configFile =
+        copy.finishPromotion(
+            catalog,
+            promotion.finalWatermark().epoch(),
+            promotion.timeline(),
+            createConfigEditor(breaks));
+    PromotedConfig.addLateBreaks(configFile, breaks);
+    return configFile;
   }
 
   private UnaryOperator<ClusterConfig> createConfigEditor(List<HistoryBreak> breaks)
