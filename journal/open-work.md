@@ -31,7 +31,9 @@ None of these is reproduced on a quiet machine.
   delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
 - **Flags:** a copy with its original's host name, addresses and directory is dated like a
   rollback.
-- **Rule 20:** one of 100 seeds with only `SOURCE_IMAGE,SOURCE_UNNOTICED_ROLLBACK,BREAK_ACKNOWLEDGEMENT,KILL` (seed 79) saved an unflagged cut. Its dependent write carried no proof, as in KB11, for an unknown reason.
+- **Rule 20:** one of 100 seeds with only `SOURCE_IMAGE,SOURCE_UNNOTICED_ROLLBACK,BREAK_ACKNOWLEDGEMENT,KILL` (seed 79) saved an unflagged cut. That is KB11: `SourceCopyFaults` selects clients of an earlier release, which send no dependencies, and `SavedCuts` does not excuse them after a rollback. It passes with current clients.
+- **Client libraries (only read):** `StandbyPoller.sendBatch` leaks a request slot after an `OutOfMemoryError`. During `close`, `ServerSession.finishOpening` can run callbacks under the session's lock, so one that blocks could deadlock.
+- **Renamed agents (only read):** `WriterFile` is keyed by agent name, so a renamed agent has no last writer to compare.
 - **Failover:** most refusals before the fence leave `follow` stopped.
 - **Sources and clients:** One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps because of KB241.
