@@ -8,7 +8,7 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
 file `kbNNN-*.md` here. The next free id is KB284.
 
-No fix has been built for KB21, KB36, KB38, KB60, KB105, KB180, KB232 and KB282; most have a file here with the reason.
+No fix has been built for KB303, KB21, KB36, KB38, KB60, KB105, KB180, KB232 and KB282; most have a file here with the reason.
 
 ## Checks that are weaker than they should be
 
@@ -33,7 +33,6 @@ None of these is reproduced on a quiet machine.
   rollback.
 - **Rule 20:** one of 100 seeds with only `SOURCE_IMAGE,SOURCE_UNNOTICED_ROLLBACK,BREAK_ACKNOWLEDGEMENT,KILL` (seed 79) saved an unflagged cut. That is KB11: `SourceCopyFaults` selects clients of an earlier release, which send no dependencies, and `SavedCuts` does not excuse them after a rollback. It passes with current clients.
 - **Client libraries (only read):** `StandbyPoller.sendBatch` leaks a request slot after an `OutOfMemoryError`. During `close`, `ServerSession.finishOpening` can run callbacks under the session's lock, so one that blocks could deadlock.
-- **Renamed agents (only read):** `WriterFile` is keyed by agent name, so a renamed agent has no last writer to compare.
 - **Failover:** most refusals before the fence leave `follow` stopped.
 - **Sources and clients:** One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps because of KB241.
