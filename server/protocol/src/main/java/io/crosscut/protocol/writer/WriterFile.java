@@ -16,6 +16,7 @@ import io.crosscut.protocol.message.WriterProtocol.LastWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,8 +71,19 @@ final class WriterFile {
     platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::storeChanges);
   }
 
-  @Nullable LastWriter findWriter(Hello agent) {
-    return writers.get(formatKey(agent));
+  /** A renamed agent has no entry yet, and succeeds the newest writer of its {@code source}. */
+  @Nullable LastWriter findWriter(Hello agent, String source) {
+    LastWriter ownWriter = writers.get(formatKey(agent));
+    if (ownWriter != null) {
+      return ownWriter;
+    }
+    return writers.values().stream()
+        .filter(writer -> writer.sequence().timeline() == agent.timeline())
+        .filter(writer -> writer.sequence().source().equals(source))
+        .max(
+            Comparator.comparingLong((LastWriter writer) -> writer.sequence().generation())
+                .thenComparingLong(LastWriter::savedEpoch))
+        .orElse(null);
   }
 
   /** See {@link WriterRegistry#listTails}. */

@@ -143,7 +143,8 @@ public final class WriterRegistry {
               .orElse(null);
       if (grantee != null) {
         grantedProcessId = grantee.getCandidate().processId();
-        grantee.grant = new Grant(++lastId, witness.getNewestMarker(agent), file.findWriter(agent));
+        grantee.grant =
+            new Grant(++lastId, witness.getNewestMarker(agent), grantee.findPredecessor());
         grantee.sendVote();
       }
     }
@@ -236,8 +237,7 @@ public final class WriterRegistry {
       isPredecessor = equals(election.grantee) && received.replacesPredecessor();
       Candidate candidate = received.candidate();
       if (isPredecessor && candidate.tail() != null) {
-        file.putWriter(
-            election.agent, LastWriter.fromCandidate(candidate, file.findWriter(election.agent)));
+        file.putWriter(election.agent, LastWriter.fromCandidate(candidate, findPredecessor()));
       }
       if (isPredecessor) {
         file.removeUncomparedClaims(election.agent, stored -> stored.id() == id);
@@ -323,8 +323,7 @@ public final class WriterRegistry {
       Grant state =
           equals(election.grantee) && grant != null
               ? grant
-              : new Grant(
-                  0, witness.getNewestMarker(election.agent), file.findWriter(election.agent));
+              : new Grant(0, witness.getNewestMarker(election.agent), findPredecessor());
       Member grantee = election.grantee;
       WriterVote vote =
           new WriterVote(
@@ -346,6 +345,10 @@ public final class WriterRegistry {
         sentVote = vote;
         sentProofs = proofs;
       }
+    }
+
+    private @Nullable LastWriter findPredecessor() {
+      return file.findWriter(election.agent, getCandidate().sequence().source());
     }
 
     private boolean isCompared() {

@@ -2,7 +2,6 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.epoch.TopologyClient;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
@@ -23,7 +22,6 @@ final class RenamedAgentScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB303", failure = "rule 13: nothing justifies .*EXISTING_DATA")
   void renamedAgentOnACloneNeedsAConfirmation() {
     databaseHost.losePower();
     applyNewName();
