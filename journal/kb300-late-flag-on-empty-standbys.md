@@ -13,5 +13,6 @@
 **Cost.** A repeated `promote` also restores a key that an operator has removed.
 
 **Open.** Without that command, or once the new coordinators have started the timeline, nothing transfers the flag.
-That part has no test: in one attempt, an old disk at the original location did not flag the final cut. No fix was built. A separate backup has no connection to the
+`ReplacedStandbysTest.flagThatFollowsAPromotionSurvivesTheReplacementOfAllStandbys` is expected to fail: a clone takes a write before the promotion, and its agent starts after it.
+No fix was built. A separate backup has no connection to the
 old standbys, and a continued one would need a message by which standbys report a break to the coordinators.

@@ -8,7 +8,7 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
 file `kbNNN-*.md` here. The next free id is KB284.
 
-No fix has been built for KB303, KB21, KB36, KB38, KB60, KB105, KB180, KB232 and KB282; most have a file here with the reason.
+No fix has been built for KB21, KB36, KB38, KB60, KB105, KB180, KB232 and KB282; most have a file here with the reason.
 
 ## Checks that are weaker than they should be
 

@@ -10,18 +10,27 @@ import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.codec.Json;
 import io.crosscut.platform.system.PortReservation;
+import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.simulation.ConfigTrees;
+import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinServer;
+import io.crosscut.standinclient.StandinClient;
+import io.crosscut.systemtests.CrosscutProcess.Result;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The configuration of a running backup gets other standbys. */
@@ -105,8 +114,78 @@ class ReplacedStandbysTest extends OperatorTestBase {
     assertThat(isNewestCutFlagged()).as("flag of the acknowledged break").isFalse();
   }
 
+  @Test
+  @KnownBug(ids = "KB300", failure = "flag of the clone's write on the new standbys")
+  void flagThatFollowsAPromotionSurvivesTheReplacementOfAllStandbys() throws Exception {
+    startCluster();
+    Path cloneConfigFile = cloneDatabaseHost();
+    ClusterConfig cloneConfig = ConfigFiles.read(cloneConfigFile);
+    LocalCluster oldPrimary = cluster;
+    try (StandinServer _ =
+            StandinServer.start(cloneConfig, SOURCE, new SystemClock(), new SystemDisk());
+        StandinClient client = new StandinClient(ServiceDirectories.fromConfig(cloneConfig))) {
+      client.getDatabase().put("only-on-clone", new byte[1]).join();
+      writeAndSaveRow("only-on-original");
+      String finalCut = Long.toString(failOver("promoted"));
+      ProcessHandle cloneAgent =
+          startProcess("agent", "--config", cloneConfigFile, "--name", AGENT).getHandle();
+      waitUntil("the clone's agent has flagged the final cut", () -> isCutFlagged(finalCut));
+      cloneAgent.destroyForcibly();
+      cloneAgent.onExit().join();
+    }
+    startStoppedNodes();
+    assertThat(awaitTimelineCut().required("breaks"))
+        .as("flag of the new timeline on the old standbys")
+        .isNotEmpty();
+
+    workspace.discardCluster(oldPrimary);
+    abandonBackup();
+
+    assertThat(awaitTimelineCut().required("breaks"))
+        .as("flag of the clone's write on the new standbys")
+        .isNotEmpty();
+  }
+
+  /** Returns the newest cut, once the standbys have one of the configured timeline. */
+  private JsonNode awaitTimelineCut() throws Exception {
+    AtomicReference<Result> result = new AtomicReference<>();
+    waitUntil(
+        "the standbys have a cut of the timeline",
+        () -> {
+          result.set(runCommand("cuts", "show", "latest"));
+          return result.get().exitCode() == 0;
+        });
+    return result.get().parseJson();
+  }
+
+  /** Copies {@link #SOURCE} and its agent, and returns the configuration file of the clone. */
+  private Path cloneDatabaseHost() throws Exception {
+    Path cloneDirectory = directory.resolve("clone");
+    cluster.killNodes(listNodesNamed(SOURCE, AGENT));
+    for (LocalNode node : listNodesNamed(SOURCE, AGENT)) {
+      TestFiles.copyDirectory(node.dataDirectory(), cloneDirectory.resolve(node.name()));
+    }
+    startStoppedNodes();
+    ObjectNode tree = ConfigTrees.toTree(cluster.getConfig());
+    tree.put("control_directory", cloneDirectory.resolve("control").toString());
+    tree.withObject("/standin/0")
+        .put("address", ports.allocateAddress().toString())
+        .putNull("http_address")
+        .put("data_directory", cloneDirectory.resolve(SOURCE).toString());
+    tree.withObject("/agent/0")
+        .putNull("http_address")
+        .put("data_directory", cloneDirectory.resolve(AGENT).toString());
+    Path configFile = cluster.getConfigFile().resolveSibling("clone.toml");
+    ConfigFiles.write(new SystemDisk(), configFile, ConfigTrees.fromTree(tree));
+    return configFile;
+  }
+
   private boolean isNewestCutFlagged() {
-    return !runCommand("cuts", "show", "latest").parseJson().required("breaks").isEmpty();
+    return isCutFlagged("latest");
+  }
+
+  private boolean isCutFlagged(String cut) {
+    return !runCommand("cuts", "show", cut).parseJson().required("breaks").isEmpty();
   }
 
   /** Moves the backup, whose standbys are stopped, to empty ones. */
