@@ -6,9 +6,9 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 ## Open bugs
 
 The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
-file `kbNNN-*.md` here. The next free id is KB284.
+file `kbNNN-*.md` here. The next free id is KB304.
 
-No fix has been built for KB21, KB36, KB38, KB60, KB105, KB180, KB232 and KB282; most have a file here with the reason.
+No fix has been built for KB21, KB36, KB38, KB60, KB232, KB282, KB295 and KB297, or for the remainders of KB105, KB107, KB162, KB180, KB203, KB221, KB238 and KB275; most have a file here with the reason.
 
 ## Checks that are weaker than they should be
 
@@ -16,6 +16,7 @@ No fix has been built for KB21, KB36, KB38, KB60, KB105, KB180, KB232 and KB282;
 |---|---|
 | KB68 for standbys, KB72 | Lifted: the seeds inject undetectable standby rollbacks and wide log damage |
 | None | `GroupImage.isFullAfterExpiry` accepts a reseed from 5/8 of a disk instead of 3/4. `PromiseChecker` exempts destroyed cuts below the floor. For rule 20, `SavedCuts` accepts a break that was acknowledged after the loss, even if that loss was unknown then. `promiseOfAnImageDoesNotCount…` runs without relays. No test checks that `TopologyClient` sends its topology epoch, or asserts `OVERLOADED` for transfers and waiting reads |
+| None | The simulator's checker and fault injector fail [some seeds](simulation.md#the-ranges-of-200) in which the product behaves as documented |
 | KB37 | `overlappingRestoresDoNotStopExpiry` now needs full standbys. `LostCopyFaults` also exempts consecutive destroyed cuts from the floor on |
 | KB211 | `ScaleTest` applies its bound of 1.5 times only without dependencies, and 3 times with them |
 | KB71, KB73, KB74, KB80 | Lifted; each has its file here |
@@ -33,7 +34,8 @@ None of these is reproduced on a quiet machine.
   rollback.
 - **Rule 20:** one of 100 seeds with only `SOURCE_IMAGE,SOURCE_UNNOTICED_ROLLBACK,BREAK_ACKNOWLEDGEMENT,KILL` (seed 79) saved an unflagged cut. That is KB11: `SourceCopyFaults` selects clients of an earlier release, which send no dependencies, and `SavedCuts` does not excuse them after a rollback. It passes with current clients.
 - **Client libraries (only read):** `StandbyPoller.sendBatch` leaks a request slot after an `OutOfMemoryError`. During `close`, `ServerSession.finishOpening` can run callbacks under the session's lock, so one that blocks could deadlock.
-- **Failover:** most refusals before the fence leave `follow` stopped.
+- **Failover:** most refusals before the fence leave `follow` stopped. If a connector's `createSource` fails, `promote --planned` names no source or remedy. After `recover`, a repeated `promote` can omit the cuts of a standby that has returned.
+- **Replacing all standbys** may drop the losses that only `ProvenLosses` has, and restore a break that a failover dropped.
 - **Sources and clients:** One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps because of KB241.
 - **Damaged stand-ins:** neither status nor `reseed` [checks `state/damaged`](kb293-value-files-of-a-damaged-store.md).
