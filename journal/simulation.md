@@ -311,3 +311,17 @@ The third and fourth runs were cut off on a few slow machines. Each range still 
 
 A stale flag in `ModelService` produced most of the second run's timeouts, and nearly hid the real bug with the same symptom. Printing
 each service's last write separated them: one kind was an idle source, and the other a busy one that refused every write.
+
+## The ranges of 2.0.0
+
+On e5dbf543, 2 of the 6,000 seeds from 91,000,001 failed. On 22049303, 9 of the 20,000 from 93,000,001 did. Neither the product nor a check was changed for them.
+
+| Seeds | Failure | Diagnosis |
+|---|---|---|
+| 93011373 | One standby kept its expired data | The product (KB105). Its log shows a compaction that was planned with enough space, and then found a full disk. `CompactionPlanner.isBlocked` waits for more space than it had planned with, or for 10 minutes |
+| 93002999, 93003658, 93011360, 93015783, 93016413 | `NoSuchFileException` for `scratch/deleted/log` | The injector selects a file of the durable view that the node has deleted. Only 93003658 was replayed |
+| 91000675, 93002017, 93008078 | P1: a cut is not on two disks | The checker requires two disks with the whole cut, but a standby with an erased range in an older delta acknowledges newer ones. In 91000675, each delta was on two disks. The other two have such a fault, and were not traced |
+| 93004282 | P1: a cut is on no disk | The injector had destroyed all three copies, and the checker's exemption did not apply |
+| 91005575 | One standby lacks a delta | The run waits for replication before it starts the verification that finds the damage. It passes in the other order |
+
+The four P1 seeds pass every other check, the final restores included, in a build without that assertion.
