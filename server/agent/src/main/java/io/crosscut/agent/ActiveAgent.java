@@ -3,6 +3,17 @@ package io.crosscut.agent;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.agent.divergence.EvidenceSender;
+import io.crosscut.agent.election.WriterElection;
+import io.crosscut.agent.generation.GenerationController;
+import io.crosscut.agent.generation.RunningGeneration;
+import io.crosscut.agent.marker.MarkerPlacer;
+import io.crosscut.agent.shipping.DamagedBlobs;
+import io.crosscut.agent.shipping.FrameSender;
+import io.crosscut.agent.shipping.ReplicaGroups;
+import io.crosscut.agent.source.SealController;
+import io.crosscut.agent.source.SourceAccess;
+import io.crosscut.agent.source.SourceContext;
 import io.crosscut.connector.source.CommittedSource;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;

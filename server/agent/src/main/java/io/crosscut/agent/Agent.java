@@ -2,6 +2,14 @@ package io.crosscut.agent;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.agent.election.AgentProcess;
+import io.crosscut.agent.election.HostIdentity;
+import io.crosscut.agent.shipping.ClusterProgress;
+import io.crosscut.agent.shipping.ReplicaGroup;
+import io.crosscut.agent.shipping.ReplicaGroups;
+import io.crosscut.agent.source.SourceAccess;
+import io.crosscut.agent.source.SourceAdapter;
+import io.crosscut.agent.source.SourceContext;
 import io.crosscut.connector.source.ServiceHeartbeat;
 import io.crosscut.connector.source.Source;
 import io.crosscut.platform.Platform;
@@ -95,16 +103,16 @@ public final class Agent {
   }
 
   /** Returns whether this process is active, or is opening the data directory. */
-  boolean mayHoldLock() {
+  public boolean mayHoldLock() {
     return mayHoldLock;
   }
 
   /** Returns whether this process was a spare before it became active. */
-  boolean hasTakenOver() {
+  public boolean hasTakenOver() {
     return hasTakenOver;
   }
 
-  void setSpareMissing(boolean value) {
+  public void setSpareMissing(boolean value) {
     isSpareMissing = value;
   }
 

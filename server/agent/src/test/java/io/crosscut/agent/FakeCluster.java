@@ -3,6 +3,7 @@ package io.crosscut.agent;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static java.util.Objects.requireNonNullElse;
 
+import io.crosscut.agent.election.HostIdentity;
 import io.crosscut.connector.source.Source;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Connection;
@@ -49,32 +50,32 @@ import org.jspecify.annotations.Nullable;
  * Runs one real agent against a scripted coordinator and three scripted standbys. They store no
  * frame, and commit a change only when the test says so.
  */
-final class FakeCluster {
-  static final ClusterConfig CONFIG = SimulatedClusters.createConfig(2, 1, 100);
-  static final AgentConfig AGENT = CONFIG.agents().getFirst();
+public final class FakeCluster {
+  public static final ClusterConfig CONFIG = SimulatedClusters.createConfig(2, 1, 100);
+  public static final AgentConfig AGENT = CONFIG.agents().getFirst();
 
-  final FakeSource source = new FakeSource();
+  public final FakeSource source = new FakeSource();
 
   /** The changes that the agent has requested since the last commit. */
-  final SequencedSet<TopologyChange> changes = new LinkedHashSet<>();
+  public final SequencedSet<TopologyChange> changes = new LinkedHashSet<>();
 
   /** The standbys that send acknowledgements and votes. */
-  final Set<String> respondingStandbys = new HashSet<>(STANDBYS);
+  public final Set<String> respondingStandbys = new HashSet<>(STANDBYS);
 
   Topology topology = Topology.fromConfig(CONFIG);
-  boolean grantsVotes = true;
+  public boolean grantsVotes = true;
 
   /** The standbys tell the agent that it has run concurrently with a writer. */
-  boolean seenByWriter;
+  public boolean seenByWriter;
 
-  NewestMarker markerAtGrant = NewestMarker.NONE;
-  NewestMarker newestMarker = NewestMarker.NONE;
-  boolean hasBase = true;
-  boolean diskCongested;
-  boolean requestsReseed;
-  boolean recovering;
-  BaseState baseState = BaseState.USABLE;
-  long sealRequestId;
+  public NewestMarker markerAtGrant = NewestMarker.NONE;
+  public NewestMarker newestMarker = NewestMarker.NONE;
+  public boolean hasBase = true;
+  public boolean diskCongested;
+  public boolean requestsReseed;
+  public boolean recovering;
+  public BaseState baseState = BaseState.USABLE;
+  public long sealRequestId;
 
   /** The standbys have not received the topologies after this epoch. */
   long maxStandbyTopologyEpoch = Long.MAX_VALUE;
@@ -89,7 +90,7 @@ final class FakeCluster {
   private SimulatedProcess agentProcess;
   private Agent agent;
 
-  FakeCluster() {
+  public FakeCluster() {
     this(1);
   }
 
@@ -123,7 +124,7 @@ final class FakeCluster {
   }
 
   /** Starts the agent, or restarts it on the same directory. */
-  void startAgent() {
+  public void startAgent() {
     if (agentProcess != null) {
       agentProcess.kill();
     }
@@ -147,20 +148,20 @@ final class FakeCluster {
     return simulation.getHost(AGENT.source()).getDisk().openDirectly();
   }
 
-  AgentReport getReport() {
+  public AgentReport getReport() {
     return agent.createReport();
   }
 
-  SourceHistory getHistory() {
+  public SourceHistory getHistory() {
     return topology.findSource(config.getTimeline(), AGENT.source()).orElseThrow();
   }
 
-  long getOpenEpoch() {
+  public long getOpenEpoch() {
     return records.size();
   }
 
   /** Opens an epoch from which {@code change} applies. */
-  void commitChange(TopologyChange change) {
+  public void commitChange(TopologyChange change) {
     topology = topology.applyChange(change, config.getTimeline(), getOpenEpoch() + 1);
     subscriptions.forEach(connection -> connection.send(new TopologyUpdate(topology)));
     changes.clear();
@@ -169,7 +170,7 @@ final class FakeCluster {
     runFor(Duration.ofMillis(500));
   }
 
-  void openEpochs(int count) {
+  public void openEpochs(int count) {
     for (int index = 0; index < count; index++) {
       records.add(new EpochRecord(getOpenEpoch() + 1, 0, topology.epoch(), List.of()));
       subscriptions.forEach(
@@ -182,7 +183,7 @@ final class FakeCluster {
     return simulation.getNowNanos();
   }
 
-  void runFor(Duration duration) {
+  public void runFor(Duration duration) {
     simulation.runFor(duration);
   }
 

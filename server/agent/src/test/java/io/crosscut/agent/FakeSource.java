@@ -23,25 +23,26 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A source of one stream whose log stays empty. It records what the agent does to it. */
-final class FakeSource implements Source, EpochStamping, Admission, MarkerProgressStore, Sealing {
+public final class FakeSource
+    implements Source, EpochStamping, Admission, MarkerProgressStore, Sealing {
   /** The calls that change the service, in order. */
-  final List<String> calls = new ArrayList<>();
+  public final List<String> calls = new ArrayList<>();
 
   /** The {@code previous} argument of each {@link #placeMarkers} that placed a marker. */
-  final List<@Nullable Marker> previousMarkers = new ArrayList<>();
+  public final List<@Nullable Marker> previousMarkers = new ArrayList<>();
 
   /** The records that a cursor finds before its next marker. */
   final Queue<byte[]> unreadRecords = new ArrayDeque<>();
 
-  long highestEpoch;
+  public long highestEpoch;
   int admittedCount;
-  boolean needsSnapshot;
+  public boolean needsSnapshot;
   boolean hasSnapshotRecord;
-  int openSnapshotCount;
-  MarkerProgress markerProgress = MarkerProgress.NONE;
+  public int openSnapshotCount;
+  public MarkerProgress markerProgress = MarkerProgress.NONE;
 
   /** If set, {@link #placeMarkers} throws it once. */
-  @Nullable IOException placementFailure;
+  public @Nullable IOException placementFailure;
 
   /** If set, {@link SourceSnapshot#readRecords} throws it. */
   @Nullable IOException snapshotFailure;
@@ -50,7 +51,7 @@ final class FakeSource implements Source, EpochStamping, Admission, MarkerProgre
   @Nullable IOException tailFailure;
 
   /** Makes {@link #placeMarkers} break its contract, by omitting the last marker. */
-  boolean omitsLastMarker;
+  public boolean omitsLastMarker;
 
   /** The number of positions in each placed marker. */
   int streamCount = 1;

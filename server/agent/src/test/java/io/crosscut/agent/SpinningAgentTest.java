@@ -3,6 +3,7 @@ package io.crosscut.agent;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.agent.spare.AgentWatchdog;
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Platform;

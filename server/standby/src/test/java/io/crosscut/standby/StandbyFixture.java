@@ -21,6 +21,7 @@ import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.Simulation;
+import io.crosscut.standby.ingest.StoreWriter;
 import io.crosscut.standby.store.StoreLayout;
 import java.io.IOException;
 import java.time.Duration;

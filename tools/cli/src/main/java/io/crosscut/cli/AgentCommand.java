@@ -1,9 +1,9 @@
 package io.crosscut.cli;
 
 import io.crosscut.agent.Agent;
-import io.crosscut.agent.AgentWatchdog;
-import io.crosscut.agent.HostIdentity;
-import io.crosscut.agent.SpareWarmUp;
+import io.crosscut.agent.election.HostIdentity;
+import io.crosscut.agent.spare.AgentWatchdog;
+import io.crosscut.agent.spare.SpareWarmUp;
 import io.crosscut.connector.Connectors;
 import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.connector.source.Source;

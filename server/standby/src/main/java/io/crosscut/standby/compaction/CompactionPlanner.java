@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.crosscut.platform.Clock;
 import io.crosscut.protocol.frame.SequenceId;
-import io.crosscut.standby.StoreWriter;
+import io.crosscut.standby.ingest.StoreWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -9,7 +9,7 @@ import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.protocol.topology.SourceHistory;
-import io.crosscut.standby.StoreWriter;
+import io.crosscut.standby.ingest.StoreWriter;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.crosscut.standby.compaction;
 
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.GroupProtocol.ExpiryVote;
-import io.crosscut.standby.StoreWriter;
+import io.crosscut.standby.ingest.StoreWriter;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.StoreSnapshot;
 import java.util.HashSet;

@@ -6,7 +6,7 @@ import io.crosscut.platform.EventLoop;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CatalogProtocol.ReadStart;
 import io.crosscut.protocol.message.CatalogProtocol.StoredStart;
-import io.crosscut.standby.StoreWriter;
+import io.crosscut.standby.ingest.StoreWriter;
 import io.crosscut.standby.store.DurableState;
 import java.util.HashMap;
 import java.util.Map;

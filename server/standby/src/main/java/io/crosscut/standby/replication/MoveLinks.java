@@ -18,7 +18,7 @@ import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
 import io.crosscut.protocol.topology.Placement;
 import io.crosscut.protocol.topology.SourceHistory;
-import io.crosscut.standby.StoreWriter;
+import io.crosscut.standby.ingest.StoreWriter;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.crosscut.standby.replication;
 
 import io.crosscut.protocol.frame.SequenceId;
-import io.crosscut.standby.StoreWriter;
+import io.crosscut.standby.ingest.StoreWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.crosscut.bench.local;
 import io.crosscut.admin.process.Launcher;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.admin.process.NodeSupervisor;
-import io.crosscut.agent.AgentWatchdog;
+import io.crosscut.agent.spare.AgentWatchdog;
 import io.crosscut.bench.hosts.AddressAllocator;
 import io.crosscut.bench.hosts.Placement;
 import io.crosscut.cli.CliExtension;

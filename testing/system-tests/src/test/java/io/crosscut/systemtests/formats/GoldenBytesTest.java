@@ -1,5 +1,8 @@
 package io.crosscut.systemtests.formats;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,18 +20,19 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Pins every message and stored type. A line of the file has a schema name, {@code TAG:NAME:TYPE}
- * for each member, and the bytes of a value. {@code scripts/pin-formats} adds a line when a type
- * has gained a member, and the earlier lines remain, as the data and the peers of earlier releases
- * do.
+ * Pins every message and stored type. Each schema file has one golden file. A line has a schema
+ * name, {@code TAG:NAME:TYPE} for each member, and the bytes of a value. {@code
+ * scripts/pin-formats} adds a line when a type has gained a member, and the earlier lines remain,
+ * as the data and the peers of earlier releases do.
  */
 class GoldenBytesTest {
-  private static final Path FILE = Path.of("src/test/resources/golden-bytes.txt");
+  private static final Path DIRECTORY = Path.of("src/test/resources/golden-bytes");
   private static final int SAMPLE_COUNT = 200;
 
   private record GoldenLine(String schemaName, List<String> members, byte[] bytes) {
@@ -38,6 +42,12 @@ class GoldenBytesTest {
           words.getFirst(),
           words.subList(1, words.size() - 1),
           HexFormat.of().parseHex(words.getLast().substring("0x".length())));
+    }
+
+    Path getFile() {
+      String schemaFile =
+          EncodedTypes.getDescriptor(EncodedTypes.getType(schemaName)).getFile().getName();
+      return DIRECTORY.resolve(schemaFile.replace(".proto", ".txt"));
     }
 
     String formatLine() {
@@ -50,25 +60,26 @@ class GoldenBytesTest {
 
   @Test
   void keepsEveryPinnedTagAndValue() throws IOException {
-    for (String line : Files.readAllLines(FILE)) {
+    for (String line : readLines()) {
       checkLine(line);
     }
   }
 
   @Test
   void pinsEveryMember() throws IOException {
-    List<GoldenLine> lines = Files.readAllLines(FILE).stream().map(GoldenLine::parseLine).toList();
+    List<GoldenLine> lines = readLines().stream().map(GoldenLine::parseLine).toList();
     List<Class<?>> unpinnedTypes =
         EncodedTypes.ALL.stream()
             .filter(type -> lines.stream().noneMatch(line -> coversType(line, type)))
             .toList();
     if (Boolean.getBoolean("golden.append")) {
-      Files.write(
-          FILE,
+      Map<Path, List<String>> linesByFile =
           Stream.concat(lines.stream(), unpinnedTypes.stream().map(GoldenBytesTest::createLine))
               .sorted(Comparator.comparing(GoldenLine::schemaName))
-              .map(GoldenLine::formatLine)
-              .toList());
+              .collect(groupingBy(GoldenLine::getFile, mapping(GoldenLine::formatLine, toList())));
+      for (Map.Entry<Path, List<String>> file : linesByFile.entrySet()) {
+        Files.write(file.getKey(), file.getValue());
+      }
     } else {
       assertThat(unpinnedTypes).as("types with new members; run scripts/pin-formats").isEmpty();
     }
@@ -94,6 +105,16 @@ class GoldenBytesTest {
     }
   }
 
+  private static List<String> readLines() throws IOException {
+    List<String> lines = new ArrayList<>();
+    try (Stream<Path> files = Files.list(DIRECTORY)) {
+      for (Path file : files.sorted().toList()) {
+        lines.addAll(Files.readAllLines(file));
+      }
+    }
+    return lines;
+  }
+
   private static void checkLine(String text) throws IOException {
     GoldenLine line = GoldenLine.parseLine(text);
     Class<?> type = EncodedTypes.getType(line.schemaName);
@@ -102,7 +123,7 @@ class GoldenBytesTest {
         .as(
             "the pinned members of %s. Never change or reuse a tag; reserve that of a removed"
                 + " field. After a rename, change only the name in %s",
-            line.schemaName, FILE)
+            line.schemaName, line.getFile())
         .allMatch(member -> listMembers(descriptor).contains(member) || isRemoved(type, member));
     if (descriptor instanceof Descriptor message) {
       assertContainsFields(

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.crosscut.admin.WatermarkReader.Reading;
-import io.crosscut.agent.HostIdentity;
+import io.crosscut.agent.election.HostIdentity;
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.topology.HistoryBreak;

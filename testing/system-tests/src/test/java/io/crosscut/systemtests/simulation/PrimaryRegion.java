@@ -1,7 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
 import io.crosscut.agent.Agent;
-import io.crosscut.agent.HostIdentity;
+import io.crosscut.agent.election.HostIdentity;
 import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.Source;

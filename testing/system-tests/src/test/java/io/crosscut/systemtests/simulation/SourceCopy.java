@@ -1,7 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
 import io.crosscut.agent.Agent;
-import io.crosscut.agent.HostIdentity;
+import io.crosscut.agent.election.HostIdentity;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;

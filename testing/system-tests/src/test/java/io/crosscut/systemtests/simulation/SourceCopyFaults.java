@@ -2,7 +2,7 @@ package io.crosscut.systemtests.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.crosscut.agent.HostIdentity;
+import io.crosscut.agent.election.HostIdentity;
 import io.crosscut.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,0 +1,118 @@
+package io.crosscut.agent.divergence;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.agent.election.SourceInspection;
+import io.crosscut.agent.shipping.ReplicaGroups;
+import io.crosscut.agent.source.SourceContext;
+import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.LostWrites;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Proof;
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.platform.Message;
+import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.message.EvidenceProtocol.LateEvidence;
+import io.crosscut.protocol.message.EvidenceProtocol.ShareEpochKey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Sends the standbys what they need to prove a loss: the key of the source's proofs and, once a
+ * promotion has ended the timeline, this log's evidence. Any active process does so, because an
+ * ended timeline has no writer.
+ */
+public final class EvidenceSender {
+  private static final long INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final SourceContext context;
+  private final ReplicaGroups groups;
+  private boolean isReading;
+
+  private EvidenceSender(SourceContext context, ReplicaGroups groups) {
+    this.context = context;
+    this.groups = groups;
+  }
+
+  public static void startSender(SourceContext context, ReplicaGroups groups) {
+    context
+        .platform()
+        .loop()
+        .scheduleRepeatedly(INTERVAL_NANOS, new EvidenceSender(context, groups)::sendMessages);
+  }
+
+  private void sendMessages() {
+    if (isReading) {
+      return;
+    }
+    isReading = true;
+    Optional<MarkerEntry> finalMarker =
+        groups.listConnectedGroups().stream()
+            .flatMap(group -> group.getLinks().stream())
+            .flatMap(link -> link.findFinalMarker().stream())
+            .findFirst();
+    context
+        .access()
+        .submitDespiteDivergence(
+            () -> readMessages(finalMarker),
+            messages -> {
+              isReading = false;
+              groups
+                  .listConnectedGroups()
+                  .forEach(group -> messages.forEach(group::broadcastMessage));
+            },
+            () -> isReading = false);
+  }
+
+  /** Runs on the source thread. */
+  private List<Message> readMessages(Optional<MarkerEntry> finalMarker) throws IOException {
+    if (finalMarker.isEmpty()) {
+      return context.source().findEpochKey().stream().<Message>map(ShareEpochKey::new).toList();
+    }
+    try {
+      return List.of(
+          new LateEvidence(
+              readForkProofs(finalMarker.get()),
+              context.source().listLostWrites().stream().map(LostWrites::toProof).toList(),
+              groups.getProcess().location));
+    } catch (SourceDivergedException | SourceTrimmedException unreadable) {
+      return List.of();
+    }
+  }
+
+  /** See {@link LateEvidence#forkProofs}. */
+  private List<Proof> readForkProofs(MarkerEntry finalMarker) throws IOException {
+    List<Proof> proofs = new ArrayList<>();
+    if (hasPlacedMarker(finalMarker)) {
+      return proofs;
+    }
+    Marker tail = context.source().readTail();
+    long closedEpoch = Math.max(0, context.journal().getFirstEpoch() - 1);
+    long epoch = context.source().getHighestEpoch();
+    MarkerEntry lastEntry = context.journal().getLastEntry();
+    if (lastEntry != null) {
+      proofs.add(createProof(lastEntry.marker(), epoch, closedEpoch));
+      // Rule 6: every write after a marker is acknowledged with a later epoch.
+      closedEpoch = lastEntry.marker().epoch();
+    }
+    proofs.add(createProof(tail, epoch, closedEpoch));
+    return proofs;
+  }
+
+  /**
+   * Returns whether {@code entry} was placed in this log, so that no cut depends on a later write.
+   * The clone of an idle source has the marker's position too, but not its journal entry.
+   */
+  private boolean hasPlacedMarker(MarkerEntry entry) throws IOException {
+    return context.createGuard().hasPlacedMarker(entry.marker().epoch(), entry.computeHash())
+        && SourceInspection.containsMarker(context.source(), entry.marker());
+  }
+
+  private static Proof createProof(Marker marker, long epoch, long closedEpoch) {
+    LogPosition position = LogPosition.fromMarker(marker);
+    return new Proof(position.offset(), position.fingerprint(), epoch, closedEpoch, 0);
+  }
+}

@@ -1,0 +1,182 @@
+package io.crosscut.agent.election;
+
+import io.crosscut.agent.divergence.CopyTracker;
+import io.crosscut.agent.election.SourceInspection.ComparedClaim;
+import io.crosscut.connector.source.Proof;
+import io.crosscut.platform.Message;
+import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.ComparedTail;
+import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
+import io.crosscut.protocol.message.WriterProtocol.Priority;
+import io.crosscut.protocol.message.WriterProtocol.WriterClaim;
+import io.crosscut.protocol.message.WriterProtocol.WriterVote;
+import io.crosscut.protocol.session.Dialer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/** What one witness of the {@link WriterElection} has answered on the current connection. */
+public final class Ballot implements Dialer.Listener {
+  /** Four seconds of claims: a witness stores one each second, and its failure is noticed later. */
+  private static final int MAX_SENT_TAIL_COUNT = 40;
+
+  private final SequencedSet<Long> sentTailHashes = new LinkedHashSet<>();
+  private final SequencedSet<Proof> absentProofs = new LinkedHashSet<>();
+  private Runnable listener = () -> {};
+  private List<CompetingClaim> containedClaims = List.of();
+  private long round;
+  private @Nullable WriterVote vote;
+  private @Nullable WriterVote checkedVote;
+
+  /** The {@link CopyTracker} has taken the competitors of {@link #checkedVote}. */
+  private boolean areCompetitorsTracked;
+
+  /** Calls {@code listener} for each new vote and each change of the connection. */
+  void setListener(Runnable listener) {
+    this.listener = listener;
+  }
+
+  Optional<WriterVote> getVote() {
+    return Optional.ofNullable(vote);
+  }
+
+  /** Returns the newest {@link WriterVote#absentProofs} of all votes. */
+  List<Proof> listAbsentProofs() {
+    return List.copyOf(absentProofs);
+  }
+
+  boolean isChecked() {
+    return vote == null || vote.equals(checkedVote);
+  }
+
+  /** Takes the results for the competitors of this and other votes. */
+  void recordComparisons(List<ComparedClaim> comparisons) {
+    containedClaims =
+        comparisons.stream()
+            .filter(ComparedClaim::containsTail)
+            .map(ComparedClaim::competitor)
+            .toList();
+  }
+
+  /** Records that the source has been compared with {@code compared}. */
+  void recordCheck(WriterVote compared) {
+    checkedVote = compared;
+    areCompetitorsTracked = false;
+  }
+
+  /** Records that this process has compared the last checked vote's competitors as the writer. */
+  void recordTracking() {
+    areCompetitorsTracked = true;
+  }
+
+  /** Returns the competitors that no writer has compared, also if the witness has since failed. */
+  List<CompetingClaim> listUntrackedCompetitors() {
+    return checkedVote == null || areCompetitorsTracked ? List.of() : checkedVote.competitors();
+  }
+
+  /** Returns whether this process has the vote, and has been compared with what precedes it. */
+  public boolean isGranted() {
+    return vote != null
+        && isHeld()
+        && checkedVote != null
+        && checkedVote.round() == round
+        && checkedVote.grantId() == vote.grantId();
+  }
+
+  /** Returns whether the source was compared with this witness, whichever process has its vote. */
+  boolean isCompared() {
+    return isGranted() || (vote != null && isChecked());
+  }
+
+  /** Returns whether this process has the vote, so that no other process has it. */
+  boolean isHeld() {
+    return vote != null && vote.grantId() != 0 && vote.round() == round;
+  }
+
+  /** Stops counting the vote. The next claim returns it to the witness. */
+  void releaseVote() {
+    round++;
+  }
+
+  List<CompetingClaim> listRunningCompetitors() {
+    return vote == null
+        ? List.of()
+        : vote.competitors().stream().filter(CompetingClaim::running).toList();
+  }
+
+  /** Records the tail of a claim, unless the witness is disconnected. */
+  void recordSentTail(long tailHash) {
+    if (vote != null
+        && sentTailHashes.add(tailHash)
+        && sentTailHashes.size() > MAX_SENT_TAIL_COUNT) {
+      sentTailHashes.removeFirst();
+    }
+  }
+
+  /** Returns the last arguments of {@link #recordSentTail}, also those of closed connections. */
+  List<Long> listSentTailHashes() {
+    return List.copyOf(sentTailHashes);
+  }
+
+  /** With {@code isSourceFailing}, the claim refuses no competitor, which may be a replacement. */
+  WriterClaim createClaim(
+      Candidate candidate, boolean hasBeenWriter, boolean isSourceFailing, long topologyEpoch) {
+    return new WriterClaim(
+        candidate,
+        round,
+        hasBeenWriter && candidate.tail() != null && isGranted(),
+        candidate.priority() == Priority.WRITER && !isSourceFailing
+            ? listRunningCompetitors().stream().map(CompetingClaim::id).toList()
+            : List.of(),
+        listComparedTails(candidate),
+        topologyEpoch);
+  }
+
+  private List<ComparedTail> listComparedTails(Candidate candidate) {
+    return checkedVote == null || candidate.tail() == null || candidate.unreportedBreak() != null
+        ? List.of()
+        : checkedVote.competitors().stream()
+            .filter(competitor -> supersedesClaim(candidate, competitor))
+            .map(
+                competitor ->
+                    new ComparedTail(competitor.id(), competitor.candidate().listTailPositions()))
+            .toList();
+  }
+
+  /**
+   * Returns whether the witness can delete {@code competitor} once it has the claim of {@code
+   * candidate}. A link outage has no writer, and each restart of an agent would otherwise add a
+   * stored claim and evict another.
+   */
+  private boolean supersedesClaim(Candidate candidate, CompetingClaim competitor) {
+    boolean isWriter = candidate.priority() == Priority.WRITER && areCompetitorsTracked;
+    if (competitor.candidate().unreportedBreak() != null) {
+      return isWriter;
+    }
+    return !competitor.running()
+        && (isWriter
+            || (containedClaims.contains(competitor)
+                && competitor.candidate().sequence().equals(candidate.sequence())));
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    if (message instanceof WriterVote received) {
+      vote = received;
+      absentProofs.addAll(received.absentProofs());
+      while (absentProofs.size() > WriterVote.MAX_ABSENT_PROOFS) {
+        absentProofs.removeFirst();
+      }
+      listener.run();
+    }
+  }
+
+  @Override
+  public void onDisconnected() {
+    vote = null;
+    releaseVote();
+    listener.run();
+  }
+}

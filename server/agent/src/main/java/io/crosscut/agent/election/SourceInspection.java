@@ -1,0 +1,203 @@
+package io.crosscut.agent.election;
+
+import io.crosscut.agent.source.SourceAdapter;
+import io.crosscut.agent.source.SourceContext;
+import io.crosscut.connector.source.LostWrites;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
+import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
+import io.crosscut.protocol.message.WriterProtocol.JournalEnd;
+import io.crosscut.protocol.message.WriterProtocol.LastWriter;
+import io.crosscut.protocol.message.WriterProtocol.WriterVote;
+import io.crosscut.protocol.topology.SourceHistory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A comparison of the source and its journal with the witnesses' votes.
+ *
+ * @param tail null if the source cannot be read
+ * @param trimmedEpoch see {@link Candidate#trimmedEpoch}
+ * @param journalEnd see {@link Candidate#journalEnd}
+ * @param isJournalBehind an earlier writer of this generation has placed markers that this host
+ *     never had
+ * @param isEmptyDisk the source has neither existing data nor a trace of any marker
+ * @param isMarkerMissing the journal lacks a marker that a standby has
+ * @param lostPredecessors the earlier writers whose tails the log lacks, unless a reseed has
+ *     accepted that
+ * @param lostWrites see {@link io.crosscut.connector.source.LossEvidence#listLostWrites}
+ */
+public record SourceInspection(
+    @Nullable Marker tail,
+    long trimmedEpoch,
+    @Nullable JournalEnd journalEnd,
+    boolean isJournalBehind,
+    boolean isEmptyDisk,
+    boolean isMarkerMissing,
+    List<LastWriter> lostPredecessors,
+    List<ComparedClaim> competitors,
+    List<LostWrites> lostWrites) {
+
+  /** A competitor, and whether the log contains its tail and its start marker. */
+  public record ComparedClaim(
+      CompetingClaim competitor, Marker tail, boolean containsTail, boolean containsStart) {}
+
+  /** Runs on the source thread, and records any divergence that it finds. */
+  static SourceInspection inspectSource(
+      SourceContext context,
+      SourceHistory history,
+      List<NewestMarker> markers,
+      Collection<WriterVote> votes,
+      List<CompetingClaim> claims)
+      throws IOException {
+    SourceAdapter source = context.source();
+    try {
+      source.followTopology();
+    } catch (SourceDivergedException e) {
+      context.access().recordDivergence(e);
+    }
+    boolean isMarkerMissing = false;
+    for (NewestMarker marker : markers) {
+      isMarkerMissing |= !hasMarker(context, history, marker);
+    }
+    boolean isJournalBehind = false;
+    List<LastWriter> lostPredecessors = new ArrayList<>();
+    List<ComparedClaim> competitors = new ArrayList<>();
+    for (WriterVote vote : votes) {
+
+      LastWriter predecessor = vote.predecessor();
+      if (predecessor != null
+          && isOfCurrentGeneration(predecessor.sequence(), history)
+          && predecessor.journalEnd() instanceof JournalEnd(long epoch, long hash)) {
+        isJournalBehind |= !context.createGuard().hasPlacedMarker(epoch, hash);
+      }
+      if (predecessor != null
+          && !isLossAccepted(predecessor.sequence(), history)
+          && !containsMarker(source, predecessor.tail())) {
+        lostPredecessors.add(predecessor);
+        // Once the break is recorded, a reseed may already have accepted the present history.
+        if (!history.isCurrentGenerationBroken()) {
+          context
+              .access()
+              .recordDivergence(
+                  "its log lacks acknowledged records; the host had an old or empty disk");
+        }
+      }
+    }
+    for (CompetingClaim competitor : claims) {
+      Candidate candidate = competitor.candidate();
+      Marker tail = candidate.tail();
+      // A running copy may be cut off from the coordinators, and know only an older generation.
+      if (tail != null
+          && (!isLossAccepted(candidate.sequence(), history)
+              || (competitor.running() && candidate.ranConcurrentlyWithWriter()))) {
+        competitors.add(
+            new ComparedClaim(
+                competitor,
+                tail,
+                containsMarker(source, tail),
+                containsMarker(source, candidate.startMarker())));
+      }
+    }
+    long trimmedEpoch = context.journal().getFirstEpoch() - 1;
+    MarkerEntry lastEntry = context.journal().getLastEntry();
+    JournalEnd journalEnd =
+        lastEntry == null
+            ? null
+            : new JournalEnd(lastEntry.marker().epoch(), lastEntry.computeHash());
+    try {
+      return new SourceInspection(
+          source.readTail(),
+          trimmedEpoch,
+          journalEnd,
+          isJournalBehind,
+          lastEntry == null
+              && source.readMarkerProgress().placedEpoch() == 0
+              && !source.needsSnapshot(),
+          isMarkerMissing,
+          lostPredecessors,
+          competitors,
+          source.listLostWrites());
+    } catch (SourceDivergedException | SourceTrimmedException unreadable) {
+      if (unreadable instanceof SourceDivergedException divergence) {
+        context.access().recordDivergence(divergence);
+      }
+      // The source has lost records, so its comparison with the competitors' tails is void.
+      return new SourceInspection(
+          null,
+          trimmedEpoch,
+          journalEnd,
+          false,
+          false,
+          isMarkerMissing,
+          lostPredecessors,
+          List.of(),
+          List.of());
+    }
+  }
+
+  /**
+   * Returns whether the log of {@code source} has grown beyond {@code earlierTail}, if not null.
+   */
+  boolean isPast(SourceAdapter source, @Nullable Marker earlierTail) {
+    return tail != null
+        && earlierTail != null
+        && source.comparePositions(tail.positions().getFirst(), earlierTail.positions().getFirst())
+            > 0;
+  }
+
+  /** Only the reseed after a break accepts the loss of what a process of {@code sequence} had. */
+  private static boolean isLossAccepted(SequenceId sequence, SourceHistory history) {
+    return !history.hasIdentity(sequence.timeline(), sequence.source())
+        || history.breaks().stream()
+            .filter(loss -> !loss.isFromCopy())
+            .anyMatch(
+                loss ->
+                    loss.generation() >= sequence.generation()
+                        && loss.generation() < history.getCurrentSequence().generation());
+  }
+
+  private static boolean isOfCurrentGeneration(SequenceId sequence, SourceHistory history) {
+    return history.hasIdentity(sequence.timeline(), sequence.source())
+        && sequence.generation() >= history.getCurrentSequence().generation();
+  }
+
+  private static boolean hasMarker(
+      SourceContext context, SourceHistory history, NewestMarker marker) throws IOException {
+    try {
+      context.createGuard().verifyMarker(marker.epoch(), marker.hash());
+      return true;
+    } catch (SourceTrimmedException journalLost) {
+      return false;
+    } catch (SourceDivergedException e) {
+      // The standby may lose its disk before this process is elected.
+      if (!history.isCurrentGenerationBroken()
+          && marker.epoch() >= history.getCurrentSequence().generation()) {
+        context.access().recordDivergence(String.valueOf(e.getMessage()));
+      }
+      return false;
+    }
+  }
+
+  public static boolean containsMarker(SourceAdapter source, @Nullable Marker marker)
+      throws IOException {
+    try {
+      if (marker != null) {
+        source.verifyMarker(marker);
+      }
+      return marker != null;
+    } catch (SourceTrimmedException trimmed) {
+      return true;
+    } catch (SourceDivergedException different) {
+      return false;
+    }
+  }
+}

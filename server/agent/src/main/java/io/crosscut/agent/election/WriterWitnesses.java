@@ -1,0 +1,159 @@
+package io.crosscut.agent.election;
+
+import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.agent.shipping.ReplicaGroup;
+import io.crosscut.agent.shipping.ReplicaGroups;
+import io.crosscut.agent.source.SourceContext;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.platform.Message;
+import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
+import io.crosscut.protocol.message.WriterProtocol.Candidate;
+import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
+import io.crosscut.protocol.message.WriterProtocol.LastWriter;
+import io.crosscut.protocol.message.WriterProtocol.WriterHost;
+import io.crosscut.protocol.message.WriterProtocol.WriterVote;
+import io.crosscut.protocol.session.Dialer;
+import io.crosscut.protocol.session.Endpoint;
+import io.crosscut.protocol.topology.HistoryBreak;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The ballots of a {@link WriterElection}: one for each coordinator and each connected standby. */
+final class WriterWitnesses {
+  private static final long MAX_QUEUED_BYTES = 4 << 10;
+
+  private final ReplicaGroups groups;
+  private final Map<Ballot, Consumer<Message>> coordinators = new LinkedHashMap<>();
+
+  WriterWitnesses(SourceContext context, ReplicaGroups groups) {
+    this.groups = groups;
+    for (CoordinatorConfig coordinator : context.config().coordinators()) {
+      Ballot ballot = new Ballot();
+      Dialer dialer =
+          new Dialer(
+              context.platform(),
+              Endpoint.ofCoordinator(coordinator.name(), coordinator.address()),
+              context.hello(),
+              ballot);
+      coordinators.put(
+          ballot,
+          claim -> {
+            if (dialer.getQueuedBytes() < MAX_QUEUED_BYTES) {
+              dialer.send(claim);
+            }
+          });
+    }
+  }
+
+  Set<Ballot> listBallots() {
+    return listSenders().keySet();
+  }
+
+  void sendClaims(Function<Ballot, Message> claimFactory) {
+    listSenders().forEach((ballot, sender) -> sender.accept(claimFactory.apply(ballot)));
+  }
+
+  void recordSentTail(Marker tail) {
+    long tailHash = HistoryBreak.hashTail(tail.positions().getFirst());
+    listBallots().forEach(ballot -> ballot.recordSentTail(tailHash));
+  }
+
+  /** See {@link Candidate#earlierTailHashes}. */
+  List<Long> listSentTailHashes() {
+    return listBallots().stream()
+        .flatMap(ballot -> ballot.listSentTailHashes().stream())
+        .distinct()
+        .limit(HistoryBreak.MAX_EARLIER_TAIL_COUNT)
+        .toList();
+  }
+
+  /** Counts the granted votes of the coordinators that know the last writer. */
+  long countInformedCoordinatorVotes() {
+    return coordinators.keySet().stream()
+        .filter(Ballot::isGranted)
+        .filter(ballot -> ballot.getVote().orElseThrow().predecessor() != null)
+        .count();
+  }
+
+  /** Returns whether two standbys of the current group grant their votes. */
+  boolean hasStandbyQuorum() {
+    return hasStandbyQuorum(Ballot::isGranted);
+  }
+
+  /** Returns whether the ballots of two standbys of the current group satisfy {@code condition}. */
+  boolean hasStandbyQuorum(Predicate<Ballot> condition) {
+    return groups.getCurrentGroup().getLinks().stream()
+            .filter(link -> condition.test(link.getBallot()))
+            .count()
+        >= QUORUM;
+  }
+
+  /** Returns whether every standby of the current group grants its vote. */
+  boolean hasAllStandbyVotes() {
+    return groups.getCurrentGroup().getLinks().stream()
+        .allMatch(link -> link.getBallot().isGranted());
+  }
+
+  /** See {@link WriterHost#votingStandbys}. */
+  List<String> listVotingStandbys() {
+    return groups.listCurrentStandbys(link -> link.getBallot().isHeld());
+  }
+
+  /**
+   * Returns the standbys that voted for the last writer before this host's boot {@code bootId}, and
+   * have not answered this process. Each may be the only node with markers that this disk lacks.
+   */
+  List<String> listAwaitedStandbys(UUID bootId) {
+    List<String> formerVoters =
+        streamPredecessors()
+            .filter(writer -> writer.journalEnd() != null)
+            .max(
+                Comparator.comparing((LastWriter writer) -> isOfBoot(writer, bootId))
+                    .thenComparingLong(writer -> requireNonNull(writer.journalEnd()).epoch()))
+            .filter(writer -> !isOfBoot(writer, bootId))
+            .map(LastWriter::host)
+            .map(WriterHost::votingStandbys)
+            .orElse(List.of());
+    return groups.listCurrentStandbys(link -> !link.getBallot().isCompared()).stream()
+        .filter(formerVoters::contains)
+        .toList();
+  }
+
+  private static boolean isOfBoot(LastWriter writer, UUID bootId) {
+    WriterHost host = writer.host();
+    return host != null && host.bootId().equals(bootId);
+  }
+
+  Stream<WriterVote> streamVotes() {
+    return listBallots().stream().flatMap(ballot -> ballot.getVote().stream());
+  }
+
+  Stream<LastWriter> streamPredecessors() {
+    return streamVotes().flatMap(vote -> Stream.ofNullable(vote.predecessor()));
+  }
+
+  Stream<Candidate> listRunningCompetitors() {
+    return listBallots().stream()
+        .flatMap(ballot -> ballot.listRunningCompetitors().stream())
+        .map(CompetingClaim::candidate);
+  }
+
+  /** Returns each witness's ballot, and the function that sends to it. */
+  private Map<Ballot, Consumer<Message>> listSenders() {
+    Map<Ballot, Consumer<Message>> witnesses = new LinkedHashMap<>(coordinators);
+    for (ReplicaGroup group : groups.listConnectedGroups()) {
+      group.getLinks().forEach(link -> witnesses.put(link.getBallot(), link::sendControlMessage));
+    }
+    return witnesses;
+  }
+}

@@ -1,0 +1,358 @@
+package io.crosscut.agent.generation;
+
+import static io.crosscut.platform.Invariants.checkInvariant;
+import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
+
+import io.crosscut.agent.divergence.CopyTracker;
+import io.crosscut.agent.election.WriterElection;
+import io.crosscut.agent.generation.GenerationState.Diverged;
+import io.crosscut.agent.generation.GenerationState.Idle;
+import io.crosscut.agent.generation.GenerationState.NeedsSnapshot;
+import io.crosscut.agent.generation.GenerationState.OpeningSnapshot;
+import io.crosscut.agent.generation.GenerationState.Preparing;
+import io.crosscut.agent.generation.GenerationState.Refused;
+import io.crosscut.agent.generation.GenerationState.Requesting;
+import io.crosscut.agent.generation.GenerationState.Running;
+import io.crosscut.agent.marker.MarkerPlacer;
+import io.crosscut.agent.seeding.OpenSnapshot;
+import io.crosscut.agent.shipping.FrameSender;
+import io.crosscut.agent.shipping.ReplicaGroup;
+import io.crosscut.agent.shipping.ReplicaGroups;
+import io.crosscut.agent.source.SealController;
+import io.crosscut.agent.source.SourceContext;
+import io.crosscut.agent.source.StreamAdmission;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.marker.MarkerJournal;
+import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
+import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
+import io.crosscut.protocol.topology.Generation;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.TopologyChange;
+import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
+import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the generation that the topology names for the source, and replaces it if it cannot
+ * continue. {@link GenerationState} lists the states and their transitions. Until the {@link
+ * WriterElection} has elected this process, it sends no frame and requests no generation.
+ */
+public final class GenerationController {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GenerationController.class);
+
+  private final SourceContext context;
+  private final ReplicaGroups groups;
+  private final WriterElection election;
+  private final SealController seal;
+  private final StreamAdmission admission;
+  private final MarkerPlacer placer;
+  private final Consumer<TopologyChange> changeSender;
+  private @Nullable SourceHistory history;
+  private GenerationState state = new Idle();
+
+  /** The finding of the last {@link #prepareJournal}. */
+  private volatile boolean isJournalLost;
+
+  public GenerationController(
+      SourceContext context,
+      ReplicaGroups groups,
+      WriterElection election,
+      SealController seal,
+      MarkerPlacer placer,
+      Consumer<TopologyChange> changeSender) {
+    this.context = context;
+    this.groups = groups;
+    this.election = election;
+    this.seal = seal;
+    this.placer = placer;
+    this.changeSender = changeSender;
+    admission = new StreamAdmission(context, seal);
+  }
+
+  /** Takes the source's entry in a newer topology; null if this agent must not back it up. */
+  public void followSource(@Nullable SourceHistory source) {
+    history = source;
+    if (source != null) {
+      admitStreams(source);
+    }
+    advanceState();
+  }
+
+  public @Nullable SourceHistory getHistory() {
+    return history;
+  }
+
+  public Optional<RunningGeneration> findRunningGeneration() {
+    return state instanceof Running running ? Optional.of(running.generation()) : Optional.empty();
+  }
+
+  public boolean isStartingGeneration() {
+    return state instanceof NeedsSnapshot
+        || state instanceof OpeningSnapshot
+        || state.getOwnedSnapshot() != null;
+  }
+
+  /** Call this every {@link FrameSender#INTERVAL_NANOS}. */
+  public void runTimers() {
+    if (admission.isAwaitingSealState()) {
+      advanceState();
+    }
+    findRunningGeneration().ifPresent(RunningGeneration::runTimers);
+  }
+
+  /** Ends the running generation, because the source has diverged or has discarded needed data. */
+  public void handleFailure() {
+    if (state instanceof Running(RunningGeneration running)) {
+      transitionTo(new NeedsSnapshot(running.getFirstEpoch(), Generation.Cause.BACKLOG_DROPPED));
+      advanceState();
+    }
+  }
+
+  /** Takes the next step, and repeats any request to the coordinators. Call it periodically. */
+  public void advanceState() {
+    SourceHistory source = history;
+    if (state instanceof Preparing || state instanceof OpeningSnapshot) {
+      return;
+    }
+    if (election.isRefused()) {
+      transitionTo(new Refused());
+    } else if (source == null) {
+      transitionTo(new Idle());
+    } else {
+      election.listChanges().forEach(changeSender);
+      if (election.isElected()) {
+        admission.pollSealState();
+      }
+      admitStreams(source);
+      if (!admission.isAwaitingSealState()) {
+        followHistory(source);
+        groups.closeUnusedGroups();
+      }
+    }
+  }
+
+  private void admitStreams(SourceHistory source) {
+    admission.admitStreams(source, groups.getCurrentGroup());
+    placer.setMaxMarkerEpoch(admission.getMaxMarkerEpoch(source));
+  }
+
+  /** Checks the transition, and closes whatever {@code next} does not take over. */
+  private void transitionTo(GenerationState next) {
+    GenerationState previous = state;
+    checkInvariant(
+        previous.canTransitionTo(next), "illegal transition from %s to %s", previous, next);
+    state = next;
+    OpenSnapshot snapshot = previous.getOwnedSnapshot();
+    if (previous instanceof Running(RunningGeneration running)) {
+      running.close();
+    } else if (snapshot != null && next.getOwnedSnapshot() == null && !(next instanceof Running)) {
+      OpenSnapshot.closeSnapshot(context.access(), snapshot.snapshot());
+    }
+  }
+
+  private void followHistory(SourceHistory source) {
+    Generation generation = source.generations().getLast();
+    Optional<String> unreportedBreak =
+        context.access().getDivergence().filter(_ -> !source.isCurrentGenerationBroken());
+    if (unreportedBreak.isPresent() || source.state() == SourceHistory.State.DIVERGED) {
+      transitionTo(new Diverged());
+      unreportedBreak.ifPresent(detail -> reportBreak(source, detail));
+      return;
+    }
+    switch (state) {
+      case Requesting(OpenSnapshot snapshot) when snapshot.id() == generation.snapshotId() ->
+          prepareGeneration(generation, snapshot);
+      case Requesting(OpenSnapshot snapshot) ->
+          sendChange(
+              new StartGeneration(
+                  source.getName(),
+                  generation.firstEpoch(),
+                  snapshot.getCauseForReplacing(generation),
+                  snapshot.id(),
+                  snapshot.highestEpoch()));
+      case GenerationState _ when source.state() == SourceHistory.State.RESEED_REQUESTED ->
+          openSnapshot(source, Generation.Cause.OPERATOR_REQUEST);
+      case GenerationState _ when source.state() == SourceHistory.State.EPOCHS_SKIPPED ->
+          openSnapshot(source, Generation.Cause.EPOCHS_SKIPPED);
+      case NeedsSnapshot needed when needed.firstEpoch() == generation.firstEpoch() ->
+          openSnapshot(source, needed.cause());
+      case Running(RunningGeneration running)
+          when running.getFirstEpoch() == generation.firstEpoch() ->
+          continueGeneration(running, source);
+      default -> prepareGeneration(generation, null);
+    }
+  }
+
+  private void continueGeneration(RunningGeneration running, SourceHistory source) {
+    // A second agent of the same service must not take the writer's snapshot.
+    if (election.isElected()) {
+      running.resumeSeeding();
+    }
+    running
+        .findReseedCause()
+        .ifPresentOrElse(
+            cause -> openSnapshot(source, cause), () -> followPlacement(running, source));
+  }
+
+  private void followPlacement(RunningGeneration running, SourceHistory source) {
+    // A move waits for a switchover, whose operator may not have the target group configured.
+    running
+        .followPlacement(source)
+        .filter(_ -> seal.isKnownUnrequested())
+        .ifPresent(this::sendChange);
+  }
+
+  private void sendChange(TopologyChange change) {
+    if (election.isElected()) {
+      changeSender.accept(change);
+    }
+  }
+
+  private void prepareGeneration(Generation generation, @Nullable OpenSnapshot seed) {
+    transitionTo(new Preparing(seed));
+    context
+        .access()
+        .submit(
+            () -> prepareJournal(generation, seed),
+            journalEpochs -> {
+              transitionTo(startGeneration(generation, journalEpochs, seed));
+              advanceState();
+            },
+            () -> transitionTo(seed == null ? new Idle() : new Requesting(seed)));
+  }
+
+  /**
+   * Runs on the source thread. Returns the oldest epoch to resume at and the last marker's epoch,
+   * or empty if the journal can neither continue nor start {@code generation}.
+   */
+  private Optional<IntervalSet.Range> prepareJournal(
+      Generation generation, @Nullable OpenSnapshot seed) throws IOException {
+    MarkerJournal journal = context.journal();
+    long firstEpoch = generation.firstEpoch();
+    // No marker is placed in a directory that contradicts the topology.
+    context.source().followTopology();
+    isJournalLost = seed == null && context.createGuard().isJournalLost();
+    if (seed != null) {
+      context.source().requireStreamsInTopology(seed.streamCount(), firstEpoch);
+      checkInvariant(
+          firstEpoch > seed.highestEpoch(),
+          "generation %s would start with a snapshot that contains epoch %s",
+          firstEpoch,
+          seed.highestEpoch());
+      Marker marker = seed.snapshot().getMarker(firstEpoch - 1);
+      seed.snapshot().persistSnapshot(seed.id(), seed.streamCount());
+      // This task is repeated if retainFrom fails.
+      if (journal.getGeneration() != firstEpoch) {
+        journal.append(List.of(new MarkerEntry(firstEpoch, marker, null, 0)));
+      }
+      // Not before the generation is committed: a restarted agent would resume the previous one.
+      context.source().retainFrom(marker);
+    } else if (isJournalLost) {
+      return Optional.empty();
+    } else if (journal.getGeneration() != firstEpoch) {
+      if (!generation.startsEmpty()
+          || journal.getLastEntry() != null
+          || context.source().needsSnapshot()) {
+        return Optional.empty();
+      }
+      journal.startEmptyGeneration(firstEpoch);
+    }
+    return Optional.of(
+        new IntervalSet.Range(
+            context.createGuard().getOldestResumeEpoch(), journal.getLastEpoch()));
+  }
+
+  /** Returns the state that follows {@link #prepareJournal}. */
+  private GenerationState startGeneration(
+      Generation generation,
+      Optional<IntervalSet.Range> journalEpochs,
+      @Nullable OpenSnapshot seed) {
+    if (journalEpochs.isEmpty()) {
+      return new NeedsSnapshot(
+          generation.firstEpoch(),
+          generation.startsEmpty() || isJournalLost
+              ? Generation.Cause.EXISTING_DATA
+              : Generation.Cause.SEEDING_INTERRUPTED);
+    }
+    return history == null || !history.generations().getLast().equals(generation)
+        ? new Idle()
+        : new Running(
+            new RunningGeneration(
+                context, groups, placer, history, journalEpochs.get(), seed, this::handleFailure));
+  }
+
+  /**
+   * A new generation would conceal a break, so the snapshot waits until the source can be compared
+   * with the newest markers of two standbys (rule 12).
+   */
+  private void openSnapshot(SourceHistory source, Generation.Cause localCause) {
+    NeedsSnapshot needed =
+        new NeedsSnapshot(source.generations().getLast().firstEpoch(), localCause);
+    transitionTo(needed);
+    boolean requested = groups.isReseedRequested();
+    Generation.Cause cause = requested ? Generation.Cause.STANDBYS_FULL : localCause;
+    List<ReplicaGroup> responsible = groups.listResponsibleGroups();
+    if (!election.isElected()
+        || (!requested && !responsible.getLast().hasUncongestedQuorum())
+        || !responsible.getFirst().canDetectRollback(source.getFirstEpoch())
+        || !responsible.stream().skip(1).allMatch(ReplicaGroup::hasRecoveredQuorum)) {
+      return;
+    }
+    List<NewestMarker> markers = source.isCurrentGenerationBroken() ? null : listNewestMarkers();
+    long id = context.platform().random().nextLong(1, Long.MAX_VALUE);
+    transitionTo(new OpeningSnapshot());
+    context
+        .access()
+        .submitDespiteDivergence(
+            () -> OpenSnapshot.open(context, id, needed.firstEpoch(), cause, markers),
+            opened -> {
+              LOGGER.warn(
+                  "seeding a snapshot of about {} bytes of {}, and the log after it (cause: {}); no"
+                      + " cut is saved until two standbys have both",
+                  opened.estimatedBytes(),
+                  source.getName(),
+                  cause);
+              transitionTo(new Requesting(opened));
+              advanceState();
+            },
+            () -> transitionTo(needed));
+  }
+
+  private List<NewestMarker> listNewestMarkers() {
+    return groups.listResponsibleGroups().stream()
+        .flatMap(group -> group.listAcknowledgements().stream())
+        .map(Acknowledgement::newestMarker)
+        .toList();
+  }
+
+  private void reportBreak(SourceHistory source, String detail) {
+    if (!election.isElected()) {
+      return;
+    }
+    List<NewestMarker> markers = listNewestMarkers();
+    if (groups.listResponsibleGroups().stream()
+        .allMatch(group -> group.listAcknowledgements().size() >= QUORUM)) {
+      long lastClosedEpoch =
+          markers.stream().mapToLong(NewestMarker::savedEpoch).reduce(0, Math::max);
+
+      lastClosedEpoch =
+          Math.min(lastClosedEpoch, election.findLastIntactEpoch().orElse(lastClosedEpoch));
+      lastClosedEpoch = Math.min(lastClosedEpoch, context.access().getLastValidEpoch());
+      changeSender.accept(
+          new ReportBreak(
+              source.getName(),
+              source.generations().getLast().firstEpoch(),
+              source.placement().getAssignmentEpoch(),
+              Math.max(lastClosedEpoch, source.getFirstEpoch() - 1),
+              detail + CopyTracker.describeReporter(groups.getProcess().location)));
+    }
+  }
+}

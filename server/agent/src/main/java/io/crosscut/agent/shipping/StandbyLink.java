@@ -1,0 +1,360 @@
+package io.crosscut.agent.shipping;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.crosscut.agent.election.AgentProcess;
+import io.crosscut.agent.election.Ballot;
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.Message;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.frame.FrameSetId;
+import io.crosscut.protocol.frame.PartialSetTable;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.message.CatalogProtocol.Delta;
+import io.crosscut.protocol.message.CatalogProtocol.Deltas;
+import io.crosscut.protocol.message.CatalogProtocol.Reply;
+import io.crosscut.protocol.message.CatalogProtocol.Verdicts;
+import io.crosscut.protocol.message.EvidenceProtocol.FinalMarker;
+import io.crosscut.protocol.message.EvidenceProtocol.LateEvidence;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
+import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
+import io.crosscut.protocol.message.ShippingProtocol.Inventory;
+import io.crosscut.protocol.message.ShippingProtocol.TimelineSealed;
+import io.crosscut.protocol.message.WriterProtocol.IdentifyProcess;
+import io.crosscut.protocol.session.Dialer;
+import io.crosscut.protocol.session.Endpoint;
+import io.crosscut.protocol.session.StripeSelector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections to one standby and what is known about that node. Reports and acknowledgements
+ * have their own connection. Frames are striped over several, because one TCP window limits the
+ * rate.
+ */
+public final class StandbyLink {
+  /** Receives the events of a link on the event loop. */
+  public interface Listener {
+    /** Reports a new inventory; {@code first} if it is the first on its connection. */
+    default void onInventory(StandbyLink link, boolean first) {}
+
+    default void onDeltas(List<Delta> deltas) {}
+
+    default void onDataConnectionLost(Dialer dialer) {}
+  }
+
+  private static final int DATA_CONNECTION_COUNT = 4;
+  private static final long MAX_QUEUED_CONTROL_BYTES = 4 << 10;
+  private static final long ROUND_TRIP_MAX_AGE_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Higher, so that a failed node stays worse than nodes that its share has overloaded. */
+  private static final long FAILURE_DELAY_NANOS = MILLISECONDS.toNanos(1250);
+
+  /**
+   * A node that returns after this long gets its share at once, which leaves its peers more
+   * capacity for repair.
+   */
+  private static final long OUTAGE_NANOS = SECONDS.toNanos(1);
+
+  /** A delay counts against a node for this many times its length. */
+  private static final int DELAY_DECAY_DIVISOR = 4;
+
+  private final Clock clock;
+  private final AgentProcess process;
+  private final Ballot ballot = new Ballot();
+  private final Dialer controlDialer;
+  private final List<Dialer> dataDialers = new ArrayList<>();
+  private final StripeSelector<Dialer> dataSelector;
+  private @Nullable Acknowledgement acknowledgement;
+  private PartialSetTable partialSets = new PartialSetTable();
+  private Listener listener = new Listener() {};
+  private @Nullable SequenceId sequence;
+  private @Nullable AgentReport lastReport;
+  private @Nullable MarkerEntry finalMarker;
+  private @Nullable LateEvidence lateEvidence;
+  private long acknowledgedAtNanos;
+  private long deliveredAtNanos;
+  private long unresponsiveNanos;
+  private long forwardingDelayNanos;
+  private long recentDelayNanos;
+  private long receivingDelayNanos;
+  private boolean timelineSealed;
+  private Map.@Nullable Entry<Long, Verdicts> lastVerdicts;
+
+  /** A data connection has opened since the last acknowledgement. */
+  private boolean hasUnconfirmedConnection;
+
+  StandbyLink(Platform platform, Endpoint standby, Hello hello, AgentProcess process) {
+    this.process = process;
+    this.clock = platform.clock();
+    deliveredAtNanos = clock.getMonotonicNanos();
+    controlDialer = new Dialer(platform, standby, hello, new ControlListener());
+    for (int index = 0; index < DATA_CONNECTION_COUNT; index++) {
+      dataDialers.add(new Dialer(platform, standby, hello, new DataListener(index)));
+    }
+    dataSelector = new StripeSelector<>(dataDialers, Function.identity());
+  }
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  /** Ignores acknowledgements of other sequences, which a node with an older topology sends. */
+  void setSequence(SequenceId expected) {
+    sequence = expected;
+    if (acknowledgement != null && !acknowledgement.sequence().equals(expected)) {
+      acknowledgement = null;
+    }
+  }
+
+  void close() {
+    controlDialer.close();
+    dataDialers.forEach(Dialer::close);
+  }
+
+  public Ballot getBallot() {
+    return ballot;
+  }
+
+  /**
+   * Returns whether this process may send frames to the node (rule 18). The node acknowledges a
+   * base only to the process with its vote. A clone of the writer's memory has the writer's id and
+   * ballots, but not its control connection, so a new data connection waits for an acknowledgement.
+   */
+  boolean isWritable() {
+    return process.elected
+        && acknowledgement != null
+        && !hasUnconfirmedConnection
+        && (ballot.isGranted() || acknowledgement.sequence().isBase());
+  }
+
+  List<Dialer> getDataDialers() {
+    return dataDialers;
+  }
+
+  Optional<Dialer> selectDataConnection(int frameBytes) {
+    return dataSelector.selectStripe(frameBytes, _ -> true);
+  }
+
+  public void sendControlMessage(Message message) {
+    if (message instanceof AgentReport report) {
+      lastReport = report;
+    } else if (message instanceof LateEvidence evidence) {
+      lateEvidence = evidence;
+    }
+    if (controlDialer.getQueuedBytes() < MAX_QUEUED_CONTROL_BYTES) {
+      controlDialer.send(message);
+    }
+  }
+
+  /**
+   * Returns the node's answer to request {@code requestId}, if that is its latest check of proofs.
+   */
+  public Optional<Verdicts> findVerdicts(long requestId) {
+    return Optional.ofNullable(lastVerdicts)
+        .filter(reply -> reply.getKey() == requestId)
+        .map(Map.Entry::getValue);
+  }
+
+  /** Returns the node's latest acknowledgement on the current connection. */
+  public Optional<Acknowledgement> getAcknowledgement() {
+    return Optional.ofNullable(acknowledgement);
+  }
+
+  /** Returns the last {@link FinalMarker} that the node has sent. */
+  public Optional<MarkerEntry> findFinalMarker() {
+    return Optional.ofNullable(finalMarker);
+  }
+
+  /** Returns whether the node has ever sent {@link TimelineSealed}. */
+  public boolean isTimelineSealed() {
+    return timelineSealed;
+  }
+
+  /** See {@link Acknowledgement#requestsDirectFrames}. */
+  boolean requestsDirectFrames() {
+    return acknowledgement != null && acknowledgement.requestsDirectFrames();
+  }
+
+  Inventory getInventory() {
+    return acknowledgement == null ? Inventory.EMPTY : acknowledgement.inventory();
+  }
+
+  /** Returns whether the node has a frame durably; {@code epoch} is 0 for an uncommitted blob. */
+  boolean hasFrame(long epoch, FrameSetId set, int index) {
+    return getInventory().completeEpochs().contains(epoch)
+        || (acknowledgement != null && partialSets.getIndexes(set).contains(index));
+  }
+
+  /** Returns the round trip of the control connection, which has no queue of its own. */
+  long getRoundTripNanos() {
+    return controlDialer.getRoundTripNanos();
+  }
+
+  /** Measures the round trip more often than the connection's own pings do. */
+  void refreshRoundTrip() {
+    controlDialer.pingIfOlderThan(ROUND_TRIP_MAX_AGE_NANOS);
+  }
+
+  public boolean hasAcknowledgedWithin(long nanos) {
+    return acknowledgement != null && clock.getMonotonicNanos() - acknowledgedAtNanos < nanos;
+  }
+
+  /**
+   * Adds {@code nanos} to {@code unresponsiveNanos}. Call it only while some node acknowledges, so
+   * that an outage of the whole link counts against no node.
+   */
+  void addUnresponsiveTime(long nanos) {
+    unresponsiveNanos += nanos;
+  }
+
+  boolean isUnresponsiveFor(long nanos) {
+    return acknowledgement == null || unresponsiveNanos >= nanos;
+  }
+
+  /** Returns the age of the oldest frame that only this node has. */
+  long getForwardingDelayNanos() {
+    return forwardingDelayNanos;
+  }
+
+  void resetForwardingDelay() {
+    forwardingDelayNanos = 0;
+  }
+
+  void recordForwardingDelay(long nanos) {
+    forwardingDelayNanos = Math.max(forwardingDelayNanos, nanos);
+  }
+
+  /** Records that a frame that was sent only to this node has reached two nodes. */
+  void recordDelivery() {
+    deliveredAtNanos = clock.getMonotonicNanos();
+  }
+
+  boolean hasDeliveredWithin(long nanos) {
+    return clock.getMonotonicNanos() - deliveredAtNanos < nanos;
+  }
+
+  /** Returns the decaying maximum of the time by which this node was slower than the others. */
+  long getRecentDelayNanos() {
+    return recentDelayNanos;
+  }
+
+  void recordDelay(long nanos) {
+    recentDelayNanos = Math.max(recentDelayNanos, Math.min(nanos, MAX_DELAY_NANOS));
+  }
+
+  /** Returns the decaying maximum of the time for which this node lacked frames of both peers. */
+  long getReceivingDelayNanos() {
+    return receivingDelayNanos;
+  }
+
+  void recordReceivingDelay(long nanos) {
+    receivingDelayNanos = Math.max(receivingDelayNanos, Math.min(nanos, MAX_DELAY_NANOS));
+  }
+
+  boolean hasFailedRecently() {
+    return recentDelayNanos > MAX_DELAY_NANOS;
+  }
+
+  void recordFailure() {
+    recentDelayNanos = FAILURE_DELAY_NANOS;
+  }
+
+  /** Updates the recent delay, {@code elapsedNanos} after the last call. */
+  void updateRecentDelay(long elapsedNanos, long bestRoundTripNanos) {
+    recentDelayNanos = Math.max(0, recentDelayNanos - elapsedNanos / DELAY_DECAY_DIVISOR);
+    receivingDelayNanos = Math.max(0, receivingDelayNanos - elapsedNanos / DELAY_DECAY_DIVISOR);
+    if (unresponsiveNanos > MAX_DELAY_NANOS) {
+      recordFailure();
+    }
+    recordDelay(unresponsiveNanos);
+    recordDelay(forwardingDelayNanos);
+    recordDelay(getRoundTripNanos() - bestRoundTripNanos);
+  }
+
+  private boolean isExpected(Acknowledgement received) {
+    return sequence == null || sequence.equals(received.sequence());
+  }
+
+  private final class ControlListener implements Dialer.Listener {
+    /** The node acknowledges nothing on a connection until it has a report. */
+    @Override
+    public void onConnected() {
+      controlDialer.send(new IdentifyProcess(process.id));
+      if (lastReport != null) {
+        controlDialer.send(lastReport);
+      }
+      if (lateEvidence != null) {
+        controlDialer.send(lateEvidence);
+      }
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      if (message instanceof Acknowledgement ofAnySequence) {
+        partialSets.applyChanges(ofAnySequence.inventory());
+        acknowledgement = isExpected(ofAnySequence) ? acknowledgement : null;
+      }
+      if (message instanceof Acknowledgement received && isExpected(received)) {
+        boolean first = acknowledgement == null;
+        acknowledgement = received;
+        hasUnconfirmedConnection = false;
+        acknowledgedAtNanos = clock.getMonotonicNanos();
+        if (unresponsiveNanos > OUTAGE_NANOS) {
+          recentDelayNanos = 0;
+          receivingDelayNanos = 0;
+        }
+        unresponsiveNanos = 0;
+        listener.onInventory(StandbyLink.this, first);
+      } else if (message instanceof Reply reply
+          && reply.answer() instanceof Deltas(List<Delta> deltas)) {
+        listener.onDeltas(deltas);
+      } else if (message instanceof Reply(long id, Verdicts answer)) {
+        lastVerdicts = Map.entry(id, answer);
+      } else if (message instanceof TimelineSealed) {
+        timelineSealed = true;
+      } else if (message instanceof FinalMarker(MarkerEntry entry)) {
+        finalMarker = entry;
+      } else {
+        ballot.onMessage(message);
+      }
+    }
+
+    @Override
+    public void onDisconnected() {
+      acknowledgement = null;
+      partialSets = new PartialSetTable();
+      ballot.onDisconnected();
+    }
+  }
+
+  private final class DataListener implements Dialer.Listener {
+    private final int index;
+
+    DataListener(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public void onConnected() {
+      hasUnconfirmedConnection = true;
+      dataDialers.get(index).send(new IdentifyProcess(process.id));
+    }
+
+    @Override
+    public void onMessage(Message message) {}
+
+    @Override
+    public void onDisconnected() {
+      listener.onDataConnectionLost(dataDialers.get(index));
+    }
+  }
+}

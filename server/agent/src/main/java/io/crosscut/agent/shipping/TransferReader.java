@@ -1,0 +1,140 @@
+package io.crosscut.agent.shipping;
+
+import io.crosscut.agent.source.SourceAdapter;
+import io.crosscut.agent.source.SourceContext;
+import io.crosscut.connector.source.EarlierHistory;
+import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.protocol.frame.DeltaEncoder;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.Frames;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.marker.MarkerJournal;
+import io.crosscut.protocol.topology.Topology;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a source's records and durable markers into one session's frames, on the source thread. */
+final class TransferReader {
+  private static final int MAX_BATCH_BYTES = 2 * Frames.TARGET_BYTES;
+
+  /** A backlog needs fewer hand-offs between the threads more than it needs early frames. */
+  private static final int MAX_BACKLOG_BATCH_BYTES = 12 * Frames.TARGET_BYTES;
+
+  private static final int MAX_BATCH_TRANSFERS = 128;
+
+  /**
+   * A manifest lists all blobs of its delta in one frame, and a standby tracks each in memory. An
+   * epoch lasts as long as an outage of the agent or the coordinators, so nothing else bounds their
+   * number.
+   */
+  private static final int MAX_BLOBS_PER_DELTA = 300_000;
+
+  /**
+   * Stronger compression and later retransmission add delay, so they start well beyond a loss
+   * window of 1 s.
+   */
+  private static final Duration LONG_BACKLOG = Duration.ofMillis(1500);
+
+  private final long longBacklogEpochs;
+  private final SourceAdapter source;
+  private final MarkerJournal journal;
+  private final ClusterProgress progress;
+  private final SourceCursor cursor;
+  private final DeltaEncoder encoder;
+  private final LogPosition startPosition;
+  private boolean needsEarlierHistory;
+
+  /** Starts with the delta after {@code previous}, or with the first delta if it is null. */
+  TransferReader(
+      SourceContext context, SequenceId sequence, long session, @Nullable DeltaManifest previous)
+      throws IOException {
+    longBacklogEpochs = LONG_BACKLOG.dividedBy(context.config().getEpochInterval());
+    source = context.source();
+    journal = context.journal();
+    progress = context.progress();
+    encoder = new DeltaEncoder(sequence, session, previous);
+    // The journal of a seeded generation starts with the position of its snapshot.
+    MarkerEntry start =
+        previous != null
+            ? previous.markerEntry()
+            : journal.getFirstEpoch() < sequence.generation()
+                ? journal.readEntry(sequence.generation() - 1)
+                : null;
+    cursor = source.openCursor(start == null ? null : start.marker());
+    startPosition = LogPosition.fromMarker(start == null ? null : start.marker());
+    needsEarlierHistory = previous == null && start != null;
+    if (!needsEarlierHistory) {
+      encoder.acceptCommit(startPosition.offset(), startPosition.fingerprint());
+    }
+  }
+
+  TransferBatch readBatch() throws IOException {
+    if (needsEarlierHistory) {
+      Optional<EarlierHistory> history = cursor.readEarlierHistory(MAX_BACKLOG_BATCH_BYTES);
+      if (history.isEmpty()) {
+        return new TransferBatch(List.of(), encoder.getEpoch(), /* caughtUp= */ false);
+      }
+      encoder.acceptEarlierHistory(history.get(), startPosition);
+      needsEarlierHistory = false;
+    }
+    long backlogEpochs = journal.getLastEpoch() - encoder.getEpoch();
+    progress.hasLongBacklog = backlogEpochs > longBacklogEpochs;
+    encoder.setMinimizesSize(progress.linkSaturated && progress.hasLongBacklog);
+
+    long endBytes =
+        encoder.getRecordBytes() + (backlogEpochs > 0 ? MAX_BACKLOG_BATCH_BYTES : MAX_BATCH_BYTES);
+    boolean caughtUp = false;
+    while (!caughtUp
+        && encoder.getRecordBytes() < endBytes
+        && encoder.getTransferCount() < MAX_BATCH_TRANSFERS) {
+      if (encoder.getEpoch() <= journal.getLastEpoch()) {
+        MarkerEntry entry = journal.readEntry(encoder.getEpoch());
+        boolean isAtMarker = cursor.readToMarker(entry.marker(), Frames.TARGET_BYTES, encoder);
+        checkBlobCount();
+        if (isAtMarker) {
+          finishDelta(entry);
+        }
+      } else {
+        long previousBytes = encoder.getRecordBytes();
+        cursor.readOpenEpoch(encoder.getEpoch(), Frames.TARGET_BYTES, encoder);
+        checkBlobCount();
+        caughtUp = encoder.getRecordBytes() == previousBytes;
+      }
+    }
+    encoder.finishFrame();
+    return new TransferBatch(encoder.takeTransfers(), encoder.getEpoch(), caughtUp);
+  }
+
+  private void checkBlobCount() throws SourceTrimmedException {
+    if (encoder.getBlobCount() > MAX_BLOBS_PER_DELTA) {
+      throw new SourceTrimmedException(
+          "epoch %d has over %d uploads, which exceeds one delta; the source is seeded again"
+              .formatted(encoder.getEpoch(), MAX_BLOBS_PER_DELTA));
+    }
+  }
+
+  private void finishDelta(MarkerEntry entry) throws IOException {
+    source.requireStreamsInTopology(encoder.getUsedStreamCount(), Topology.MAX_EPOCH);
+    // Second, so that it compares the names of at least those streams.
+    source.followTopology();
+    // The catalog keeps this cut for a later break, so no later proof may name an older one.
+    long savedEpoch =
+        progress.sourceSavedEpoch >= entry.generation()
+            ? progress.sourceSavedEpoch
+            : progress.getSavedEpoch();
+    DeltaManifest.Context context =
+        new DeltaManifest.Context(
+            progress.topologyEpoch, savedEpoch, source.isSealedAt(entry.marker()));
+    source.verifyMarker(entry.marker());
+    if (encoder.needsRunEnds()) {
+      encoder.acceptRunEnds(cursor.listRunEnds(entry.marker()));
+    }
+    encoder.finishDelta(entry, context, null);
+  }
+}

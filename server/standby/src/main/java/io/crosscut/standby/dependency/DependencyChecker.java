@@ -1,0 +1,207 @@
+package io.crosscut.standby.dependency;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.connector.source.Dependency;
+import io.crosscut.connector.source.Proof;
+import io.crosscut.platform.EventLoop;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.topology.Generation;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.TopologyVersion;
+import io.crosscut.standby.cut.CutConfirmer;
+import io.crosscut.standby.ingest.StoreWriter;
+import io.crosscut.standby.read.ReadService;
+import io.crosscut.standby.store.DurableState;
+import io.crosscut.standby.store.GroupView;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets this node claim a stored cut only when the cut has the dependencies of the group's deltas,
+ * or a committed break records their loss (rule 20). See journal/kb11-write-dependencies.md.
+ */
+public final class DependencyChecker {
+  /** How many consecutive cuts are checked concurrently. */
+  private static final int WINDOW_CUT_COUNT = 16;
+
+  private static final int MAX_QUERY_PROOF_COUNT = 512;
+  private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final class CutCheck {
+    /** Null until the dependencies are read. */
+    @Nullable List<DependencyQuery> queries;
+
+    boolean isReading;
+    boolean isRetryScheduled;
+    long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+
+    boolean isSatisfied() {
+      return queries != null && queries.stream().allMatch(DependencyQuery::isSatisfied);
+    }
+  }
+
+  private final EventLoop loop;
+  private final StoreWriter writer;
+  private final ReadService readService;
+  private final DependencyRouter router;
+  private final Map<Long, CutCheck> checks = new HashMap<>();
+  private TopologyVersion topologyVersion = Topology.NONE.getVersion();
+  private IntervalSet storedCuts = IntervalSet.EMPTY;
+  private IntervalSet checkedCuts = IntervalSet.EMPTY;
+  private List<Long> epochsAfterGaps = List.of();
+
+  /**
+   * The stored cuts that can be saved without their predecessor. The check of each covers all
+   * unsaved deltas, and that of any other cut only its own.
+   */
+  private final Set<Long> startEpochs = new TreeSet<>();
+
+  public DependencyChecker(
+      Platform platform,
+      ClusterConfig config,
+      Hello hello,
+      StoreWriter writer,
+      ReadService readService) {
+    loop = platform.loop();
+    this.writer = writer;
+    this.readService = readService;
+    router = new DependencyRouter(platform, config, hello, readService, this::claimCheckedCuts);
+  }
+
+  public void updateConfig(ClusterConfig edited) {
+    router.updateConfig(edited);
+  }
+
+  /** Call it after each batch of the {@link StoreWriter}. */
+  public void checkStoredCuts() {
+    DurableState durableState = writer.getDurableState();
+    Topology topology = durableState.getTopology();
+    if (!topology.getVersion().equals(topologyVersion)) {
+      topologyVersion = topology.getVersion();
+      checkedCuts = IntervalSet.EMPTY;
+      checks.clear();
+      epochsAfterGaps =
+          topology.listCurrentSources().stream()
+              .flatMap(source -> source.generations().stream())
+              .map(Generation::firstEpoch)
+              .distinct()
+              .filter(durableState.view()::canFollowGap)
+              .toList();
+    }
+    storedCuts = CutConfirmer.findOpenEpochs(durableState).intersect(durableState.getStoredCuts());
+    checkedCuts = checkedCuts.intersect(storedCuts);
+    checks.keySet().removeIf(epoch -> !storedCuts.contains(epoch));
+    startEpochs.clear();
+    storedCuts.listRanges().forEach(range -> startEpochs.add(range.first()));
+    epochsAfterGaps.stream().filter(storedCuts::contains).forEach(startEpochs::add);
+    advanceChecks();
+  }
+
+  private void claimCheckedCuts() {
+    IntervalSet previousCuts = checkedCuts;
+    advanceChecks();
+    if (!checkedCuts.equals(previousCuts)) {
+      writer.publishClaims();
+    }
+  }
+
+  private void advanceChecks() {
+    for (long startEpoch : startEpochs) {
+      long nextEpoch = checkedCuts.findFirstAbsent(startEpoch);
+      while (checks.containsKey(nextEpoch) && checks.get(nextEpoch).isSatisfied()) {
+        checks.remove(nextEpoch);
+        checkedCuts = checkedCuts.add(nextEpoch);
+        nextEpoch = checkedCuts.findFirstAbsent(nextEpoch);
+      }
+      for (long epoch = nextEpoch;
+          epoch - nextEpoch < WINDOW_CUT_COUNT
+              && storedCuts.contains(epoch)
+              && !checkedCuts.contains(epoch);
+          epoch++) {
+        if (!checks.containsKey(epoch)) {
+          CutCheck check = new CutCheck();
+          checks.put(epoch, check);
+          continueCheck(epoch, check);
+        }
+      }
+      scheduleRetry(nextEpoch);
+    }
+    writer.setCheckedCuts(topologyVersion, checkedCuts);
+  }
+
+  /** Repeats the oldest check, because another group may not have stored its share yet. */
+  private void scheduleRetry(long epoch) {
+    CutCheck check = checks.get(epoch);
+    if (check == null || check.isRetryScheduled) {
+      return;
+    }
+    continueCheck(epoch, check);
+    check.isRetryScheduled = true;
+    loop.schedule(
+        check.retryDelayNanos,
+        () -> {
+          check.isRetryScheduled = false;
+          check.retryDelayNanos = Math.min(MAX_RETRY_DELAY_NANOS, check.retryDelayNanos * 9 / 8);
+          scheduleRetry(epoch);
+        });
+  }
+
+  private void continueCheck(long epoch, CutCheck check) {
+    if (check.queries != null) {
+      check.queries.forEach(router::sendQuery);
+    } else if (!check.isReading) {
+      check.isReading = true;
+      long firstEpoch =
+          startEpochs.contains(epoch) ? writer.getDurableState().getWatermark().epoch() + 1 : epoch;
+      readService.readDependencies(
+          firstEpoch,
+          epoch,
+          dependencies -> {
+            check.isReading = false;
+            if (dependencies.isPresent() && check.equals(checks.get(epoch))) {
+              check.queries = createQueries(epoch, dependencies.get());
+              continueCheck(epoch, check);
+              claimCheckedCuts();
+            }
+          });
+    }
+  }
+
+  /** Ignores the dependencies on a source that is not in cut {@code epoch}. */
+  private List<DependencyQuery> createQueries(long epoch, List<Dependency> dependencies) {
+    GroupView view = writer.getDurableState().view();
+    long acknowledgedEpoch = writer.getRetention().findAcknowledgedEpoch();
+    Map<String, List<Dependency>> dependenciesBySource =
+        dependencies.stream().collect(Collectors.groupingBy(Dependency::source));
+    List<DependencyQuery> queries = new ArrayList<>();
+    for (SourceHistory source : view.getTopology().listSourcesAt(epoch)) {
+      if (dependenciesBySource.containsKey(source.getName())) {
+        dependenciesBySource.get(source.getName()).stream()
+            .map(Dependency::proof)
+            .distinct()
+            .sorted(Comparator.comparingLong(Proof::position))
+            .gather(Gatherers.windowFixed(MAX_QUERY_PROOF_COUNT))
+            .forEach(
+                proofs ->
+                    queries.add(
+                        new DependencyQuery(
+                            source, epoch, proofs, view.getGroup(), acknowledgedEpoch)));
+      }
+    }
+    return queries;
+  }
+}

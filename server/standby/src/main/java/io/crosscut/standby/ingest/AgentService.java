@@ -1,0 +1,366 @@
+package io.crosscut.standby.ingest;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.crosscut.connector.source.EpochKey;
+import io.crosscut.connector.source.Proof;
+import io.crosscut.platform.Connection;
+import io.crosscut.platform.Message;
+import io.crosscut.platform.Platform;
+import io.crosscut.platform.codec.UnsupportedFormatException;
+import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.Frames;
+import io.crosscut.protocol.frame.PartialSetTable;
+import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
+import io.crosscut.protocol.message.CatalogProtocol.ReadDeltas;
+import io.crosscut.protocol.message.CatalogProtocol.ReadTails;
+import io.crosscut.protocol.message.CatalogProtocol.Reply;
+import io.crosscut.protocol.message.CatalogProtocol.Request;
+import io.crosscut.protocol.message.CatalogProtocol.StoredTails;
+import io.crosscut.protocol.message.CounterLimits;
+import io.crosscut.protocol.message.EvidenceProtocol.ShareEpochKey;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
+import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import io.crosscut.protocol.message.ShippingProtocol.DirectFrame;
+import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.protocol.message.ShippingProtocol.Inventory;
+import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
+import io.crosscut.protocol.message.ShippingProtocol.SubscribeBase;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.protocol.topology.MissingDependency;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.TopologyVersion;
+import io.crosscut.protocol.writer.WriterRegistry;
+import io.crosscut.standby.compaction.DiskBudget;
+import io.crosscut.standby.divergence.EvidenceService;
+import io.crosscut.standby.divergence.UnreportedBreaks;
+import io.crosscut.standby.read.ReadService;
+import io.crosscut.standby.recovery.RecoveryGate;
+import io.crosscut.standby.scrub.LossDetector;
+import io.crosscut.standby.store.DurableState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Receives the agents' frames and reports, and acknowledges the frames that this node stores. */
+public final class AgentService {
+  /** Stores and forwards the agents' frames. */
+  public interface FrameReceiver {
+    void acceptFrame(Frame frame, boolean needsForwarding);
+
+    /** See {@link Acknowledgement#requestsDirectFrames}. */
+    boolean requestsDirectFrames();
+  }
+
+  private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+  private static final int ROUNDS_PER_SPARE_ACKNOWLEDGEMENT = 20;
+
+  private static final long MAX_QUEUED_BYTES = 64 << 10;
+
+  private final RandomGenerator random;
+  private final StoreWriter writer;
+  private final RecoveryGate gate;
+  private final DiskBudget budget;
+  private final ReadService readService;
+  private final EvidenceService evidence;
+  private final FrameReceiver frameReceiver;
+  private final Set<AgentSession> sessions = new LinkedHashSet<>();
+  private final WriterRegistry writers;
+  private final UnreportedBreaks unreportedBreaks;
+  private final LinkScheduler scheduler;
+  private final LossDetector losses;
+  private long acknowledgementRound;
+  private long sealRequestId;
+
+  public AgentService(
+      Platform platform,
+      Path dataDirectory,
+      StoreWriter writer,
+      RecoveryGate gate,
+      DiskBudget budget,
+      ReadService readService,
+      EvidenceService evidence,
+      LinkScheduler scheduler,
+      LossDetector losses,
+      FrameReceiver frameReceiver) {
+    random = platform.random();
+    this.writer = writer;
+    this.gate = gate;
+    this.budget = budget;
+    this.readService = readService;
+    this.evidence = evidence;
+    this.frameReceiver = frameReceiver;
+    this.scheduler = scheduler;
+    this.losses = losses;
+    writers = new WriterRegistry(platform, dataDirectory, new StandbyWitness());
+    unreportedBreaks = new UnreportedBreaks(platform.clock(), writer, writers);
+    platform.loop().scheduleRepeatedly(ACKNOWLEDGEMENT_INTERVAL_NANOS, this::sendAcknowledgements);
+  }
+
+  /** Admits any agent of the timeline. It can ship once it has a source and this node's vote. */
+  public Acceptor.Session openSession(Hello agent, Connection connection) {
+    AgentSession session = new AgentSession(agent, connection);
+    sessions.add(session);
+    return session.member.wrapSession(session);
+  }
+
+  private Optional<SourceHistory> findSourceOf(Hello agent) {
+    return writer.getView().findSourceOfAgent(agent.timeline(), agent.name());
+  }
+
+  public UnreportedBreaks getUnreportedBreaks() {
+    return unreportedBreaks;
+  }
+
+  private void updateConfirmingPause() {
+    writer.setConfirmingPaused(
+        sessions.stream().anyMatch(AgentSession::mayReportBreak)
+            || unreportedBreaks.isWriterReportPending());
+  }
+
+  /** Returns the recent reports, by agent name. */
+  public Map<String, AgentReport> getReports() {
+    return scheduler.getReports();
+  }
+
+  public void setSealRequested(boolean requested) {
+    if (requested != (sealRequestId != 0)) {
+      sealRequestId = requested ? random.nextLong(1, Long.MAX_VALUE) : 0;
+    }
+  }
+
+  /** Returns whether every agent has seen the present request to seal. */
+  public boolean isSealAcknowledged() {
+    Map<String, AgentReport> recent = getReports();
+    return sealRequestId != 0
+        && writer.getView().listAssignedSources().stream()
+            .allMatch(
+                source -> {
+                  AgentReport report = recent.get(source.agent());
+                  return report != null && report.sealRequestIds().contains(sealRequestId);
+                });
+  }
+
+  /**
+   * Acknowledges once per interval instead of once per fsync, since saving a cut needs no
+   * acknowledgement.
+   */
+  private void sendAcknowledgements() {
+    updateConfirmingPause();
+    boolean includeSpares = acknowledgementRound++ % ROUNDS_PER_SPARE_ACKNOWLEDGEMENT == 0;
+    LinkScheduler.Schedule schedule =
+        scheduler.updateSchedule(
+            writer.getView().listAssignedSources().stream().map(SourceHistory::agent).toList());
+    for (AgentSession session : sessions) {
+      if (session.isFenced()) {
+        session.connection.close();
+      } else if (session.subscribed
+          && (includeSpares || !session.spare)
+          && (session.subscribedBase == null || session.member.mayWrite())
+          && session.connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+        findSourceOf(session.agent)
+            .ifPresent(source -> session.sendAcknowledgement(source, schedule));
+      }
+    }
+  }
+
+  public StoredTails readTails(ReadTails query) {
+    return new StoredTails(writers.listTails(query.sequence(), query.agent()));
+  }
+
+  private final class StandbyWitness implements WriterRegistry.Witness {
+    @Override
+    public NewestMarker getNewestMarker(Hello agent) {
+      return findSourceOf(agent)
+          .map(writer.getDurableState()::getNewestMarker)
+          .orElse(NewestMarker.NONE);
+    }
+
+    @Override
+    public List<Proof> listAbsentProofs(Hello agent) {
+      findSourceOf(agent)
+          .ifPresent(
+              source ->
+                  evidence
+                      .getAbsentProofs()
+                      .removeAcknowledgedProofs(source, writer.getDurableState()));
+      return findSourceOf(agent)
+          .map(source -> evidence.getAbsentProofs().listProofs(source.timeline(), source.getName()))
+          .orElse(List.of());
+    }
+
+    @Override
+    public void onProofForwarded(Hello agent, Proof proof) {
+      long savedEpoch = writer.getDurableState().getWatermark().epoch();
+      findSourceOf(agent)
+          .ifPresent(
+              source -> evidence.getAbsentProofs().removeForwardedProof(source, proof, savedEpoch));
+    }
+
+    @Override
+    public @Nullable MissingDependency findMissingDependency(Hello agent) {
+      return findSourceOf(agent)
+          .map(
+              source ->
+                  readService
+                      .getMissingDependencies()
+                      .findUnrecorded(source, getAcknowledgedEpoch()))
+          .orElse(null);
+    }
+
+    @Override
+    public long getAcknowledgedEpoch() {
+      return getUnreportedBreaks().findAcknowledgedEpoch();
+    }
+
+    @Override
+    public boolean hasTopology(TopologyVersion version) {
+      return !version.isNewerThan(writer.getDurableState().getTopology().getVersion());
+    }
+
+    @Override
+    public void onUnreportedBreak() {
+      updateConfirmingPause();
+      losses.publishClaimedBreaks();
+    }
+  }
+
+  private final class AgentSession implements Acceptor.Session {
+    final Hello agent;
+    final Connection connection;
+    final WriterRegistry.Member member;
+    boolean subscribed;
+    boolean spare;
+    private final PartialSetTable reportedSets = new PartialSetTable();
+    private boolean seeding;
+    private @Nullable SequenceId subscribedBase;
+
+    AgentSession(Hello agent, Connection connection) {
+      this.agent = agent;
+      this.connection = connection;
+      member = writers.openMember(agent, connection);
+    }
+
+    /** Returns whether the source may have lost writes, and the topology does not flag that yet. */
+    boolean mayReportBreak() {
+      return member.hasVoteWhileOutdated()
+          && findSourceOf(agent).filter(source -> !source.isCurrentGenerationBroken()).isPresent();
+    }
+
+    boolean isFenced() {
+      return agent.timeline() != writer.getTimeline();
+    }
+
+    void sendAcknowledgement(SourceHistory source, LinkScheduler.Schedule schedule) {
+      DurableState durableState = writer.getDurableState();
+      SequenceId sequence = requireNonNullElse(subscribedBase, source.getCurrentSequence());
+      // A node that does not store the source would delete what it acknowledged.
+      boolean stored =
+          writer.getView().getShare(sequence.getDeltas()).lastStoredEpoch()
+              >= Math.max(1, writer.getRetention().floorEpoch());
+      Watermark watermark = durableState.getWatermark();
+      connection.send(
+          new Acknowledgement(
+              sequence,
+              reportedSets.extractChanges(
+                  stored ? durableState.getSequence(sequence).inventory() : Inventory.EMPTY),
+              durableState.getNewestMarker(source),
+              !durableState.listBaseEpochs(sequence.getDeltas()).isEmpty(),
+              watermark.timeline() == agent.timeline() ? watermark.epoch() : 0,
+              schedule.getOldestEpochOfOthers(agent.name()),
+              schedule.backloggedCount(),
+              !stored
+                  || writer.isCongested(sequence)
+                  || budget.isFull()
+                  || (!sequence.isBase() && budget.isReservedForOthers(source, seeding)),
+              frameReceiver.requestsDirectFrames(),
+              !sequence.isBase() && schedule.pausedAgents().contains(agent.name())
+                  ? 0
+                  : budget.getWindowBytes(),
+              stored && budget.needsReseed(source),
+              losses.getBaseState(sequence),
+              sealRequestId,
+              !gate.isOpen(),
+              durableState.getTopology().epoch()));
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      switch (message) {
+        case Frame frame when member.mayWrite() && ownsSequence(frame.sequence()) ->
+            receiveFrame(frame, true);
+        case DirectFrame(Frame frame) when member.mayWrite() && ownsSequence(frame.sequence()) ->
+            receiveFrame(frame, false);
+        case AgentReport report -> {
+          subscribed = true;
+          spare = report.state() == AgentState.SPARE;
+          seeding = report.seeding() != null;
+          if (!spare && !member.isVoteGrantedToOther()) {
+            scheduler.addReport(agent.name(), report);
+          }
+        }
+        case ShareEpochKey(EpochKey key) -> evidence.addKey(key);
+        case SubscribeBase(SequenceId base) when ownsSequence(base) -> {
+          subscribed = true;
+          subscribedBase = base;
+        }
+        case Request(long id, ReadDeltas query, _) when ownsSequence(query.sequence()) ->
+            readService.scheduleRead(connection, id, reply -> readService.readDeltas(query, reply));
+        case Request(long id, CheckProofs query, _) when ownsSequence(query.sequence()) ->
+            readService.checkProofs(query, answer -> connection.send(new Reply(id, answer)));
+        default -> connection.close();
+      }
+    }
+
+    @Override
+    public void onClose() {
+      sessions.remove(this);
+      readService.cancelReads(connection);
+    }
+
+    private void receiveFrame(Frame frame, boolean needsForwarding) {
+      if (isConsistent(frame)) {
+        frameReceiver.acceptFrame(frame, needsForwarding);
+      } else {
+        connection.close();
+      }
+    }
+
+    /** The receiver drops a damaged frame, and the store a manifest of a later release. */
+    private boolean isConsistent(Frame frame) {
+      SequenceId sequence = frame.sequence();
+      // Only compaction builds the other bases.
+      if (sequence.isBase() && sequence.baseEpoch() != sequence.generation() - 1) {
+        return false;
+      }
+      try {
+        DeltaManifest.checkFrame(frame);
+      } catch (UnsupportedFormatException _) {
+        return true;
+      } catch (IOException _) {
+        return !Frames.hasValidChecksum(frame);
+      }
+      // The coordinators continue above the epoch of every stored manifest.
+      return CounterLimits.isPlausible(
+          frame.set().getEpoch(), writer.getView().getTopology().epoch());
+    }
+
+    private boolean ownsSequence(SequenceId sequence) {
+      return !isFenced()
+          && findSourceOf(agent)
+              .filter(source -> source.hasIdentity(sequence.timeline(), sequence.source()))
+              .isPresent();
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.crosscut.standby.recovery;
+
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.SessionProtocol.StoredHistory;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.session.RefusalException;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.Topology;
+import io.crosscut.standby.ingest.StoreWriter;
+import io.crosscut.standby.store.NodeState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Decides whose state a standby may adopt. It refuses a node of another backup. It also refuses all
+ * nodes once it learns of a promotion without cuts that it has announced, so that it keeps them.
+ */
+public final class PeerAdmission {
+  /** The timeline of a watermark comes from other nodes, and must not determine an allocation. */
+  private static final int MAX_DESCRIBED_TIMELINE_COUNT = 10_000;
+
+  private final StoreWriter writer;
+  private final BackupIdFile backupIdFile;
+  private final List<String> peerNames;
+  private final Set<String> foreignNodes = new HashSet<>();
+
+  /** The history with the most promotions that a node of this backup has shown. */
+  private StoredHistory promotedHistory = new StoredHistory(0, 0, List.of(), 0);
+
+  public PeerAdmission(StoreWriter writer, BackupIdFile backupIdFile, List<String> peerNames) {
+    this.writer = writer;
+    this.backupIdFile = backupIdFile;
+    this.peerNames = peerNames;
+  }
+
+  /** Describes this node's directory. */
+  StoredHistory describeHistory() {
+    List<SourceHistory> sources = writer.getView().getTopology().sources();
+    Watermark watermark = writer.getDurableState().getWatermark();
+    int firstTimeline = sources.isEmpty() ? 0 : sources.getFirst().timeline();
+    List<Long> finalEpochs =
+        IntStream.range(firstTimeline, sources.isEmpty() ? 0 : watermark.timeline())
+            .limit(MAX_DESCRIBED_TIMELINE_COUNT)
+            .mapToObj(timeline -> findFinalEpoch(sources, watermark, timeline))
+            .toList();
+    return new StoredHistory(
+        backupIdFile.getBackupId(), firstTimeline, finalEpochs, watermark.epoch());
+  }
+
+  /** Returns a value that changes whenever other nodes must check this node's backup again. */
+  long getBackupKey() {
+    return backupIdFile.getBackupId() == 0 ? -getFirstTimeline() : backupIdFile.getBackupId();
+  }
+
+  /**
+   * Checks the standby that has sent {@code remote}, and binds an unbound directory to its backup.
+   */
+  public void admitStandby(Hello remote) throws RefusalException {
+    StoredHistory history = remote.history();
+    if (history == null) {
+      return;
+    }
+    if (!isOwnBackup(history)) {
+      foreignNodes.add(remote.name());
+      throw new RefusalException(
+          "its data_directory and that of '%s' belong to different backups; give the node that has joined an empty one"
+              .formatted(remote.name()));
+    }
+    foreignNodes.remove(remote.name());
+    backupIdFile.bindDirectory(history.backupId());
+    if (history.finalEpochs().size() > promotedHistory.finalEpochs().size()) {
+      promotedHistory = history;
+    }
+    if (!isAdmitted(remote)) {
+      throw new RefusalException("it " + findExclusion().orElseThrow());
+    }
+  }
+
+  /** Returns whether this node may adopt state from the standby that has sent {@code remote}. */
+  public boolean isAdmitted(Hello remote) {
+    StoredHistory history = remote.history();
+    IntervalSet droppedCuts = findDroppedCuts();
+    if (history == null) {
+      return droppedCuts.isEmpty();
+    }
+    return isOwnBackup(history)
+        && (droppedCuts.isEmpty()
+            || (history.findFinalEpoch(getSavedTimeline()).isEmpty()
+                && history.savedEpoch() >= droppedCuts.findFirstPresent(0)));
+  }
+
+  /**
+   * Returns whether a promotion has dropped the cut at the floor of {@code peer}. That floor would
+   * expire the final cut, and cuts of the next timeline.
+   */
+  boolean hasDroppedFloor(PeerState peer) {
+    Watermark watermark = peer.watermark();
+    if (watermark.timeline() >= getSavedTimeline()) {
+      return false;
+    }
+    long finalEpoch =
+        describeHistory().findFinalEpoch(watermark.timeline()).orElse(Topology.MAX_EPOCH);
+    long floorEpoch = peer.retention().floorEpoch();
+    return finalEpoch < floorEpoch && floorEpoch <= watermark.epoch();
+  }
+
+  /** Returns whether both peers belong to another backup than this node's directory. */
+  public boolean isForeignDirectory() {
+    return foreignNodes.containsAll(peerNames);
+  }
+
+  /** Returns why this node cannot be a member of its group, and the remedy. */
+  Optional<String> findExclusion() {
+    if (isForeignDirectory()) {
+      return Optional.of(
+          "has the data_directory of another backup than its peers; restart it with an empty one");
+    }
+    IntervalSet droppedCuts = findDroppedCuts();
+    return droppedCuts.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "keeps the announced cuts %s, which a promotion has dropped; save them with 'crosscut restore --cut %d' and --from this node%s, and then restart it with an empty data_directory"
+                .formatted(
+                    droppedCuts,
+                    droppedCuts.getLast(),
+                    writer.getView().getGroup() == ClusterConfig.CATALOG_GROUP
+                        ? ""
+                        : " and two of each other group"));
+  }
+
+  /**
+   * A directory of an earlier release can lack the id. A separate backup starts on a later
+   * timeline.
+   */
+  private boolean isOwnBackup(StoredHistory history) {
+    if (history.backupId() != 0 && backupIdFile.getBackupId() != 0) {
+      return history.backupId() == backupIdFile.getBackupId();
+    }
+    return history.firstTimeline() == 0
+        || getFirstTimeline() == 0
+        || history.firstTimeline() == getFirstTimeline();
+  }
+
+  /**
+   * Returns the saved cuts above the final one, if a peer had one of them and has lost it. Any
+   * promotion can drop cuts that only one node had, because those were never announced.
+   */
+  private IntervalSet findDroppedCuts() {
+    NodeState state = writer.getDurableState().getState();
+    long finalEpoch = promotedHistory.findFinalEpoch(getSavedTimeline()).orElse(Topology.MAX_EPOCH);
+    boolean isLastCopy =
+        writer.getView().getGroup() == ClusterConfig.CATALOG_GROUP
+            && state.watermark().epoch() > finalEpoch
+            && state.peerWatermarks().values().stream().anyMatch(epoch -> epoch > finalEpoch)
+            && writer.getPeerStates().values().stream()
+                .noneMatch(
+                    peer ->
+                        peer.watermark().timeline() == getSavedTimeline()
+                            && peer.watermark().epoch() > finalEpoch);
+    return isLastCopy
+        ? state.watermark().savedEpochs().subtract(IntervalSet.ofRange(0, finalEpoch))
+        : writer.getDroppedCuts();
+  }
+
+  private int getSavedTimeline() {
+    return writer.getDurableState().getWatermark().timeline();
+  }
+
+  private int getFirstTimeline() {
+    List<SourceHistory> sources = writer.getView().getTopology().sources();
+    return sources.isEmpty() ? 0 : sources.getFirst().timeline();
+  }
+
+  private static long findFinalEpoch(
+      List<SourceHistory> sources, Watermark watermark, int timeline) {
+    long nextFirstEpoch =
+        sources.stream()
+            .filter(source -> source.timeline() > timeline)
+            .mapToLong(SourceHistory::getFirstEpoch)
+            .min()
+            .orElse(Topology.MAX_EPOCH);
+    return watermark.savedEpochs().intersect(IntervalSet.ofRange(0, nextFirstEpoch - 1)).getLast();
+  }
+}
