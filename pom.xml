@@ -31,6 +31,7 @@
     <module>tools/audit</module>
     <module>tools/cli</module>
     <module>connectors/api</module>
+    <module>connectors/external-client</module>
     <module>connectors/standin</module>
     <module>connectors/standin-client</module>
     <module>testing/known-bugs</module>

@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>io.crosscut</groupId>
+      <artifactId>crosscut-external-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.crosscut</groupId>
       <artifactId>crosscut-platform</artifactId>
       <version>${project.version}</version>
     </dependency>

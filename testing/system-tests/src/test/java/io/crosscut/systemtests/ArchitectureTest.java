@@ -25,7 +25,8 @@ class ArchitectureTest {
           Map.entry("client", List.of()),
           Map.entry("standinclient", List.of("client")),
           Map.entry("platform", List.of()),
-          Map.entry("connector", List.of("platform")),
+          Map.entry("externalclient", List.of()),
+          Map.entry("connector", List.of("platform", "externalclient")),
           Map.entry("protocol", List.of("platform", "connector")),
           Map.entry("simulation", List.of("platform", "connector", "protocol")),
           Map.entry("consensus", List.of("platform", "connector", "protocol")),
@@ -125,13 +126,15 @@ class ArchitectureTest {
   void clientLibrariesNeedOnlyTheJdk() {
     classes()
         .that()
-        .resideInAnyPackage("io.crosscut.client..", "io.crosscut.standinclient..")
+        .resideInAnyPackage(
+            "io.crosscut.client..", "io.crosscut.externalclient..", "io.crosscut.standinclient..")
         .should()
         .onlyDependOnClassesThat()
         .resideInAnyPackage(
             "java..",
             "javax.net..",
             "org.jspecify..",
+            "io.crosscut.externalclient..",
             "io.crosscut.client..",
             "io.crosscut.standinclient..")
         .check(CLASSES);

@@ -1,0 +1,93 @@
+package io.crosscut.externalclient;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A mutable set of dependencies, without those that another one implies. Not thread-safe. */
+public final class DependencyAccumulator {
+  private record LogId(long streamId, long history) {}
+
+  private static final Comparator<PositionDependency> POSITION_ORDER =
+      Comparator.comparing(PositionDependency::streamId, Long::compareUnsigned)
+          .thenComparingLong(PositionDependency::history);
+  private static final Comparator<ItemDependency> ITEM_ORDER =
+      Comparator.comparing(ItemDependency::streamId, Long::compareUnsigned)
+          .thenComparing(item -> item.itemId().getBytes(UTF_8), Arrays::compareUnsigned);
+
+  /** Upper bounds: a stream id and two varints; a stream id and a length. */
+  private static final int POSITION_BYTES = 8 + 9 + 9;
+
+  private static final int ITEM_HEADER_BYTES = 8 + 2;
+
+  private final Map<LogId, PositionDependency> positionsByLog = new HashMap<>();
+  private final Set<ItemDependency> items = new HashSet<>();
+  private long maxEncodedBytes;
+
+  /** Adds {@code dependency}, and returns false if the set already implied it. */
+  public boolean addDependency(ExternalDependency dependency) {
+    if (impliesDependency(dependency)) {
+      return false;
+    }
+    maxEncodedBytes += computeGrowthBytes(dependency);
+    if (dependency instanceof PositionDependency position) {
+      positionsByLog.put(getLogId(position), position);
+    } else {
+      items.add((ItemDependency) dependency);
+    }
+    return true;
+  }
+
+  public boolean impliesDependency(ExternalDependency dependency) {
+    if (dependency instanceof PositionDependency position) {
+      PositionDependency highest = positionsByLog.get(getLogId(position));
+      return highest != null && highest.position() >= position.position();
+    }
+    return items.contains(dependency);
+  }
+
+  /** Removes exactly {@code dependency}. A higher position of its log stays. */
+  void removeDependency(ExternalDependency dependency) {
+    boolean isRemoved =
+        dependency instanceof PositionDependency position
+            ? positionsByLog.remove(getLogId(position), position)
+            : items.remove(dependency);
+    if (isRemoved) {
+      maxEncodedBytes -= computeGrowthBytes(dependency);
+    }
+  }
+
+  /** Returns by how much adding {@code dependency} would raise {@link #getMaxEncodedBytes}. */
+  int computeGrowthBytes(ExternalDependency dependency) {
+    if (dependency instanceof ItemDependency item) {
+      return items.contains(item) ? 0 : ITEM_HEADER_BYTES + item.itemId().getBytes(UTF_8).length;
+    }
+    return positionsByLog.containsKey(getLogId((PositionDependency) dependency))
+        ? 0
+        : POSITION_BYTES;
+  }
+
+  /** Returns an upper bound on the bytes that the dependencies take in a token. */
+  public long getMaxEncodedBytes() {
+    return maxEncodedBytes;
+  }
+
+  /** Returns the positions and then the items, each in the order of a token's encoding. */
+  public List<ExternalDependency> listDependencies() {
+    List<ExternalDependency> dependencies = new ArrayList<>();
+    positionsByLog.values().stream().sorted(POSITION_ORDER).forEachOrdered(dependencies::add);
+    items.stream().sorted(ITEM_ORDER).forEachOrdered(dependencies::add);
+    return List.copyOf(dependencies);
+  }
+
+  private static LogId getLogId(PositionDependency dependency) {
+    return new LogId(dependency.streamId(), dependency.history());
+  }
+}

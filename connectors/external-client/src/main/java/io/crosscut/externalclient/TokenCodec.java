@@ -1,0 +1,119 @@
+package io.crosscut.externalclient;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** The binary form of a {@link DependencyToken}, as docs/dependency-token.md specifies it. */
+final class TokenCodec {
+  private static final byte COMPLETE_HEADER = (byte) 0xd0;
+  private static final byte INCOMPLETE_HEADER = (byte) 0xd1;
+
+  /** A header, a count of positions and the checksum. */
+  private static final int MIN_ENCODED_BYTES = 2 + Integer.BYTES;
+
+  private TokenCodec() {}
+
+  static byte[] encodeToken(DependencyToken token) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(token.isComplete() ? COMPLETE_HEADER : INCOMPLETE_HEADER);
+    writeVarint(
+        output, token.dependencies().stream().filter(PositionDependency.class::isInstance).count());
+    for (ExternalDependency dependency : token.dependencies()) {
+      output.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(dependency.streamId()).array());
+      if (dependency instanceof PositionDependency position) {
+        writeVarint(output, position.history());
+        writeVarint(output, position.position());
+      } else {
+        byte[] itemId = ((ItemDependency) dependency).itemId().getBytes(UTF_8);
+        writeVarint(output, itemId.length);
+        output.writeBytes(itemId);
+      }
+    }
+    byte[] body = output.toByteArray();
+    return ByteBuffer.allocate(body.length + Integer.BYTES)
+        .put(body)
+        .putInt(computeChecksum(body, body.length))
+        .array();
+  }
+
+  static DependencyToken decodeToken(byte[] bytes) {
+    if (bytes.length < MIN_ENCODED_BYTES || bytes.length > DependencyToken.MAX_ENCODED_BYTES) {
+      throw new InvalidDependencyTokenException(
+          "it has %d bytes, not %d to %d"
+              .formatted(bytes.length, MIN_ENCODED_BYTES, DependencyToken.MAX_ENCODED_BYTES));
+    }
+    if (bytes[0] != COMPLETE_HEADER && bytes[0] != INCOMPLETE_HEADER) {
+      throw new InvalidDependencyTokenException(
+          "it starts with 0x%02x; it is a stand-in's token, or of a later release"
+              .formatted(bytes[0]));
+    }
+    int bodyLength = bytes.length - Integer.BYTES;
+    if (ByteBuffer.wrap(bytes).getInt(bodyLength) != computeChecksum(bytes, bodyLength)) {
+      throw new InvalidDependencyTokenException("its checksum is wrong; it was cut off or changed");
+    }
+    try {
+      return new DependencyToken(
+          readDependencies(ByteBuffer.wrap(bytes, 1, bodyLength - 1)), bytes[0] == COMPLETE_HEADER);
+    } catch (BufferUnderflowException e) {
+      throw new InvalidDependencyTokenException("it ends within a dependency");
+    } catch (CharacterCodingException e) {
+      throw new InvalidDependencyTokenException("an item id is not UTF-8");
+    }
+  }
+
+  private static List<ExternalDependency> readDependencies(ByteBuffer input)
+      throws CharacterCodingException {
+    List<ExternalDependency> dependencies = new ArrayList<>();
+    for (long remaining = readVarint(input); remaining > 0; remaining--) {
+      dependencies.add(
+          new PositionDependency(input.getLong(), readVarint(input), readVarint(input)));
+    }
+    while (input.hasRemaining()) {
+      long streamId = input.getLong();
+      long length = readVarint(input);
+      if (length == 0 || length > ItemDependency.MAX_ITEM_ID_BYTES) {
+        throw new InvalidDependencyTokenException("an item id has " + length + " bytes");
+      }
+      byte[] itemId = new byte[(int) length];
+      input.get(itemId);
+      dependencies.add(
+          new ItemDependency(
+              streamId, UTF_8.newDecoder().decode(ByteBuffer.wrap(itemId)).toString()));
+    }
+    return dependencies;
+  }
+
+  /** Writes unsigned LEB128. */
+  private static void writeVarint(ByteArrayOutputStream output, long value) {
+    long remainder = value;
+    for (; remainder >= 0x80; remainder >>>= 7) {
+      output.write((int) (remainder & 0x7f) | 0x80);
+    }
+    output.write((int) remainder);
+  }
+
+  private static long readVarint(ByteBuffer input) {
+    long value = 0;
+    for (int shift = 0; shift < 63; shift += 7) {
+      byte next = input.get();
+      value |= (long) (next & 0x7f) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new InvalidDependencyTokenException("a number exceeds 63 bits");
+  }
+
+  private static int computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+}
