@@ -25,4 +25,10 @@ public interface RecordSink {
    * proof must not exceed the record's.
    */
   default void acceptDependency(Dependency dependency) {}
+
+  /**
+   * Counts one record that may have a dependency which {@link #acceptDependency} does not receive
+   * (rule 22). Call it before the marker that follows that record.
+   */
+  default void acceptUntrackedWrite() {}
 }

@@ -22,6 +22,15 @@ public interface SourceCursor {
   boolean readToMarker(Marker marker, int maxBytes, RecordSink sink) throws IOException;
 
   /**
+   * Returns whether this cursor passes every dependency of every record to {@link
+   * RecordSink#acceptDependency}, or else calls {@link RecordSink#acceptUntrackedWrite} for that
+   * record. If not, the agent counts every record as untracked (rule 22).
+   */
+  default boolean reportsDependencies() {
+    return false;
+  }
+
+  /**
    * Reads the history before the snapshot's marker at which this cursor was opened. The agent calls
    * it before any other method, until it has a result.
    *

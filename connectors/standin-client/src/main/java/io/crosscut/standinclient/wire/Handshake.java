@@ -16,6 +16,8 @@ import java.util.UUID;
  *     of those writes was sent
  * @param requestsProofs the client reads {@link ProofFrame}s and {@link StreamChecksum}s. Release
  *     1.0.0 neither sends nor reads this field
+ * @param marksUntrackedWrites the client's {@link DependencyFrame}s name each dependency, or say
+ *     that one is missing. Otherwise every write of the connection is untracked (rule 22)
  */
 public record Handshake(
     UUID clusterId,
@@ -23,8 +25,27 @@ public record Handshake(
     long sessionId,
     long lastSentSequence,
     long sentAfterPosition,
-    boolean requestsProofs) {
+    boolean requestsProofs,
+    boolean marksUntrackedWrites) {
   private static final int MAGIC_AND_VERSION = 0x58534901;
+
+  /** Creates a handshake that marks untracked writes if it {@code requestsProofs}. */
+  public Handshake(
+      UUID clusterId,
+      int timeline,
+      long sessionId,
+      long lastSentSequence,
+      long sentAfterPosition,
+      boolean requestsProofs) {
+    this(
+        clusterId,
+        timeline,
+        sessionId,
+        lastSentSequence,
+        sentAfterPosition,
+        requestsProofs,
+        requestsProofs);
+  }
 
   /** Creates a handshake after which the server sends only replies. */
   public Handshake(
@@ -46,6 +67,7 @@ public record Handshake(
         .writeLong(lastSentSequence)
         .writeLong(sentAfterPosition)
         .writeBoolean(requestsProofs)
+        .writeBoolean(marksUntrackedWrites)
         .toFrame();
   }
 
@@ -79,6 +101,7 @@ public record Handshake(
         frame.readLong(),
         frame.readLong(),
         frame.readLong(),
+        frame.hasRemaining() && frame.readBoolean(),
         frame.hasRemaining() && frame.readBoolean());
   }
 }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param previousChain {@link #getChain} of the preceding delta
  * @param chains each stream's hash chain after the marker
+ * @param untrackedWrites null in a part of a base, and in a delta of a release up to 2.0.0
+ * @param runTableEpoch the delta of this generation whose {@link CommitIndex} has all runs up to
+ *     this delta's marker; 0 where {@code untrackedWrites} is null
  */
 public record DeltaManifest(
     MarkerEntry markerEntry,
@@ -30,12 +33,53 @@ public record DeltaManifest(
     long previousChain,
     long[] chains,
     Context context,
-    @Nullable BaseEnd baseEnd) {
+    @Nullable BaseEnd baseEnd,
+    @Nullable UntrackedWrites untrackedWrites,
+    long runTableEpoch) {
+  /**
+   * Releases up to 2.0.0 listed the last 256 runs in each delta whose epoch is a multiple of this.
+   */
+  private static final int EARLIER_RUN_LIST_INTERVAL = 8;
+
   public DeltaManifest {
     if (recordFrameCount < 0) {
       throw new IllegalArgumentException("recordFrameCount " + recordFrameCount + " is negative");
     }
   }
+
+  /** Creates a manifest without the components that only deltas of this release have. */
+  public DeltaManifest(
+      MarkerEntry markerEntry,
+      long session,
+      int recordFrameCount,
+      long recordCount,
+      List<BlobExtent> blobs,
+      long previousChain,
+      long[] chains,
+      Context context,
+      @Nullable BaseEnd baseEnd) {
+    this(
+        markerEntry,
+        session,
+        recordFrameCount,
+        recordCount,
+        blobs,
+        previousChain,
+        chains,
+        context,
+        baseEnd,
+        null,
+        0);
+  }
+
+  /**
+   * Counts the writes that may have a dependency which no manifest lists (rule 22). A seeded base
+   * counts as one write of its first delta.
+   *
+   * @param generationCount the sum of {@code deltaCount} over the generation's deltas up to this
+   *     one. Of consecutive deltas of a release up to 2.0.0, it includes only the last
+   */
+  public record UntrackedWrites(long deltaCount, long generationCount) {}
 
   /**
    * What the agent knew when it created the manifest.
@@ -52,8 +96,14 @@ public record DeltaManifest(
    * Marks the last part of a base.
    *
    * @param delta the last delta that compaction folded into the base; null for a seeded base
+   * @param runTable the runs up to {@code delta} (rule 23); null for a seeded base, whose first
+   *     delta has them, and for a base of a release up to 2.0.0
    */
-  public record BaseEnd(@Nullable Delta delta) {}
+  public record BaseEnd(@Nullable Delta delta, @Nullable CommitIndex runTable) {
+    public BaseEnd(@Nullable Delta delta) {
+      this(delta, null);
+    }
+  }
 
   /** The content of a manifest frame. A part of a base and a delta of 1.0.0 have no index. */
   record ManifestContent(
@@ -105,6 +155,16 @@ public record DeltaManifest(
 
   public long getEpoch() {
     return markerEntry.getEpoch();
+  }
+
+  /** Counts every record of a release up to 2.0.0, which dropped dependencies without a count. */
+  public UntrackedWrites countUntrackedWrites() {
+    return requireNonNullElse(untrackedWrites, new UntrackedWrites(recordCount, recordCount));
+  }
+
+  /** Returns the last delta up to this one that lists the source's runs. */
+  public long findRunTableEpoch() {
+    return runTableEpoch > 0 ? runTableEpoch : getEpoch() - getEpoch() % EARLIER_RUN_LIST_INTERVAL;
   }
 
   /** Returns a hash of the source's whole history up to this delta's marker. */

@@ -3,6 +3,7 @@ package io.crosscut.protocol.frame;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
@@ -76,6 +77,26 @@ public final class IntervalSet {
 
   public IntervalSet subtract(IntervalSet other) {
     return combineSets(other, (inThis, inOther) -> inThis && !inOther);
+  }
+
+  public long countValues() {
+    return listRanges().stream().mapToLong(range -> range.last() - range.first() + 1).sum();
+  }
+
+  /**
+   * Returns the smallest superset that has at most {@code maxRangeCount} ranges, which is positive.
+   */
+  public IntervalSet limitRangeCount(int maxRangeCount) {
+    int rangeCount = bounds.length / 2;
+    if (rangeCount <= maxRangeCount) {
+      return this;
+    }
+    // The sort is stable, so the lowest of equally long gaps is filled first.
+    return IntStream.range(1, rangeCount)
+        .mapToObj(index -> ofRange(bounds[2 * index - 1], bounds[2 * index] - 1))
+        .sorted(Comparator.comparingLong(IntervalSet::countValues))
+        .limit(rangeCount - maxRangeCount)
+        .reduce(this, IntervalSet::unite);
   }
 
   /** Returns the least value from {@code start} on that is not in this set. */

@@ -72,7 +72,8 @@ record KnownState(
             saved.savedEpochs(),
             saved.ageEvidence(),
             topology.getVersion(),
-            abandonmentEpoch)
+            abandonmentEpoch,
+            saved.untrackedCuts())
         : saved;
   }
 

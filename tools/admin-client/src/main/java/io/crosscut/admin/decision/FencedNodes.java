@@ -19,12 +19,15 @@ record FencedNodes(List<Fenced> catalogNodes, List<Outcome> otherNodes, Interval
     if (!droppedCuts.contains(newest.epoch())) {
       return newest;
     }
+    IntervalSet keptCuts = newest.savedEpochs().subtract(droppedCuts);
     return new Watermark(
         newest.timeline(),
-        newest.savedEpochs().subtract(droppedCuts),
+        keptCuts,
         /* ageEvidence= */ null,
         newest.topologyVersion(),
-        newest.finalBelowEpoch());
+        newest.finalBelowEpoch(),
+        // The next timeline can reuse the dropped epochs.
+        newest.untrackedCuts().intersect(IntervalSet.ofRange(1, keptCuts.getLast())));
   }
 
   /** Returns each source's earliest unreported break that flags the final cut. */
