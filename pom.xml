@@ -35,6 +35,7 @@
     <module>connectors/standin</module>
     <module>connectors/standin-client</module>
     <module>testing/known-bugs</module>
+    <module>testing/server-support</module>
     <module>testing/simulation</module>
     <module>testing/bench</module>
     <module>testing/history-check</module>
