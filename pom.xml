@@ -34,6 +34,7 @@
     <module>connectors/external-client</module>
     <module>connectors/standin</module>
     <module>connectors/standin-client</module>
+    <module>testing/kafka-server</module>
     <module>testing/known-bugs</module>
     <module>testing/server-support</module>
     <module>testing/simulation</module>
@@ -46,6 +47,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
     <!-- Only the client libraries are published. -->
     <maven.deploy.skip>true</maven.deploy.skip>
