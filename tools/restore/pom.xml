@@ -19,6 +19,10 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.crosscut</groupId>
       <artifactId>crosscut-known-bugs</artifactId>
       <version>${project.version}</version>

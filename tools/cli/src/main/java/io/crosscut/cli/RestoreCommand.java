@@ -7,9 +7,13 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.CutCaveats;
 import io.crosscut.admin.DataUnavailableException;
+import io.crosscut.admin.RestorePlan;
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.platform.OutputPaths;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.protocol.config.DestinationFile;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.restore.directory.AppliedCut;
@@ -87,6 +91,14 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
   Path outputDirectory;
 
   @Option(
+      names = "--destination",
+      paramLabel = "FILE",
+      description =
+          "A TOML file that names an empty running server for each Kafka or S3 source, in a table"
+              + " like the source's own.")
+  @Nullable Path destinationFile;
+
+  @Option(
       names = "--from",
       split = ",",
       paramLabel = "NAME",
@@ -112,8 +124,10 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
         standbyNames.isEmpty()
             ? config.standbys()
             : standbyNames.stream().map(config::getStandby).toList();
+    List<SourceConfig> destinations =
+        destinationFile == null ? List.of() : DestinationFile.readTables(destinationFile);
     try (RestoreDirectory directory =
-        new RestoreDirectory(outputDirectory, config.clusterId(), false)) {
+        new RestoreDirectory(outputDirectory, config.clusterId(), false, destinations)) {
       long startNanos = System.nanoTime();
       boolean isResumed = directory.hasState();
       Instant endedAt;
@@ -132,7 +146,9 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
                 reportOption);
         long epoch = restore.selectEpoch();
         if (dryRun) {
-          printPlan(catalog, epoch);
+          RestorePlan plan = catalog.planRestore(epoch);
+          directory.validateDestinations(config, plan);
+          printPlan(catalog, plan);
           return Main.EXIT_SUCCESS;
         }
         if (!isResumed) {
@@ -150,7 +166,9 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
                 caveats.breaks(),
                 "The data is written, but no service can start from it yet");
       }
-      var _ = directory.completeServices(config, UnaryOperator.identity());
+      var _ =
+          directory.completeServices(
+              config, UnaryOperator.identity(), endedAt, reportOption::printWarning);
       printResult(
           directory.readAppliedCut().orElseThrow(),
           endedAt,
@@ -197,8 +215,9 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
     }
   }
 
-  private void printPlan(CatalogClient catalog, long epoch) throws IOException {
-    CutCaveats caveats = readAcceptedCaveats(catalog, epoch, catalog.planRestore(epoch).breaks());
+  private void printPlan(CatalogClient catalog, RestorePlan restorePlan) throws IOException {
+    long epoch = restorePlan.epoch();
+    CutCaveats caveats = readAcceptedCaveats(catalog, epoch, restorePlan.breaks());
     caveats.listWarnings(epoch).forEach(reportOption::printWarningOnce);
     reportOption.printReport(
         new Plan(epoch, catalog.readCut(epoch).endedAt(), caveats, true),
@@ -231,13 +250,20 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
         result ->
             String.format(
                 Locale.ROOT,
-                "Restored cut %d: %,d bytes in %.1f s%s.%nDigest: %s%nStart the services with:"
-                    + " crosscut local up --dir %s",
+                "Restored cut %d: %,d bytes in %.1f s%s.%nDigest: %s%n%s",
                 result.epoch(),
                 result.bytes(),
                 result.durationS(),
                 isResumed ? " (resumed)" : "",
                 result.digest(),
-                OutputPaths.quoteForShell(outputDirectory)));
+                describeNextStep()));
+  }
+
+  private String describeNextStep() {
+    return destinationFile == null
+        ? "Start the services with: crosscut local up --dir "
+            + OutputPaths.quoteForShell(outputDirectory)
+        : "The servers of %s have the cut. %s names all restored sources."
+            .formatted(destinationFile, outputDirectory.resolve(ConfigFiles.FILE_NAME));
   }
 }

@@ -2,10 +2,8 @@ package io.crosscut.restore;
 
 import io.crosscut.admin.TaskScope;
 import io.crosscut.connector.restore.SourceWriter;
-import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.platform.codec.CorruptDataException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,21 +14,6 @@ import java.util.stream.IntStream;
  * CorruptDataException} if that is damaged.
  */
 final class SourceVerifier {
-  /** Ignores everything but blobs. */
-  private interface BlobVisitor extends MutationVisitor {
-    @Override
-    default void put(ByteBuffer key, ByteBuffer value) {}
-
-    @Override
-    default void delete(ByteBuffer key) {}
-
-    @Override
-    default void append(long offset, ByteBuffer key, ByteBuffer value) {}
-
-    @Override
-    default void trim(long startOffset) {}
-  }
-
   private final SourceWriter writer;
   private final int streamCount;
   private final Set<UUID> damagedBlobIds = ConcurrentHashMap.newKeySet();

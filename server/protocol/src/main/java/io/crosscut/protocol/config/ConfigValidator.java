@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -50,6 +51,14 @@ final class ConfigValidator {
       validator.validateLink(config.link());
     }
     HostResources.requireNoCollision(config, nodesByTable);
+  }
+
+  /** Validates tables that belong to no cluster. */
+  static void validateSources(List<SourceConfig> sources) {
+    ClusterConfig config =
+        ClusterConfig.createWithDefaults(new UUID(0, 0), List.of(), List.of(), sources, List.of());
+    indexByTable(sources, SourceTables::getTableName)
+        .forEach(new ConfigValidator(config)::validateSource);
   }
 
   /** Returns {@code elements} by the key of their table, such as {@code standby[2]}. */

@@ -94,7 +94,7 @@ public final class TomlFiles {
   }
 
   /** Lets {@code parser} convert the file's tree, with a reader for {@code type}. */
-  static <T> T parseFile(Path file, Class<T> type, BiFunction<ObjectNode, ObjectReader, T> parser) {
+  static <T> T parseFile(Path file, Class<?> type, BiFunction<ObjectNode, ObjectReader, T> parser) {
     String text = readText(file);
     try {
       return parser.apply(

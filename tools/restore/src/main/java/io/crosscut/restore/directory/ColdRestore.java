@@ -52,6 +52,7 @@ public record ColdRestore(
         BackgroundLease _ =
             new BackgroundLease(config, deltas, purpose, () -> epoch, listener::printWarning)) {
       RestorePlan plan = catalog.planRestore(epoch);
+      directory.validateDestinations(config, plan);
       directory.requireLock();
       directory.initializeState(new RestoreState.Request(selection.formatOption(), epoch));
       // Another run may have used the directory before this one locked it.

@@ -6,10 +6,12 @@ import io.crosscut.connector.Connector;
 import io.crosscut.connector.Connectors;
 import io.crosscut.connector.config.ClusterView;
 import io.crosscut.connector.restore.RestoreTarget;
+import io.crosscut.connector.restore.ServerConnector;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.ResourceStack;
+import io.crosscut.restore.staging.StagingTarget;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,20 +22,31 @@ import java.util.Map;
 /** Passes each source to the target of the connector that has its service. */
 final class CompositeRestoreTarget implements RestoreTarget {
   private final Map<Connector, RestoreTarget> targets = new LinkedHashMap<>();
+  private final StagingTarget staging;
   private final OwnerFile ownerFile;
 
   /** Opens every installed connector's target, because any may have a source of an earlier cut. */
   CompositeRestoreTarget(Disk disk, Path directory, boolean isBulkLoad) throws IOException {
     ownerFile = new OwnerFile(disk, directory);
+    staging = new StagingTarget(disk, directory);
     for (Connector connector : Connectors.listInstalled()) {
-      targets.put(connector, connector.openRestoreTarget(disk, directory, isBulkLoad));
+      targets.put(
+          connector,
+          connector instanceof ServerConnector
+              ? staging
+              : connector.openRestoreTarget(disk, directory, isBulkLoad));
     }
+  }
+
+  /** Returns the one target of all {@link ServerConnector}s. */
+  StagingTarget getStaging() {
+    return staging;
   }
 
   @Override
   public List<String> listSourceNames() throws IOException {
     List<String> names = new ArrayList<>();
-    for (RestoreTarget target : targets.values()) {
+    for (RestoreTarget target : listTargets()) {
       names.addAll(target.listSourceNames());
     }
     return names;
@@ -47,12 +60,12 @@ final class CompositeRestoreTarget implements RestoreTarget {
 
   @Override
   public List<SourceWriter> listOpenWriters() {
-    return targets.values().stream().flatMap(target -> target.listOpenWriters().stream()).toList();
+    return listTargets().stream().flatMap(target -> target.listOpenWriters().stream()).toList();
   }
 
   @Override
   public void deleteSource(String sourceName) throws IOException {
-    for (RestoreTarget target : targets.values()) {
+    for (RestoreTarget target : listTargets()) {
       if (target.listSourceNames().contains(sourceName)) {
         target.deleteSource(sourceName);
       }
@@ -71,7 +84,11 @@ final class CompositeRestoreTarget implements RestoreTarget {
   @Override
   public void close() throws IOException {
     try (ResourceStack resources = new ResourceStack()) {
-      targets.values().forEach(resources::add);
+      listTargets().forEach(resources::add);
     }
+  }
+
+  private List<RestoreTarget> listTargets() {
+    return targets.values().stream().distinct().toList();
   }
 }

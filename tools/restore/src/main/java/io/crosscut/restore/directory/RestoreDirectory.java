@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.DeltaClient;
+import io.crosscut.admin.RestorePlan;
+import io.crosscut.connector.Connector;
 import io.crosscut.connector.Connectors;
 import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.connector.restore.RestoreTarget;
+import io.crosscut.connector.restore.ServerConnector;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.OutputPaths;
@@ -23,10 +26,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +54,23 @@ public final class RestoreDirectory implements Closeable {
   private final Path directory;
   private final UUID clusterId;
   private final boolean isWarmCopy;
+  private final ServerDestinations destinations;
   private @Nullable Closeable lock;
-  private @Nullable RestoreTarget target;
+  private @Nullable CompositeRestoreTarget target;
   private boolean hasWrittenAppliedCut;
 
   /** Changes no file. Throws a {@link UsageException} unless {@code directory} can be used. */
   public RestoreDirectory(Path directory, UUID clusterId, boolean isWarmCopy) throws IOException {
+    this(directory, clusterId, isWarmCopy, List.of());
+  }
+
+  /**
+   * Also takes the tables of {@code --destination}, for the sources of a {@link ServerConnector}.
+   */
+  public RestoreDirectory(
+      Path directory, UUID clusterId, boolean isWarmCopy, List<SourceConfig> destinationTables)
+      throws IOException {
+    destinations = new ServerDestinations(disk, directory, destinationTables);
     this.directory = directory;
     this.clusterId = clusterId;
     this.isWarmCopy = isWarmCopy;
@@ -146,6 +162,12 @@ public final class RestoreDirectory implements Closeable {
         .writeTo(disk, directory);
   }
 
+  /** Throws a {@link UsageException} unless each of {@code sources} that needs a server has one. */
+  public void validateDestinations(ClusterConfig production, RestorePlan plan) throws IOException {
+    destinations.validateDestinations(
+        production, plan.sources().stream().map(RestorePlan.SourcePlan::source).toList());
+  }
+
   public Restorer createRestorer(CatalogClient catalog, DeltaClient deltas) throws IOException {
     return new Restorer(catalog::planRestore, deltas.getReader(), openTarget(), RETRY_TIMEOUT);
   }
@@ -154,7 +176,7 @@ public final class RestoreDirectory implements Closeable {
     return directory.resolve("restore.tmp");
   }
 
-  private RestoreTarget openTarget() throws IOException {
+  private CompositeRestoreTarget openTarget() throws IOException {
     if (target == null) {
       target = new CompositeRestoreTarget(disk, directory, !isWarmCopy);
     }
@@ -208,18 +230,35 @@ public final class RestoreDirectory implements Closeable {
    */
   public Path completeServices(ClusterConfig production, UnaryOperator<ClusterConfig> configEditor)
       throws IOException {
+    return completeServices(production, configEditor, /* endedAt= */ null, _ -> {});
+  }
+
+  /**
+   * Also passes the cut's end time to each {@link ServerConnector}, and its warnings to {@code
+   * warningListener}.
+   */
+  public Path completeServices(
+      ClusterConfig production,
+      UnaryOperator<ClusterConfig> configEditor,
+      @Nullable Instant endedAt,
+      Consumer<String> warningListener)
+      throws IOException {
     Path configFile = directory.resolve(ConfigFiles.FILE_NAME);
     if (!disk.exists(configFile)) {
       try (PortReservation ports = new PortReservation()) {
-        ClusterConfig config =
-            configEditor.apply(createConfig(production, readAppliedCut().orElseThrow(), ports));
-        try (RestoreTarget completedTarget = openTarget()) {
+        AppliedCut cut = readAppliedCut().orElseThrow();
+        ClusterConfig config = configEditor.apply(createConfig(production, cut, ports));
+        destinations.validateDestinations(production, cut.sources());
+        try (CompositeRestoreTarget completedTarget = openTarget()) {
           if (!hasWrittenAppliedCut) {
             verifyAppliedCut(completedTarget);
           }
           config =
               EmptySources.markAgents(
                   config, startCompletion(config, completedTarget).emptySourceNames());
+          destinations
+              .loadSources(cut.sources(), completedTarget.getStaging(), endedAt)
+              .forEach(warningListener);
           completedTarget.completeRestore(config);
         }
         ConfigFiles.write(disk, configFile, config);
@@ -279,11 +318,15 @@ public final class RestoreDirectory implements Closeable {
   }
 
   /** Paths are relative, so that the directory can be moved. */
-  private static ClusterConfig createConfig(
+  private ClusterConfig createConfig(
       ClusterConfig production, AppliedCut cut, PortReservation ports) throws IOException {
     List<SourceConfig> sources = new ArrayList<>();
     for (SourceTopology source : cut.sources()) {
-      sources.add(Connectors.getBySource(source).createRestoredConfig(source, production, ports));
+      Connector connector = Connectors.getBySource(source);
+      sources.add(
+          connector instanceof ServerConnector
+              ? destinations.getDestination(source)
+              : connector.createRestoredConfig(source, production, ports));
     }
     return new ClusterConfig(
         cut.clusterId(),
@@ -302,6 +345,7 @@ public final class RestoreDirectory implements Closeable {
 
   /** Makes a reported restore an ordinary directory, which no later restore accepts. */
   public void deleteControlFiles() throws IOException {
+    destinations.deleteStagedSources(readAppliedCut().orElseThrow().sources());
     disk.delete(getTemporaryFile());
     disk.delete(directory.resolve(RestoreState.FILE_NAME));
     disk.delete(directory.resolve(LOCK_FILE));
