@@ -2,23 +2,14 @@ package io.crosscut.standin;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig.AgentConfig;
-import io.crosscut.protocol.epoch.EpochFeed;
-import io.crosscut.protocol.topology.SourceHistory;
-import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.service.Service;
 import io.crosscut.standinclient.ServiceDirectory;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Gives the streams of a server their indexes, which are permanent. With an agent, a stream gets
@@ -26,13 +17,10 @@ import org.slf4j.LoggerFactory;
  * each stream (rule 1). Until then it exists in memory only. Thread-safe.
  */
 final class ServedStreams {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ServedStreams.class);
-
   /** What one version of the configuration says about the server. */
   private record Table(
       StandinConfig standin,
-      Optional<Path> agentDirectory,
-      int timeline,
+      boolean hasAgent,
       ServiceDirectory directory,
       List<Long> prefixHashes) {
     static Table fromConfig(ClusterConfig config, String name) {
@@ -40,14 +28,9 @@ final class ServedStreams {
       ServiceDirectory directory = ServiceDirectories.fromConfig(config);
       return new Table(
           standin,
-          config.findAgentOf(name).map(AgentConfig::dataDirectory),
-          config.getTimeline(),
+          config.findAgentOf(name).isPresent(),
           directory,
           StreamHashes.hashPrefixes(standin.streams(), directory::getHashedCount));
-    }
-
-    boolean hasAgent() {
-      return agentDirectory.isPresent();
     }
   }
 
@@ -120,39 +103,8 @@ final class ServedStreams {
   /** Returns how many leading streams of {@link #table} are admitted under their own names. */
   private int countAdmittedStreams() {
     int admittedCount = log.getAdmittedStreamCount();
-    long hash =
-        admittedCount > storedPrefixLength && log.isAdmittedByEarlierAgent()
-            ? hashAgentTopology()
-            : log.getCommittedStreamsHash();
+    long hash = log.getCommittedStreamsHash();
     return Math.min(table.prefixHashes().lastIndexOf(hash) + 1, admittedCount);
-  }
-
-  /**
-   * Returns the hash that an agent of protocol version 3 does not publish, from the topology in its
-   * directory; 0 if that is unknown.
-   */
-  private long hashAgentTopology() {
-    Topology topology;
-    try {
-      topology =
-          EpochFeed.readStoredTopology(disk, table.agentDirectory().orElseThrow())
-              .orElse(Topology.NONE);
-    } catch (IOException | UncheckedIOException e) {
-      LOGGER.debug("{} cannot read its agent's topology: {}", name, e.getMessage());
-      return 0;
-    }
-    return topology
-        .findSource(table.timeline(), name)
-        .map(
-            source ->
-                StreamHashes.hashCommittedStreams(
-                    source.definition(),
-                    StreamHashes.computeRouting(
-                        source.definition(),
-                        topology.listCurrentSources().stream()
-                            .map(SourceHistory::definition)
-                            .toList())))
-        .orElse(0L);
   }
 
   private void publishStreams() {

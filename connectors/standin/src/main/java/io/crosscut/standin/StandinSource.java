@@ -510,6 +510,11 @@ public final class StandinSource
     }
 
     @Override
+    public boolean reportsDependencies() {
+      return true;
+    }
+
+    @Override
     public List<LogPosition> listRunEnds(Marker marker) throws IOException {
       List<LogPosition> runEnds = getLog().listRunEnds(marker);
       getLog().checkHistoryVersion(historyVersion);

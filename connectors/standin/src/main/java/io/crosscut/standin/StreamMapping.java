@@ -87,6 +87,11 @@ record StreamMapping(List<Integer> topologyIndexes) {
           public void acceptDependency(Dependency dependency) {
             sink.acceptDependency(dependency);
           }
+
+          @Override
+          public void acceptUntrackedWrite() {
+            sink.acceptUntrackedWrite();
+          }
         };
   }
 

@@ -9,11 +9,6 @@ import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.epoch.StoredTopologies;
-import io.crosscut.protocol.topology.Topology;
-import io.crosscut.standin.log.ControlBlock;
-import io.crosscut.standin.log.ControlBlockDirectory;
-import io.crosscut.standin.log.MappedControlBlockDirectory;
 import io.crosscut.standinclient.StandinException;
 import io.crosscut.standinclient.wire.Operation;
 import io.crosscut.standinclient.wire.Reply;
@@ -67,35 +62,6 @@ final class AdmissionTest {
     Reply reply = publishMessage(FIRST_STREAM);
     assertThat(reply.failure()).isNull();
     assertThat(reply.clock().epoch()).isEqualTo(7);
-  }
-
-  /** An agent of protocol version 3 publishes no names in the control block. */
-  @Test
-  void earlierAgentAdmitsStreamsOnlyUnderTheNamesInItsTopology() throws Exception {
-    cluster.updateConfig(TestCluster.limitBacklog(cluster.config, 1 << 30));
-    cluster.startServers("queue");
-    writeAgentTopology(
-        cluster.replaceStreams("queue", cluster.config.getSource("queue").streams().reversed()));
-    ControlBlock control =
-        new MappedControlBlockDirectory(cluster.config.getControlDirectory())
-            .findBlock(ControlBlockDirectory.getBlockName(cluster.config, "queue", cluster.clock))
-            .orElseThrow();
-    control.raise(ControlBlock.Field.ADMITTED_STREAM_COUNT, 2);
-    cluster.openSource("queue").confirmHistory();
-    // Outlasts several checks for admitted streams.
-    Thread.sleep(200);
-    assertThat(publishMessage(FIRST_STREAM).failure().getCode())
-        .isEqualTo(StandinException.Code.NOT_ADMITTED);
-
-    writeAgentTopology(cluster.config);
-    waitUntil(() -> publishMessage(FIRST_STREAM).failure() == null);
-  }
-
-  private void writeAgentTopology(ClusterConfig applied) throws IOException {
-    StoredTopologies.writeTopology(
-        cluster.disk,
-        Files.createDirectories(applied.findAgentOf("queue").orElseThrow().dataDirectory()),
-        Topology.fromConfig(applied));
   }
 
   @Test

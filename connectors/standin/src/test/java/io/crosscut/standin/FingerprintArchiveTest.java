@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
+import io.crosscut.connector.source.Dependencies;
 import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.LogPosition;
@@ -56,7 +57,7 @@ final class FingerprintArchiveTest {
     standin.source.admitStreams(2, 1);
     standin.source.confirmHistory();
     standin.log.serveStreams(2, /* hasAgent= */ true);
-    standin.log.addDependencies(List.of(dependency));
+    standin.log.addDependencies(new Dependencies(List.of(dependency), /* isComplete= */ true));
     commitRecords(50);
     trimTo(50);
 

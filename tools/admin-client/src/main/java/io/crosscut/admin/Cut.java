@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param markersPlacedBefore the latest wall-clock time at which a source had placed its marker
  * @param recordCount the records that this cut adds to the previous one
  * @param compressedBytes the stored payload that this cut adds to the previous one
+ * @param untrackedWriteCount the records of {@code recordCount} that may lack a logged dependency
+ *     (rule 22), and one for each seeded base with writes that this cut starts from
  * @param sealed whether every source was sealed, so that the cut has every acknowledged write
  */
 public record Cut(
@@ -35,6 +37,7 @@ public record Cut(
     Instant markersPlacedBefore,
     long recordCount,
     long compressedBytes,
+    long untrackedWriteCount,
     boolean sealed,
     List<StreamMarker> streams) {
   /**
@@ -84,6 +87,9 @@ public record Cut(
         toInstant(markers.stream().mapToLong(MarkerEntry::placedBeforeMicros).max().orElseThrow()),
         deltas.stream().mapToLong(delta -> delta.manifest().recordCount()).sum(),
         deltas.stream().mapToLong(Delta::compressedBytes).sum(),
+        deltas.stream()
+            .mapToLong(delta -> delta.manifest().countUntrackedWrites().deltaCount())
+            .sum(),
         deltas.stream().allMatch(delta -> delta.manifest().context().sealed()),
         streams);
   }

@@ -36,6 +36,8 @@ final class CutsListCommand extends ClusterCommand implements Callable<Integer> 
       long compressedBytes,
       boolean held,
       boolean flagged,
+      boolean untracked,
+      long untrackedWriteCount,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Cut.StreamMarker> streams) {}
 
   /**
@@ -97,11 +99,12 @@ final class CutsListCommand extends ClusterCommand implements Callable<Integer> 
     }
     Retention retention = restorable.retention();
     IntervalSet epochs = restorable.getRestorableEpochs();
+    IntervalSet untrackedCuts = catalog.readWatermark().watermark().untrackedCuts();
     List<Summary> summaries = new ArrayList<>();
     catalog.visitCuts(
         selectPage(epochs, firstEpoch, limit),
         cut -> {
-          CutReport report = CutReport.create(cut, restorable);
+          CutReport report = CutReport.create(cut, restorable, untrackedCuts);
           summaries.add(
               new Summary(
                   cut.epoch(),
@@ -110,6 +113,8 @@ final class CutsListCommand extends ClusterCommand implements Callable<Integer> 
                   cut.compressedBytes(),
                   report.held(),
                   report.caveats().flagged(),
+                  report.untracked(),
+                  cut.untrackedWriteCount(),
                   includesMarkers ? cut.streams() : List.of()));
         });
     return new Listing(

@@ -15,8 +15,20 @@ final class CutsShowCommand extends SingleCutCommand {
   @Override
   void processCut(CatalogClient catalog, long epoch) throws IOException {
     reportOption.printReport(
-        CutReport.create(catalog.readCut(epoch), catalog.readRestorableCuts()),
+        CutReport.create(
+            catalog.readCut(epoch),
+            catalog.readRestorableCuts(),
+            catalog.readWatermark().watermark().untrackedCuts()),
         CutsShowCommand::formatCut);
+  }
+
+  private static String describeUntrackedWrites(CutReport report) {
+    long writeCount = report.cut().untrackedWriteCount();
+    if (writeCount > 0) {
+      return String.format(
+          Locale.ROOT, "%,d of its writes may lack a logged dependency", writeCount);
+    }
+    return report.untracked() ? "a dependency of its writes may be unchecked" : "no write";
   }
 
   private static String formatCut(CutReport report) {
@@ -26,11 +38,12 @@ final class CutsShowCommand extends SingleCutCommand {
             String.format(
                 Locale.ROOT,
                 "Cut:            %d%nEnded at:       %s%nAdds:           %,d records in %,d stored"
-                    + " bytes%nHeld:           %s%s%n%n%-28s %16s  %s%n",
+                    + " bytes%nUntracked:      %s%nHeld:           %s%s%n%n%-28s %16s  %s%n",
                 cut.epoch(),
                 cut.endedAt(),
                 cut.recordCount(),
                 cut.compressedBytes(),
+                describeUntrackedWrites(report),
                 report.held() ? "yes" : "no",
                 report.caveats().formatWarnings(cut.epoch()),
                 "STREAM",

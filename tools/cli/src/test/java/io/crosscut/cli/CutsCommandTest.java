@@ -57,9 +57,9 @@ class CutsCommandTest {
   void endedAtFollowsEveryMarker() {
     Instant placedBefore = Instant.parse("2027-01-01T00:00:12.000400Z");
     Cut cut =
-        new Cut(20, Instant.parse("2027-01-01T00:00:00Z"), placedBefore, 0, 0, false, List.of());
+        new Cut(20, Instant.parse("2027-01-01T00:00:00Z"), placedBefore, 0, 0, 0, false, List.of());
 
-    JsonNode report = Json.MAPPER.valueToTree(CutReport.create(cut, RESTORABLE));
+    JsonNode report = Json.MAPPER.valueToTree(CutReport.create(cut, RESTORABLE, IntervalSet.EMPTY));
 
     assertThat(Instant.parse(report.required("ended_at").asString()))
         .isEqualTo("2027-01-01T00:00:12.001Z");
@@ -74,11 +74,13 @@ class CutsCommandTest {
     "32, false, false"
   })
   void reportShowsHoldsAndFlagsCutsAfterABreak(long epoch, boolean held, boolean flagged) {
-    Cut cut = new Cut(epoch, null, Instant.EPOCH, 0, 0, false, List.of());
-    JsonNode report = Json.MAPPER.valueToTree(CutReport.create(cut, RESTORABLE));
+    Cut cut = new Cut(epoch, null, Instant.EPOCH, 0, 0, 0, false, List.of());
+    JsonNode report =
+        Json.MAPPER.valueToTree(CutReport.create(cut, RESTORABLE, IntervalSet.ofRange(20, 20)));
 
     assertThat(report.required("epoch").asLong()).isEqualTo(epoch);
     assertThat(report.required("held").asBoolean()).isEqualTo(held);
     assertThat(report.required("flagged").asBoolean()).isEqualTo(flagged);
+    assertThat(report.required("untracked").asBoolean()).isEqualTo(epoch == 20);
   }
 }

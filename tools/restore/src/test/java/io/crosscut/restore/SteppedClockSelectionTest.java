@@ -143,6 +143,7 @@ class SteppedClockSelectionTest {
                     Instant.ofEpochSecond(sourceSeconds.applyAsLong(epoch)),
                     0,
                     0,
+                    0,
                     false,
                     List.of()))
         .toList();

@@ -15,12 +15,13 @@ final class DependencySetTest {
     List.of(createDependency(1, 10, 0), greatest, createDependency(1, 20, 0), otherConnection)
         .forEach(dependencies::addDependency);
 
-    assertThat(dependencies.takeDependencies()).containsExactly(greatest, otherConnection);
-    assertThat(dependencies.takeDependencies()).isEmpty();
+    assertThat(dependencies.takeDependencies())
+        .isEqualTo(new Dependencies(List.of(greatest, otherConnection), /* isComplete= */ true));
+    assertThat(dependencies.takeDependencies()).isEqualTo(Dependencies.NONE);
   }
 
   @Test
-  void fullSetKeepsTheGreatestPositionOfEachRun() {
+  void fullSetIsIncompleteAndKeepsTheGreatestPositionOfEachRun() {
     int count = 2 * DependencySet.MAX_CONNECTION_COUNT;
     for (int id = 1; id <= count; id++) {
       dependencies.addDependency(createDependency(id, id, 0));
@@ -28,7 +29,10 @@ final class DependencySetTest {
     Dependency otherRun = createDependency(-1, 1, 1L << Integer.SIZE);
     dependencies.addDependency(otherRun);
 
-    assertThat(dependencies.takeDependencies())
+    Dependencies taken = dependencies.takeDependencies();
+    assertThat(taken.isComplete()).isFalse();
+    assertThat(dependencies.takeDependencies()).isEqualTo(Dependencies.NONE);
+    assertThat(taken.listed())
         .hasSize(DependencySet.MAX_CONNECTION_COUNT + 2)
         .contains(otherRun, createDependency(count, count, 0));
   }

@@ -23,11 +23,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param epoch at least the first epoch of each of the first {@code streamCount} streams
  */
-record Admission(int streamCount, long epoch, boolean agentReadsDependencies) {
-  Admission(int streamCount, long epoch) {
-    this(streamCount, epoch, false);
-  }
-
+record Admission(int streamCount, long epoch) {
   private static final Logger LOGGER = LoggerFactory.getLogger(Admission.class);
   private static final FileFormat FORMAT = new FileFormat("XADM", 2, 1);
   private static final String FILE_NAME = "admission";
@@ -50,7 +46,6 @@ record Admission(int streamCount, long epoch, boolean agentReadsDependencies) {
   /**
    * Returns the stream count of the agent's last marker, or 0 unless that marker is of this log and
    * timeline. A committed topology has those streams, and {@code open_epoch} is above the marker.
-   * Only an agent that reads dependencies stores a timeline in its identity.
    */
   static int countJournaledStreams(Disk disk, ClusterConfig config, StandinConfig standin) {
     AgentConfig agent = config.findAgentOf(standin.name()).orElse(null);

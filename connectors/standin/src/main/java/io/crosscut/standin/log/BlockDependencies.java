@@ -1,5 +1,6 @@
 package io.crosscut.standin.log;
 
+import io.crosscut.connector.source.Dependencies;
 import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.DependencySet;
 import io.crosscut.connector.source.Proof;
@@ -21,10 +22,21 @@ final class BlockDependencies {
 
   private long greatestEpoch;
 
-  /** Adds a dependency of the next record. */
-  void addDependency(Dependency dependency) {
-    nextDependencies.addDependency(dependency);
-    greatestEpoch = Math.max(greatestEpoch, dependency.proof().epoch());
+  /** The untracked records of the open block. */
+  private int untrackedCount;
+
+  /** Adds dependencies of the next record. */
+  void addDependencies(Dependencies added) {
+    nextDependencies.addDependencies(added);
+    for (Dependency dependency : added.listed()) {
+      greatestEpoch = Math.max(greatestEpoch, dependency.proof().epoch());
+    }
+  }
+
+  /** Gives the next record an unknown dependency of at most {@code epoch}. */
+  void markUntracked(long epoch) {
+    nextDependencies.markIncomplete();
+    greatestEpoch = Math.max(greatestEpoch, epoch);
   }
 
   long getGreatestEpoch() {
@@ -33,12 +45,20 @@ final class BlockDependencies {
 
   /** Call it when a record has been added to the open block. */
   void attachToRecord() {
-    nextDependencies.takeDependencies().forEach(attachedDependencies::addDependency);
+    Dependencies next = nextDependencies.takeDependencies();
+    attachedDependencies.addDependencies(next);
+    untrackedCount += next.isComplete() ? 0 : 1;
   }
 
   /** Ends {@code block} with the dependencies of its records. */
   void writeDependencies(ByteWriter block) {
-    for (Dependency dependency : attachedDependencies.takeDependencies()) {
+    Dependencies attached = attachedDependencies.takeDependencies();
+    if (!attached.isComplete()) {
+      // untrackedCount is 0 if only the block's set has overflowed.
+      LogBlock.writeUntrackedCount(block, Math.max(1, untrackedCount));
+      untrackedCount = 0;
+    }
+    for (Dependency dependency : attached.listed()) {
       if (writtenProofs.add(new SourceProof(dependency.source(), dependency.proof()))) {
         LogBlock.writeDependency(block, dependency);
       }

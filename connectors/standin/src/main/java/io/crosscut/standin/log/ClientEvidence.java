@@ -3,8 +3,10 @@ package io.crosscut.standin.log;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.client.WriteProof;
+import io.crosscut.connector.source.Dependencies;
 import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.EpochKey;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
@@ -146,10 +148,15 @@ public final class ClientEvidence {
     }
   }
 
-  /** Returns the authentic ones of {@code proofs}, which can be of any source. Does not block. */
-  public List<Dependency> verifyDependencies(List<WriteProof> proofs) {
+  /**
+   * Returns the authentic ones of {@code proofs}, which can be of any source. The result is
+   * incomplete if another one names a write: it is forged, or its service or this one had no key.
+   * Does not block.
+   */
+  public Dependencies verifyDependencies(List<WriteProof> proofs) {
     EpochKey key = EpochKeyStore.findKey(control);
     List<Dependency> dependencies = new ArrayList<>();
+    boolean isComplete = true;
     for (WriteProof proof : proofs) {
       if (key != null && signerFactory.apply(proof.source()).verifyProof(key, proof)) {
         dependencies.add(
@@ -162,9 +169,12 @@ public final class ClientEvidence {
                     proof.epoch(),
                     proof.savedEpoch(),
                     proof.mac())));
+      } else if (!new LogPosition(proof.position(), proof.fingerprint())
+          .equals(LogPosition.START)) {
+        isComplete = false;
       }
     }
-    return dependencies;
+    return new Dependencies(dependencies, isComplete);
   }
 
   /** Copies the saved epoch from the control block to disk. Can be repeated after a failure. */

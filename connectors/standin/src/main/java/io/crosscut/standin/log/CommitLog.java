@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
-import io.crosscut.connector.source.Dependency;
+import io.crosscut.connector.source.Dependencies;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
@@ -269,8 +269,17 @@ public final class CommitLog implements Closeable {
    * Stores {@code dependencies} in the block of the next record. That record gets at least the
    * epoch of each proof, so every cut with the record must have the proven writes.
    */
-  public void addDependencies(List<Dependency> dependencies) {
-    dependencies.forEach(blockDependencies::addDependency);
+  public void addDependencies(Dependencies dependencies) {
+    blockDependencies.addDependencies(dependencies);
+  }
+
+  /**
+   * Counts the next record as untracked (rule 22). If the write with the unknown dependency appends
+   * no record, another one is counted, which therefore gets at least that write's {@code
+   * tokenEpoch}.
+   */
+  public void markUntracked(long tokenEpoch) {
+    blockDependencies.markUntracked(tokenEpoch);
   }
 
   /**
@@ -307,10 +316,7 @@ public final class CommitLog implements Closeable {
             ? timestamp
             : authenticator.attachCopiedMac(timestamp);
     LogBlock.writeRecord(openBlock, streamIndex, lastTimestamp, request, result, mutations);
-    // An agent of an earlier release would ship a dependency as a record.
-    if (admission.agentReadsDependencies()) {
-      blockDependencies.attachToRecord();
-    }
+    blockDependencies.attachToRecord();
     return log.getEndPosition() + openBlock.getSize();
   }
 
@@ -460,14 +466,6 @@ public final class CommitLog implements Closeable {
     return (int) control.load(Field.ADMITTED_STREAM_COUNT);
   }
 
-  /**
-   * Returns whether the preceding result of {@link #getAdmittedStreamCount} is from an agent of
-   * protocol version 3. A later one sets {@code AGENT_READS_DEPENDENCIES} before that count.
-   */
-  public boolean isAdmittedByEarlierAgent() {
-    return control.load(Field.AGENT_READS_DEPENDENCIES) == 0 && getCommittedStreamsHash() == 0;
-  }
-
   /** See {@link Field#COMMITTED_STREAMS_HASH}. */
   public long getCommittedStreamsHash() {
     return control.load(Field.COMMITTED_STREAMS_HASH);
@@ -491,27 +489,16 @@ public final class CommitLog implements Closeable {
             : streamCount;
     // The agent installs the key before it admits a stream.
     epochKeys.persistKey();
-    boolean agentReadsDependencies =
-        admission.agentReadsDependencies()
-            || journaledStreamCount > 0
-            || control.load(Field.AGENT_READS_DEPENDENCIES) != 0;
     boolean mayHaveLostData =
         hasAgent
             && admission.streamCount() == 0
             && published.position() == 0
             && !HistoryConfirmation.isConfirmed(control);
     if (servedCount > admission.streamCount() && !mayHaveLostData) {
-      Admission extended =
-          new Admission((int) servedCount, control.load(Field.OPEN_EPOCH), agentReadsDependencies);
+      Admission extended = new Admission((int) servedCount, control.load(Field.OPEN_EPOCH));
       extended.write(disk, dataDirectory);
       control.store(Field.SERVED_STREAM_COUNT, servedCount);
       admission = extended;
-    } else if (admission.streamCount() > 0
-        && agentReadsDependencies
-        && !admission.agentReadsDependencies()) {
-      Admission upgraded = new Admission(admission.streamCount(), admission.epoch(), true);
-      upgraded.write(disk, dataDirectory);
-      admission = upgraded;
     }
   }
 
@@ -640,7 +627,9 @@ public final class CommitLog implements Closeable {
       control.store(Field.RUN_ID, history.getLastRunId());
     }
     control.store(Field.STARTING_RUN_ID, runId);
-    LogHistory extended = history.addRun(new LogHistory.Run(log.getEndPosition(), runId));
+    LogHistory extended =
+        history.addRun(
+            new LogHistory.Run(log.getEndPosition(), runId, /* countsUntrackedWrites= */ true));
     LogHistory.getFile(disk, dataDirectory).writeValue(extended);
     history = extended;
     if (!continuesBlock) {

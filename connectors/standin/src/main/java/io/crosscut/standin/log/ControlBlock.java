@@ -71,8 +71,8 @@ public interface ControlBlock {
      * The timeline of the agent that has stored {@code CONFIRMED_HISTORY_VERSION}, stored second.
      */
     CONFIRMED_TIMELINE,
-    /** 1 once an agent runs that can read the dependencies in a {@link LogBlock}. */
-    AGENT_READS_DEPENDENCIES,
+    /** Keeps the offsets of the later fields, which a stand-in of release 2.0.0 also uses. */
+    UNUSED_AFTER_TIMELINE,
     /** The monotonic time of the commit thread's last heartbeat; 0 from an earlier release. */
     HEARTBEAT_NANOS,
     /** Like {@code SAVED_EPOCH}, but only a shipping agent stores it; 0 from an earlier release. */

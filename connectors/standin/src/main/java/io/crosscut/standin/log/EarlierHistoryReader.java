@@ -69,7 +69,9 @@ public final class EarlierHistoryReader {
             commits.stream()
                 .filter(commit -> commit.offset() >= history.getFirstVerifiablePosition())
                 .toList(),
-            dependencies.listDependencies()));
+            dependencies.listDependencies(),
+            // RunDependencies merges the proofs of different connections, and has no count.
+            /* hasUntrackedWrites= */ endPosition > 0));
   }
 
   private void readBlock(LogReader reader) throws IOException {

@@ -12,24 +12,37 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
-/** The body of a log entry: an epoch, then records of that epoch, then their dependencies. */
+/**
+ * The body of a log entry: an epoch, then records of that epoch, then the number of untracked ones
+ * unless it is 0, then their dependencies.
+ */
 public final class LogBlock {
   static final int EPOCH_BYTES = Long.BYTES;
 
   /** Replaces the stream index in the encoding of a dependency. */
   private static final int DEPENDENCY_TAG = Integer.MAX_VALUE;
 
+  /** Replaces the stream index in the encoding of the number of untracked records. */
+  private static final int UNTRACKED_TAG = Integer.MAX_VALUE - 1;
+
   private LogBlock() {}
 
   /** Passes each record of the block at log position {@code position} to {@code visitor}. */
   public static void visitRecords(long position, byte[] body, LogRecord.Visitor visitor)
       throws IOException {
-    visitContent(position, body, visitor, _ -> {});
+    visitContent(position, body, visitor, _ -> {}, () -> {});
   }
 
-  /** Acts like {@link #visitRecords}, and passes each dependency to {@code dependencyVisitor}. */
+  /**
+   * Acts like {@link #visitRecords}, passes each dependency to {@code dependencyVisitor}, and runs
+   * {@code untrackedVisitor} once for each untracked record.
+   */
   static void visitContent(
-      long position, byte[] body, LogRecord.Visitor visitor, Consumer<Dependency> dependencyVisitor)
+      long position,
+      byte[] body,
+      LogRecord.Visitor visitor,
+      Consumer<Dependency> dependencyVisitor,
+      Runnable untrackedVisitor)
       throws IOException {
     ByteReader input = new ByteReader(body, 0, body.length);
     long epoch = input.readLong();
@@ -37,6 +50,12 @@ public final class LogBlock {
       int streamIndex = input.readVarInt();
       if (streamIndex == DEPENDENCY_TAG) {
         dependencyVisitor.accept(readDependency(input));
+        continue;
+      }
+      if (streamIndex == UNTRACKED_TAG) {
+        for (int count = input.readVarInt(); count > 0; count--) {
+          untrackedVisitor.run();
+        }
         continue;
       }
       long physicalMicros = input.readLong();
@@ -89,6 +108,11 @@ public final class LogBlock {
         .writeVarLong(request.sequence() - request.firstPendingSequence())
         .writeVarLong(result)
         .writeSized(mutations);
+  }
+
+  /** Adds the number of untracked records to {@code block}, which has a record. */
+  static void writeUntrackedCount(ByteWriter block, int count) {
+    block.writeVarLong(UNTRACKED_TAG).writeVarLong(count);
   }
 
   /** Adds a dependency to {@code block}, which has a record. */

@@ -23,8 +23,17 @@ import java.util.stream.Stream;
  * @param trimPosition a block boundary; records and obsolete blobs before it may be deleted
  */
 public record LogHistory(List<Run> runs, long trimPosition) {
-  /** Wrote the blocks that end after {@code startPosition}, up to the next run's start. */
-  public record Run(long startPosition, long id) {}
+  /**
+   * Wrote the blocks that end after {@code startPosition}, up to the next run's start.
+   *
+   * @param countsUntrackedWrites false for a service of a release up to 2.0.0. An agent of such a
+   *     release refuses a history in which it is true, before it can misread a block's count
+   */
+  public record Run(long startPosition, long id, boolean countsUntrackedWrites) {
+    Run(long startPosition, long id) {
+      this(startPosition, id, /* countsUntrackedWrites= */ false);
+    }
+  }
 
   static final LogHistory EMPTY = new LogHistory(List.of(), 0);
 
@@ -139,12 +148,21 @@ public record LogHistory(List<Run> runs, long trimPosition) {
         .toList();
   }
 
+  /** Returns whether the block that ends at {@code position} counts its untracked records. */
+  boolean countsUntrackedWrites(long position) {
+    return findRun(position).countsUntrackedWrites();
+  }
+
   private long findRunId(long position) {
+    return findRun(position).id();
+  }
+
+  private Run findRun(long position) {
     for (Run run : runs.reversed()) {
       if (run.startPosition() < position) {
-        return run.id();
+        return run;
       }
     }
-    return 0;
+    return new Run(0, 0);
   }
 }

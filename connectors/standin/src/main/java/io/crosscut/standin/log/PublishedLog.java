@@ -73,7 +73,6 @@ public final class PublishedLog implements Closeable {
 
   /** See {@link io.crosscut.connector.source.Admission#admitStreams}. */
   public void admitStreams(int streamCount, long firstEpoch) {
-    control.store(Field.AGENT_READS_DEPENDENCIES, 1);
     control.raise(Field.OPEN_EPOCH, firstEpoch);
     control.raise(Field.ADMITTED_STREAM_COUNT, streamCount);
   }
@@ -285,13 +284,19 @@ public final class PublishedLog implements Closeable {
       }
       // The version changes before the service appends, so no byte of another history gets past.
       checkNotDiverged();
+      boolean hasCount = history.countsUntrackedWrites(entry.endPosition());
       LogBlock.visitContent(
           next,
           entry.body(),
-          record ->
-              sink.acceptRecord(
-                  record.streamIndex(), record.bytes(), record.offset(), record.length()),
-          sink::acceptDependency);
+          record -> {
+            sink.acceptRecord(
+                record.streamIndex(), record.bytes(), record.offset(), record.length());
+            if (!hasCount) {
+              sink.acceptUntrackedWrite();
+            }
+          },
+          sink::acceptDependency,
+          sink::acceptUntrackedWrite);
       next = entry.endPosition();
       sink.acceptCommit(next, history.computeMarkerFingerprint(next, entry.fingerprint()));
     }

@@ -45,7 +45,7 @@ final class RunDependencies {
   /** Adds those dependencies of {@code block} whose proofs have at most {@code maxEpoch}. */
   void addBlock(LogReader.Entry block, long maxEpoch) throws IOException {
     LogBlock.visitContent(
-        block.position(), block.body(), _ -> {}, added -> addDependency(added, maxEpoch));
+        block.position(), block.body(), _ -> {}, added -> addDependency(added, maxEpoch), () -> {});
   }
 
   /** Adds those stored dependencies whose proofs have at most {@code maxEpoch}. */

@@ -149,10 +149,11 @@ final class ClientConnection {
       }
       if (request.operation() == Operation.OPEN_STREAM
           && request.stream().equals(DependencyFrame.STREAM)) {
-        server
-            .evidence()
-            .verifyDependencies(DependencyFrame.readProofs(request.arguments()))
-            .forEach(dependencies::addDependency);
+        dependencies.addDependencies(
+            server.evidence().verifyDependencies(DependencyFrame.readProofs(request.arguments())));
+        if (DependencyFrame.readUntrackedMark(request.arguments())) {
+          dependencies.markIncomplete();
+        }
         return;
       }
       Integer streamIndex = server.streamIndexes().get(request.stream());

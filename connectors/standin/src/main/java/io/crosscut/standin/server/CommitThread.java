@@ -3,7 +3,7 @@ package io.crosscut.standin.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.crosscut.connector.source.Dependency;
+import io.crosscut.connector.source.Dependencies;
 import io.crosscut.standin.service.Service;
 import io.crosscut.standinclient.wire.FrameLoop;
 import io.crosscut.standinclient.wire.FrameWriter;
@@ -22,10 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Executes the writes of all connections in group commits, and acknowledges them. */
 public final class CommitThread implements Closeable {
   private record QueuedWrite(
-      ClientConnection connection,
-      int streamIndex,
-      Request request,
-      List<Dependency> dependencies) {}
+      ClientConnection connection, int streamIndex, Request request, Dependencies dependencies) {}
 
   private static final int MAX_QUEUED_BYTES = 4 << 20;
 
@@ -91,14 +88,11 @@ public final class CommitThread implements Closeable {
   }
 
   void submitWrite(
-      ClientConnection connection,
-      int streamIndex,
-      Request request,
-      List<Dependency> dependencies) {
+      ClientConnection connection, int streamIndex, Request request, Dependencies dependencies) {
     synchronized (lock) {
       if (!isStopping) {
         queuedBytes.addAndGet(
-            request.arguments().getSize() + DEPENDENCY_BYTES * dependencies.size());
+            request.arguments().getSize() + DEPENDENCY_BYTES * dependencies.listed().size());
         queuedWrites.add(new QueuedWrite(connection, streamIndex, request, dependencies));
         if (queuedWrites.size() == 1) {
           lock.notifyAll();
@@ -143,6 +137,10 @@ public final class CommitThread implements Closeable {
       // The client repeats these on its next connection, where it may have seen them refused.
       if (!connection.isClosed()) {
         pipeline.getLog().addDependencies(write.dependencies());
+        if (!write.dependencies().isComplete()
+            || !connection.getHandshake().marksUntrackedWrites()) {
+          pipeline.getLog().markUntracked(write.request().token().epoch());
+        }
         FrameWriter reply =
             pipeline.executeWrite(
                 service,

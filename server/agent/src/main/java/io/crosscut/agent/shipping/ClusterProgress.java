@@ -41,6 +41,9 @@ public final class ClusterProgress {
   /** The {@link #shippedSavedEpoch} that the source has stored with its last marker. */
   public volatile long sourceSavedEpoch;
 
+  /** See {@link io.crosscut.protocol.message.ShippingProtocol.AgentReport#untrackedWriteCount}. */
+  public volatile long untrackedWriteCount;
+
   long getSavedEpoch() {
     return savedEpoch.get();
   }

@@ -132,9 +132,10 @@ final class TransferReader {
         new DeltaManifest.Context(
             progress.topologyEpoch, savedEpoch, source.isSealedAt(entry.marker()));
     source.verifyMarker(entry.marker());
-    if (encoder.needsRunEnds()) {
+    if (encoder.needsRunEnds(entry.marker())) {
       encoder.acceptRunEnds(cursor.listRunEnds(entry.marker()));
     }
     encoder.finishDelta(entry, context, null);
+    progress.untrackedWriteCount = encoder.getUntrackedWriteCount();
   }
 }

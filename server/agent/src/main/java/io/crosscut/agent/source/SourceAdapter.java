@@ -382,12 +382,16 @@ public final class SourceAdapter {
     }
   }
 
-  private record BoundedSink(RecordSink sink) implements RecordSink {
+  /** Unless {@code reportsDependencies}, counts every record as untracked, and each only once. */
+  private record BoundedSink(RecordSink sink, boolean reportsDependencies) implements RecordSink {
     @Override
     public void acceptRecord(int streamIndex, byte[] bytes, int offset, int length)
         throws IOException {
       checkSize("a record", length, MAX_RECORD_BYTES);
       sink.acceptRecord(streamIndex, bytes, offset, length);
+      if (!reportsDependencies) {
+        sink.acceptUntrackedWrite();
+      }
     }
 
     @Override
@@ -399,6 +403,13 @@ public final class SourceAdapter {
     public void acceptDependency(Dependency dependency) {
       sink.acceptDependency(dependency);
     }
+
+    @Override
+    public void acceptUntrackedWrite() {
+      if (reportsDependencies) {
+        sink.acceptUntrackedWrite();
+      }
+    }
   }
 
   private record Cursor(SourceCursor cursor) implements SourceCursor {
@@ -406,14 +417,16 @@ public final class SourceAdapter {
     public void readOpenEpoch(long epoch, int maxBytes, RecordSink sink) throws IOException {
       var _ =
           readLog(
-              "read the log",
-              toTask(() -> cursor.readOpenEpoch(epoch, maxBytes, new BoundedSink(sink))));
+              "read the log", toTask(() -> cursor.readOpenEpoch(epoch, maxBytes, wrapSink(sink))));
     }
 
     @Override
     public boolean readToMarker(Marker marker, int maxBytes, RecordSink sink) throws IOException {
-      return readLog(
-          "read the log", () -> cursor.readToMarker(marker, maxBytes, new BoundedSink(sink)));
+      return readLog("read the log", () -> cursor.readToMarker(marker, maxBytes, wrapSink(sink)));
+    }
+
+    private RecordSink wrapSink(RecordSink sink) {
+      return new BoundedSink(sink, cursor.reportsDependencies());
     }
 
     @Override
@@ -441,7 +454,10 @@ public final class SourceAdapter {
     @Override
     public boolean readRecords(int maxBytes, RecordSink sink) throws IOException {
       return readSnapshot(
-          "read a snapshot", () -> snapshot.readRecords(maxBytes, new BoundedSink(sink)));
+          "read a snapshot",
+          () ->
+              snapshot.readRecords(
+                  maxBytes, new BoundedSink(sink, /* reportsDependencies= */ true)));
     }
 
     /**

@@ -15,18 +15,18 @@ import java.util.OptionalLong;
  * @param positions the previous marker, and then the end of each commit; of a delta with more than
  *     {@link #MAX_COMMIT_COUNT}, only the last ones
  * @param fingerprints for each of {@code positions}, the fingerprint that a marker there would have
- * @param runEndPositions from {@link SourceCursor#listRunEnds}, if the delta has too many commits,
- *     follows a snapshot, or has a multiple of {@link #RUN_LIST_INTERVAL} as its epoch
+ * @param runEndPositions the run table, from {@link SourceCursor#listRunEnds}; empty unless this is
+ *     the delta of {@link DeltaManifest#findRunTableEpoch}
  */
 public record CommitIndex(
     long[] positions, long[] fingerprints, long[] runEndPositions, long[] runEndFingerprints) {
   /** Bounds the index at about 1 MiB, which is over two minutes of group commits. */
   public static final int MAX_COMMIT_COUNT = 1 << 16;
 
-  /** The runs are repeated in every such delta, because compaction deletes the earlier ones. */
+  /**
+   * Releases up to 2.0.0 listed the last 256 runs in each delta whose epoch is a multiple of this.
+   */
   public static final int RUN_LIST_INTERVAL = 8;
-
-  private static final int MAX_RUN_COUNT = 256;
 
   /** The index of a delta that release 1.0.0 stored, and of a part of a base. */
   public static final CommitIndex NONE = new CommitIndex(new long[0], new long[0]);
@@ -49,7 +49,30 @@ public record CommitIndex(
     int index = found < 0 ? -found - 1 : found;
     return index > 0
         && index < runEndPositions.length
-        && fingerprint >>> Integer.SIZE != runEndFingerprints[index] >>> Integer.SIZE;
+        && !isSameRun(fingerprint, runEndFingerprints[index]);
+  }
+
+  /** Returns this index without its commits. */
+  public CommitIndex selectRunTable() {
+    return new CommitIndex(new long[0], new long[0], runEndPositions, runEndFingerprints);
+  }
+
+  /**
+   * Returns the run table with its last run continued to {@code end}, if that run has written
+   * {@code end}.
+   */
+  public CommitIndex extendLastRun(LogPosition end) {
+    int lastIndex = runEndPositions.length - 1;
+    if (lastIndex < 0 || !isSameRun(runEndFingerprints[lastIndex], end.fingerprint())) {
+      return this;
+    }
+    long[] extendedPositions = runEndPositions.clone();
+    extendedPositions[lastIndex] = Math.max(runEndPositions[lastIndex], end.offset());
+    return new CommitIndex(positions, fingerprints, extendedPositions, runEndFingerprints);
+  }
+
+  static boolean isSameRun(long fingerprint, long otherFingerprint) {
+    return fingerprint >>> Integer.SIZE == otherFingerprint >>> Integer.SIZE;
   }
 
   private static void requireEqualLength(long[] positions, long[] fingerprints) {
@@ -77,19 +100,15 @@ public record CommitIndex(
     private List<LogPosition> runEnds = List.of();
 
     public void addCommit(long position, long fingerprint) {
-      if (isFull()) {
+      if (commits.size() == MAX_COMMIT_COUNT) {
         commits.removeFirst();
       }
       commits.addLast(new LogPosition(position, fingerprint));
     }
 
-    boolean isFull() {
-      return commits.size() == MAX_COMMIT_COUNT;
-    }
-
-    /** Keeps the newest of {@code ends} for the current delta. */
+    /** Makes {@code ends} the run table of the current delta. */
     void setRunEnds(List<LogPosition> ends) {
-      runEnds = ends.subList(Math.max(0, ends.size() - MAX_RUN_COUNT - 1), ends.size());
+      runEnds = ends;
     }
 
     /** Ends a delta. Its last commit is the first of the next index. */

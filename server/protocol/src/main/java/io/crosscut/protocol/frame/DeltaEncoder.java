@@ -1,10 +1,12 @@
 package io.crosscut.protocol.frame;
 
 import io.crosscut.connector.source.BlobObject;
+import io.crosscut.connector.source.Dependencies;
 import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.DependencySet;
 import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.platform.codec.ByteWriter;
@@ -37,7 +39,16 @@ public final class DeltaEncoder implements RecordSink {
   private long recordCount;
   private long recordBytes;
   private long blobBytes;
-  private boolean followsSnapshot;
+  private long untrackedCount;
+
+  /** The untracked writes of the generation's finished deltas. */
+  private long finishedUntrackedCount;
+
+  /** The last delta with the run table; 0 if there is none, or a release up to 2.0.0 wrote it. */
+  private long runTableEpoch;
+
+  /** The fingerprint of the last marker. */
+  private long lastFingerprint;
 
   /** The number of leading {@link #transfers} that precede the last commit. */
   private int committedTransferCount;
@@ -52,6 +63,11 @@ public final class DeltaEncoder implements RecordSink {
     chains = new StreamChains(previousChains);
     previousChain = StreamChains.combineChains(previousChains);
     epoch = previous == null ? sequence.getFirstNumber() : previous.getEpoch() + 1;
+    if (previous != null) {
+      finishedUntrackedCount = previous.countUntrackedWrites().generationCount();
+      runTableEpoch = previous.runTableEpoch();
+      lastFingerprint = LogPosition.fromMarker(previous.markerEntry().marker()).fingerprint();
+    }
   }
 
   /** Returns the epoch of the delta that records are added to. */
@@ -77,6 +93,11 @@ public final class DeltaEncoder implements RecordSink {
   /** Returns the number of blobs in the current delta. */
   public int getBlobCount() {
     return blobs.size();
+  }
+
+  /** Returns the number of untracked writes in the generation's finished deltas. */
+  public long getUntrackedWriteCount() {
+    return finishedUntrackedCount;
   }
 
   /** Makes the next record frames smaller or cheaper. */
@@ -120,9 +141,14 @@ public final class DeltaEncoder implements RecordSink {
     dependencies.addDependency(dependency);
   }
 
+  @Override
+  public void acceptUntrackedWrite() {
+    untrackedCount++;
+  }
+
   /** Starts the first delta after a snapshot at {@code start}. */
   public void acceptEarlierHistory(EarlierHistory history, LogPosition start) {
-    followsSnapshot = true;
+    untrackedCount += history.hasUntrackedWrites() ? 1 : 0;
     for (LogPosition commit : history.commits()) {
       if (commit.offset() < start.offset()) {
         commits.addCommit(commit.offset(), commit.fingerprint());
@@ -132,15 +158,19 @@ public final class DeltaEncoder implements RecordSink {
     history.dependencies().forEach(dependencies::addDependency);
   }
 
-  /** Returns whether the current delta must receive {@link #acceptRunEnds}. */
-  public boolean needsRunEnds() {
-    return followsSnapshot || commits.isFull() || epoch % CommitIndex.RUN_LIST_INTERVAL == 0;
+  /**
+   * Returns whether the current delta, which ends at {@code marker}, must receive {@link
+   * #acceptRunEnds}: no earlier delta has the run table, or the service has started another run.
+   */
+  public boolean needsRunEnds(Marker marker) {
+    return runTableEpoch == 0
+        || !CommitIndex.isSameRun(lastFingerprint, LogPosition.fromMarker(marker).fingerprint());
   }
 
   /** Adds the result of {@link SourceCursor#listRunEnds} to the current delta. */
   public void acceptRunEnds(List<LogPosition> runEnds) {
     commits.setRunEnds(runEnds);
-    followsSnapshot = false;
+    runTableEpoch = epoch;
   }
 
   /** Ends the current frame early, unless it is empty. */
@@ -163,6 +193,9 @@ public final class DeltaEncoder implements RecordSink {
   public void finishDelta(
       MarkerEntry entry, DeltaManifest.Context context, DeltaManifest.@Nullable BaseEnd baseEnd) {
     finishFrame();
+    Dependencies deltaDependencies = dependencies.takeDependencies();
+    long deltaCount = Math.max(untrackedCount, deltaDependencies.isComplete() ? 0 : 1);
+    finishedUntrackedCount += deltaCount;
     DeltaManifest manifest =
         new DeltaManifest(
             entry,
@@ -173,18 +206,24 @@ public final class DeltaEncoder implements RecordSink {
             previousChain,
             chains.addMarker(entry.marker()),
             context,
-            baseEnd);
+            baseEnd,
+            sequence.isBase()
+                ? null
+                : new DeltaManifest.UntrackedWrites(deltaCount, finishedUntrackedCount),
+            runTableEpoch);
     transfers.add(
         new FrameTransfer(
             epoch,
             sequence.isBase()
                 ? manifest.toFrame(sequence)
                 : manifest.toIndexedFrame(
-                    sequence, commits.finishIndex(), dependencies.takeDependencies())));
+                    sequence, commits.finishIndex(), deltaDependencies.listed())));
     previousChain = manifest.getChain();
     epoch++;
     recordFrameCount = 0;
     recordCount = 0;
+    untrackedCount = 0;
+    lastFingerprint = LogPosition.fromMarker(entry.marker()).fingerprint();
     blobs.clear();
   }
 

@@ -36,11 +36,6 @@ public record DeltaManifest(
     @Nullable BaseEnd baseEnd,
     @Nullable UntrackedWrites untrackedWrites,
     long runTableEpoch) {
-  /**
-   * Releases up to 2.0.0 listed the last 256 runs in each delta whose epoch is a multiple of this.
-   */
-  private static final int EARLIER_RUN_LIST_INTERVAL = 8;
-
   public DeltaManifest {
     if (recordFrameCount < 0) {
       throw new IllegalArgumentException("recordFrameCount " + recordFrameCount + " is negative");
@@ -164,7 +159,9 @@ public record DeltaManifest(
 
   /** Returns the last delta up to this one that lists the source's runs. */
   public long findRunTableEpoch() {
-    return runTableEpoch > 0 ? runTableEpoch : getEpoch() - getEpoch() % EARLIER_RUN_LIST_INTERVAL;
+    return runTableEpoch > 0
+        ? runTableEpoch
+        : getEpoch() - getEpoch() % CommitIndex.RUN_LIST_INTERVAL;
   }
 
   /** Returns a hash of the source's whole history up to this delta's marker. */

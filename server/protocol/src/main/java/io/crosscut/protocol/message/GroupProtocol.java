@@ -1,5 +1,8 @@
 package io.crosscut.protocol.message;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.topology.TopologyVersion;
 import java.util.List;
@@ -11,14 +14,28 @@ public sealed interface GroupProtocol extends ProtocolMessage {
    * The cuts of which two nodes of one group store that group's share with equal hashes.
    *
    * @param ageEvidence {@link Watermark#ageEvidence} for the group's share of the newest of them
+   * @param untrackedCuts {@link Watermark#untrackedCuts} for the group's share
    */
-  record Confirmation(IntervalSet cuts, @Nullable EpochRecord ageEvidence) {
-    public static final Confirmation NONE = new Confirmation(IntervalSet.EMPTY, null);
+  record Confirmation(
+      IntervalSet cuts, @Nullable EpochRecord ageEvidence, @Nullable IntervalSet untrackedCuts) {
+    public static final Confirmation NONE =
+        new Confirmation(IntervalSet.EMPTY, null, IntervalSet.EMPTY);
+
+    /** Without {@code untrackedCuts}, no cut is known to be tracked. */
+    public Confirmation {
+      untrackedCuts = requireNonNullElse(untrackedCuts, cuts);
+    }
+
+    @Override
+    public IntervalSet untrackedCuts() {
+      return requireNonNull(untrackedCuts);
+    }
 
     public Confirmation unite(Confirmation other) {
       return new Confirmation(
           cuts.unite(other.cuts),
-          other.cuts.getLast() > cuts.getLast() ? other.ageEvidence : ageEvidence);
+          other.cuts.getLast() > cuts.getLast() ? other.ageEvidence : ageEvidence,
+          untrackedCuts().unite(other.untrackedCuts()));
     }
   }
 

@@ -1,5 +1,8 @@
 package io.crosscut.protocol.message;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
@@ -98,12 +101,17 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
   /**
    * Consecutive stored cuts of the same generations, with a hash of all chains at the last one.
    *
-   * @param isChecked the sender has checked their dependencies with its topology (rule 20), which a
-   *     node of protocol 3 has not
+   * @param untrackedCuts {@link Watermark#untrackedCuts} by the sender's check of their
+   *     dependencies (rule 20); all of them if it is null
    */
-  record StoredCutRange(long first, long last, long hash, boolean isChecked) {
-    public StoredCutRange(long first, long last, long hash) {
-      this(first, last, hash, false);
+  record StoredCutRange(long first, long last, long hash, @Nullable IntervalSet untrackedCuts) {
+    public StoredCutRange {
+      untrackedCuts = requireNonNullElse(untrackedCuts, IntervalSet.ofRange(first, last));
+    }
+
+    @Override
+    public IntervalSet untrackedCuts() {
+      return requireNonNull(untrackedCuts);
     }
   }
 

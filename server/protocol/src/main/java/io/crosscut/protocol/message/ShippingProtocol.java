@@ -186,6 +186,7 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
    * @param sentBytes the payload of all frames that this process has sent, retransmissions included
    * @param isServiceUnresponsive the service is down or hangs, which delays no cut
    * @param isSpareMissing this process has had a spare or was one, and now has none
+   * @param untrackedWriteCount the untracked writes in the generation's deltas so far (rule 22)
    */
   record AgentReport(
       AgentState state,
@@ -199,9 +200,10 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
       List<Long> sealRequestIds,
       List<RefusedCopy> refusedCopies,
       boolean isServiceUnresponsive,
-      boolean isSpareMissing)
+      boolean isSpareMissing,
+      long untrackedWriteCount)
       implements ShippingProtocol {
-    /** Creates a report without a failed process. */
+    /** Creates a report without a failed process or an untracked write. */
     public AgentReport(
         AgentState state,
         String detail,
@@ -225,7 +227,8 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
           sealRequestIds,
           refusedCopies,
           /* isServiceUnresponsive= */ false,
-          /* isSpareMissing= */ false);
+          /* isSpareMissing= */ false,
+          /* untrackedWriteCount= */ 0);
     }
 
     public AgentReport withFailedProcesses(boolean serviceUnresponsive, boolean spareMissing) {
@@ -241,7 +244,25 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
           sealRequestIds,
           refusedCopies,
           serviceUnresponsive,
-          spareMissing);
+          spareMissing,
+          untrackedWriteCount);
+    }
+
+    public AgentReport withUntrackedWriteCount(long count) {
+      return new AgentReport(
+          state,
+          detail,
+          markerEpoch,
+          sendingEpoch,
+          unopenedEpoch,
+          roundTripNanos,
+          sentBytes,
+          seeding,
+          sealRequestIds,
+          refusedCopies,
+          isServiceUnresponsive,
+          isSpareMissing,
+          count);
     }
   }
 }

@@ -30,7 +30,7 @@ public record Watermark(
     long finalBelowEpoch,
     @Nullable IntervalSet untrackedCuts) {
   /** Every message between standbys has a watermark, so further ranges are merged. */
-  static final int MAX_UNTRACKED_RANGE_COUNT = 64;
+  public static final int MAX_UNTRACKED_RANGE_COUNT = 64;
 
   public static final Watermark NONE = new Watermark(0, IntervalSet.EMPTY, null);
 

@@ -3,7 +3,10 @@ package io.crosscut.protocol.frame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.connector.source.LogPosition;
+import io.crosscut.protocol.marker.MarkerEntry;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class CommitIndexTest {
@@ -31,15 +34,43 @@ final class CommitIndexTest {
   }
 
   @Test
-  void deltaWithTooManyCommitsNeedsTheRunEnds() {
-    DeltaEncoder encoder = new DeltaEncoder(new SequenceId("db", 1, 1, 0), 1, null);
-    encoder.acceptCommit(0, 0);
-    assertThat(encoder.needsRunEnds()).isFalse();
+  void lastRunIsExtendedOnlyToItsOwnPosition() {
+    CommitIndex.Builder builder = new CommitIndex.Builder();
+    builder.setRunEnds(List.of(LogPosition.START, new LogPosition(20, FIRST_RUN)));
+    CommitIndex index = builder.finishIndex();
 
-    for (long position = 1; position <= CommitIndex.MAX_COMMIT_COUNT; position++) {
-      encoder.acceptCommit(position, FIRST_RUN);
+    assertThat(
+            index.extendLastRun(new LogPosition(50, FIRST_RUN + 7)).hasOtherRunAt(40, SECOND_RUN))
+        .isTrue();
+    assertThat(index.extendLastRun(new LogPosition(50, SECOND_RUN)).hasOtherRunAt(40, SECOND_RUN))
+        .isFalse();
+  }
+
+  @Test
+  void runTableKeepsEveryRun() {
+    CommitIndex.Builder builder = new CommitIndex.Builder();
+    builder.setRunEnds(
+        LongStream.range(0, 1_000)
+            .mapToObj(run -> new LogPosition(10 * run, run * FIRST_RUN))
+            .toList());
+
+    assertThat(builder.finishIndex().hasOtherRunAt(5, SECOND_RUN)).isTrue();
+  }
+
+  @Test
+  void onlyTheFirstDeltaOfEachRunNeedsTheRunEnds() {
+    DeltaEncoder encoder = new DeltaEncoder(new SequenceId("db", 1, 1, 0), 1, null);
+    List<Long> tableEpochs = new ArrayList<>();
+    for (long epoch = 1; epoch <= 20; epoch++) {
+      LogPosition end = new LogPosition(epoch, (epoch < 12 ? FIRST_RUN : SECOND_RUN) + epoch);
+      if (encoder.needsRunEnds(end.toMarker(epoch, 1))) {
+        encoder.acceptRunEnds(List.of(end));
+        tableEpochs.add(epoch);
+      }
+      encoder.finishDelta(
+          new MarkerEntry(1, end.toMarker(epoch, 1), null, 0), DeltaManifest.Context.NONE, null);
     }
 
-    assertThat(encoder.needsRunEnds()).isTrue();
+    assertThat(tableEpochs).containsExactly(1L, 12L);
   }
 }

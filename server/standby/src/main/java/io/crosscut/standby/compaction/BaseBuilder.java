@@ -3,7 +3,6 @@ package io.crosscut.standby.compaction;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.protocol.frame.BaseEncoder;
 import io.crosscut.protocol.frame.BlobExtent;
-import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.frame.Transfer;
@@ -127,7 +126,7 @@ final class BaseBuilder implements Closeable {
 
   private void encodeEntry(LiveStateCursor records) throws IOException {
     if (!records.consumeEntry(encoder)) {
-      encoder.finishBase(new DeltaManifest.BaseEnd(input.readLastDelta()));
+      encoder.finishBase(input.readBaseEnd());
       encoded = true;
     }
     if (encoder.hasTransfers()) {

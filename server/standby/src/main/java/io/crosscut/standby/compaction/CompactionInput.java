@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.protocol.frame.CommitIndex;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.Frames;
@@ -65,8 +66,26 @@ final class CompactionInput {
     return readBytes;
   }
 
-  Delta readLastDelta() throws IOException {
-    return readDelta(locateInput(inputCount - 1));
+  /** Returns the last delta and its run table, which an input delta or the previous base has. */
+  DeltaManifest.BaseEnd readBaseEnd() throws IOException {
+    Delta lastDelta = readDelta(locateInput(inputCount - 1));
+    long tableEpoch = lastDelta.manifest().findRunTableEpoch();
+    boolean isInDelta = tableEpoch > startEpoch;
+    Location table =
+        isInDelta
+            ? new Location(generation, tableEpoch)
+            : new Location(generation.getBaseAt(startEpoch), partCount);
+    try {
+      return new DeltaManifest.BaseEnd(
+          lastDelta,
+          isInDelta
+              ? reader.readCommitIndex(table.sequence(), table.epoch()).selectRunTable()
+              : partCount == 0
+                  ? CommitIndex.NONE
+                  : reader.readRunTable(table.sequence(), partCount));
+    } catch (IOException e) {
+      throw new UnreadableDeltaException(table.sequence(), table.epoch(), e);
+    }
   }
 
   String describeInput(long inputIndex) {

@@ -125,7 +125,9 @@ public final class CatalogLinks {
     if (watermark.timeline() == timeline) {
       // These cuts may be saved on one catalog node only, which can still lose its disk.
       confirmation =
-          confirmation.unite(new Confirmation(watermark.savedEpochs(), watermark.ageEvidence()));
+          confirmation.unite(
+              new Confirmation(
+                  watermark.savedEpochs(), watermark.ageEvidence(), watermark.untrackedCuts()));
     }
     sentCuts = confirmation.cuts();
     GroupProgress progress =

@@ -34,8 +34,10 @@ public final class CutCombiner {
       return current;
     }
     IntervalSet saved = IntervalSet.EMPTY;
+    IntervalSet untracked = IntervalSet.EMPTY;
     for (Map.Entry<Integer, Confirmation> entry : confirmations.entrySet()) {
       saved = saved.unite(entry.getValue().cuts());
+      untracked = untracked.unite(entry.getValue().untrackedCuts());
       addEvidence(entry.getKey(), entry.getValue());
     }
     saved = saved.intersect(openEpochs).subtract(IntervalSet.ofRange(0, current.epoch()));
@@ -64,7 +66,8 @@ public final class CutCombiner {
                 current.savedEpochs().unite(saved),
                 findEvidence(view, saved.getLast()).orElse(current.ageEvidence()),
                 view.getTopology().getVersion(),
-                0));
+                0,
+                untracked.intersect(saved)));
   }
 
   private void addEvidence(int group, Confirmation confirmation) {

@@ -79,7 +79,7 @@ public final class CutConfirmer {
         long last = Math.min(range.last(), view.findLastSimilarEpoch(first));
         Optional<StoredCut> cut = readCut(view, last);
         if (cut.isPresent()) {
-          claims.add(new StoredCutRange(first, last, cut.get().hash()));
+          claims.add(new StoredCutRange(first, last, cut.get().hash(), IntervalSet.EMPTY));
         }
         first = last + 1;
       }
@@ -108,9 +108,15 @@ public final class CutConfirmer {
     return claims;
   }
 
-  /** Returns those of the sorted {@code claims} that are within {@code checkedCuts}, merged. */
+  /**
+   * Returns those of the sorted {@code claims} that are within {@code checkedCuts}, merged, and
+   * each with its part of {@code untrackedCuts}.
+   */
   public static List<StoredCutRange> selectClaims(
-      GroupView view, List<StoredCutRange> claims, IntervalSet checkedCuts) {
+      GroupView view,
+      List<StoredCutRange> claims,
+      IntervalSet checkedCuts,
+      IntervalSet untrackedCuts) {
     List<StoredCutRange> selected = new ArrayList<>();
     for (StoredCutRange claim : claims) {
       if (checkedCuts.findFirstAbsent(claim.first()) > claim.last()) {
@@ -119,7 +125,12 @@ public final class CutConfirmer {
                 && selected.getLast().last() + 1 == claim.first()
                 && view.findLastSimilarEpoch(selected.getLast().last()) >= claim.last();
         long first = extendsPrevious ? selected.removeLast().first() : claim.first();
-        selected.add(new StoredCutRange(first, claim.last(), claim.hash(), /* isChecked= */ true));
+        selected.add(
+            new StoredCutRange(
+                first,
+                claim.last(),
+                claim.hash(),
+                untrackedCuts.intersect(IntervalSet.ofRange(first, claim.last()))));
       }
     }
     return selected;
@@ -128,10 +139,13 @@ public final class CutConfirmer {
   /**
    * Returns the {@code candidates} of each claim whose hash equals this node's at the claim's last
    * cut. A claim that ends after {@code candidates} is ignored: the peer that is ahead confirms
-   * this node's claim instead.
+   * this node's claim instead. A cut is untracked if its claim or {@code untrackedCuts} has it.
    */
   public Confirmation confirmClaims(
-      GroupView view, IntervalSet candidates, List<StoredCutRange> claims) {
+      GroupView view,
+      IntervalSet candidates,
+      List<StoredCutRange> claims,
+      IntervalSet untrackedCuts) {
     Confirmation confirmation = Confirmation.NONE;
     for (StoredCutRange claim : claims) {
       if (candidates.contains(claim.last())) {
@@ -139,7 +153,12 @@ public final class CutConfirmer {
             readCut(view, claim.last()).filter(stored -> stored.hash() == claim.hash());
         if (cut.isPresent()) {
           IntervalSet cuts = candidates.intersect(IntervalSet.ofRange(claim.first(), claim.last()));
-          confirmation = confirmation.unite(new Confirmation(cuts, cut.get().ageEvidence()));
+          confirmation =
+              confirmation.unite(
+                  new Confirmation(
+                      cuts,
+                      cut.get().ageEvidence(),
+                      untrackedCuts.unite(claim.untrackedCuts()).intersect(cuts)));
         }
       }
     }

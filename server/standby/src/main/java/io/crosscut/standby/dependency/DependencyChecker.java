@@ -1,7 +1,9 @@
 package io.crosscut.standby.dependency;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.connector.source.Dependencies;
 import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.EventLoop;
@@ -9,6 +11,7 @@ import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
+import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
@@ -31,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets this node claim a stored cut only when the cut has the dependencies of the group's deltas,
- * or a committed break records their loss (rule 20). See journal/kb11-write-dependencies.md.
+ * or a committed break records their loss (rule 20). It finds the cuts with a dependency that it
+ * cannot check (rule 22). See journal/kb11-write-dependencies.md.
  */
 public final class DependencyChecker {
   /** How many consecutive cuts are checked concurrently. */
@@ -45,12 +49,20 @@ public final class DependencyChecker {
     /** Null until the dependencies are read. */
     @Nullable List<DependencyQuery> queries;
 
+    /** Whether {@link #queries} have every dependency of the cut's deltas. */
+    boolean isComplete;
+
     boolean isReading;
     boolean isRetryScheduled;
     long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
 
     boolean isSatisfied() {
       return queries != null && queries.stream().allMatch(DependencyQuery::isSatisfied);
+    }
+
+    boolean isUntracked() {
+      return !isComplete
+          || requireNonNull(queries).stream().anyMatch(DependencyQuery::hasUnknownVerdict);
     }
   }
 
@@ -62,6 +74,10 @@ public final class DependencyChecker {
   private TopologyVersion topologyVersion = Topology.NONE.getVersion();
   private IntervalSet storedCuts = IntervalSet.EMPTY;
   private IntervalSet checkedCuts = IntervalSet.EMPTY;
+
+  /** Has each of the {@link #checkedCuts} with an untracked write. */
+  private IntervalSet untrackedCuts = IntervalSet.EMPTY;
+
   private List<Long> epochsAfterGaps = List.of();
 
   /**
@@ -104,6 +120,7 @@ public final class DependencyChecker {
     }
     storedCuts = CutConfirmer.findOpenEpochs(durableState).intersect(durableState.getStoredCuts());
     checkedCuts = checkedCuts.intersect(storedCuts);
+    untrackedCuts = untrackedCuts.intersect(checkedCuts);
     checks.keySet().removeIf(epoch -> !storedCuts.contains(epoch));
     startEpochs.clear();
     storedCuts.listRanges().forEach(range -> startEpochs.add(range.first()));
@@ -123,7 +140,10 @@ public final class DependencyChecker {
     for (long startEpoch : startEpochs) {
       long nextEpoch = checkedCuts.findFirstAbsent(startEpoch);
       while (checks.containsKey(nextEpoch) && checks.get(nextEpoch).isSatisfied()) {
-        checks.remove(nextEpoch);
+        if (checks.remove(nextEpoch).isUntracked()) {
+          untrackedCuts =
+              untrackedCuts.add(nextEpoch).limitRangeCount(Watermark.MAX_UNTRACKED_RANGE_COUNT);
+        }
         checkedCuts = checkedCuts.add(nextEpoch);
         nextEpoch = checkedCuts.findFirstAbsent(nextEpoch);
       }
@@ -140,7 +160,7 @@ public final class DependencyChecker {
       }
       scheduleRetry(nextEpoch);
     }
-    writer.setCheckedCuts(topologyVersion, checkedCuts);
+    writer.setCheckedCuts(topologyVersion, checkedCuts, untrackedCuts);
   }
 
   /** Repeats the oldest check, because another group may not have stored its share yet. */
@@ -173,12 +193,23 @@ public final class DependencyChecker {
           dependencies -> {
             check.isReading = false;
             if (dependencies.isPresent() && check.equals(checks.get(epoch))) {
-              check.queries = createQueries(epoch, dependencies.get());
+              check.queries = createQueries(epoch, dependencies.get().listed());
+              check.isComplete = isCheckable(epoch, dependencies.get());
               continueCheck(epoch, check);
               claimCheckedCuts();
             }
           });
     }
+  }
+
+  /** Returns whether {@code dependencies} are complete, and all on sources of cut {@code epoch}. */
+  private boolean isCheckable(long epoch, Dependencies dependencies) {
+    Set<String> sourceNames =
+        writer.getDurableState().getTopology().listSourcesAt(epoch).stream()
+            .map(SourceHistory::getName)
+            .collect(Collectors.toSet());
+    return dependencies.isComplete()
+        && dependencies.listed().stream().map(Dependency::source).allMatch(sourceNames::contains);
   }
 
   /** Ignores the dependencies on a source that is not in cut {@code epoch}. */

@@ -3,6 +3,7 @@ package io.crosscut.standby.dependency;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
+import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import io.crosscut.protocol.message.CatalogProtocol.Verdicts;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.util.Collection;
@@ -18,6 +19,7 @@ final class DependencyQuery {
   private final long acknowledgedEpoch;
   private final int requiredAnswerCount;
   private final Map<String, Long> chainsByAcceptingNode = new HashMap<>();
+  private boolean hasUnknownVerdict;
 
   /**
    * One node can store a history that is never saved, so two nodes of another group must agree. In
@@ -50,7 +52,13 @@ final class DependencyQuery {
                 request, answer.verdicts(), source, acknowledgedEpoch)
             .isEmpty()) {
       chainsByAcceptingNode.put(node, answer.chain());
+      hasUnknownVerdict |= answer.verdicts().contains(Verdict.UNKNOWN);
     }
+  }
+
+  /** Returns whether a node could not check a proof, which makes the cut untracked (rule 22). */
+  boolean hasUnknownVerdict() {
+    return hasUnknownVerdict;
   }
 
   /** Nodes with different chains are asked again, because a repair can replace one's deltas. */

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class ProofChecker {
   private final StoreReader reader;
   private final SequenceId sequence;
-  private final SequenceSnapshot content;
   private final Marker cutMarker;
 
   /** The deltas from here to the cut are stored, and each continues its predecessor. */
@@ -30,17 +29,36 @@ public final class ProofChecker {
   /** Saves the search for a proof that is near its predecessor. */
   private CommitIndex lastIndex = CommitIndex.NONE;
 
-  /** The newest index with the runs. Null until a proof needs it. */
-  private @Nullable CommitIndex runIndex;
+  private final long runTableEpoch;
+
+  /**
+   * The base from which the deltas lead to the cut. It has no part if the generation starts empty.
+   */
+  private final SequenceId base;
+
+  private final long basePartCount;
+
+  /** The runs up to the cut. Null until a proof needs them. */
+  private @Nullable CommitIndex runTable;
+
+  private SequenceId lastReadSequence;
 
   private long lastReadEpoch;
 
   public ProofChecker(
-      StoreReader reader, SequenceId sequence, SequenceSnapshot content, DeltaManifest cut)
+      StoreReader reader,
+      SequenceId sequence,
+      SequenceSnapshot content,
+      DeltaManifest cut,
+      SequenceId base,
+      long basePartCount)
       throws IOException {
     this.reader = reader;
     this.sequence = sequence;
-    this.content = content;
+    this.base = base;
+    this.basePartCount = basePartCount;
+    lastReadSequence = sequence;
+    runTableEpoch = cut.findRunTableEpoch();
     cutMarker = cut.markerEntry().marker();
     firstEpoch = content.findChainStart(cut.getEpoch());
     cutIndex =
@@ -79,23 +97,27 @@ public final class ProofChecker {
 
   /** Without the fingerprint, only the proof of another run has a verdict. */
   private Verdict compareRun(Proof proof) throws IOException {
-    if (runIndex == null) {
-      lastReadEpoch = cutMarker.epoch() - cutMarker.epoch() % CommitIndex.RUN_LIST_INTERVAL;
-      long nextListEpoch = lastReadEpoch + CommitIndex.RUN_LIST_INTERVAL;
-      // During a long outage, compaction deletes the last list before the oldest unsaved cut.
-      if (lastReadEpoch < firstEpoch
-          && content.findChainStart(nextListEpoch) <= cutMarker.epoch()) {
-        lastReadEpoch = nextListEpoch;
-      }
-      runIndex =
-          lastReadEpoch < firstEpoch
-              ? CommitIndex.NONE
-              : reader.readCommitIndex(sequence, lastReadEpoch);
+    if (runTable == null) {
+      runTable = readRunTable().extendLastRun(LogPosition.fromMarker(cutMarker));
     }
-    return lastIndex.hasOtherRunAt(proof.position(), proof.fingerprint())
-            || runIndex.hasOtherRunAt(proof.position(), proof.fingerprint())
+    return runTable.hasOtherRunAt(proof.position(), proof.fingerprint())
         ? Verdict.ABSENT
         : Verdict.UNKNOWN;
+  }
+
+  private CommitIndex readRunTable() throws IOException {
+    if (runTableEpoch >= firstEpoch) {
+      lastReadEpoch = runTableEpoch;
+      return reader.readCommitIndex(sequence, runTableEpoch);
+    }
+    if (basePartCount == 0) {
+      return CommitIndex.NONE;
+    }
+    lastReadSequence = base;
+    lastReadEpoch = basePartCount;
+    CommitIndex table = reader.readRunTable(base, basePartCount);
+    lastReadSequence = sequence;
+    return table;
   }
 
   private static Verdict compareFingerprint(Proof proof, OptionalLong fingerprint) {
@@ -130,6 +152,11 @@ public final class ProofChecker {
   private boolean hasReached(long epoch, long position) throws IOException {
     lastReadEpoch = epoch;
     return LogPosition.fromMarker(reader.readMarker(sequence, epoch)).offset() >= position;
+  }
+
+  /** Returns the sequence of {@link #getLastReadEpoch}. */
+  public SequenceId getLastReadSequence() {
+    return lastReadSequence;
   }
 
   /** After {@link #checkProofs} has thrown, returns the delta that is damaged or has expired. */

@@ -85,9 +85,9 @@ record KnownState(
   }
 
   /**
-   * Returns the cuts that peers on this node's timeline store, oldest first, if the peer or this
-   * node has checked their dependencies. A peer's check can rely on a break, so it counts only if
-   * the peer has the topology {@code durable}.
+   * Returns the cuts that peers on this node's timeline have checked, oldest first. A peer's check
+   * can rely on a break, so it counts only if the peer has the topology {@code durable}, or this
+   * node has checked those cuts too.
    */
   List<StoredCutRange> listPeerClaims(Topology durable, IntervalSet uncheckedCuts) {
     return peers.values().stream()
@@ -97,7 +97,7 @@ record KnownState(
                 peer.claims().stream()
                     .filter(
                         claim ->
-                            (claim.isChecked() && peer.topologyEpoch() == durable.epoch())
+                            peer.topologyEpoch() == durable.epoch()
                                 || uncheckedCuts.findFirstPresent(claim.first()) > claim.last()))
         .sorted(Comparator.comparingLong(StoredCutRange::first))
         .toList();

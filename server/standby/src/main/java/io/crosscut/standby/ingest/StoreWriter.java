@@ -102,6 +102,7 @@ public final class StoreWriter {
   private boolean confirmingPaused;
   private TopologyVersion checkedVersion = Topology.NONE.getVersion();
   private IntervalSet checkedCuts = IntervalSet.EMPTY;
+  private IntervalSet untrackedCuts = IntervalSet.EMPTY;
   private GroupView view;
   private Topology refusedTopology = Topology.NONE;
   private Retention retention;
@@ -188,7 +189,8 @@ public final class StoreWriter {
   /** Returns the stored cuts that are not known to be saved. */
   public List<StoredCutRange> getClaims() {
     return diskCurrent
-        ? CutConfirmer.selectClaims(durableState.view(), lastBatch.claims(), getCheckedCandidates())
+        ? CutConfirmer.selectClaims(
+            durableState.view(), lastBatch.claims(), getCheckedCandidates(), untrackedCuts)
         : List.of();
   }
 
@@ -403,8 +405,13 @@ public final class StoreWriter {
     }
   }
 
-  /** Allows claims of {@code cuts}, for as long as the durable topology has {@code version}. */
-  public void setCheckedCuts(TopologyVersion version, IntervalSet cuts) {
+  /**
+   * Allows claims of {@code cuts}, for as long as the durable topology has {@code version}.
+   *
+   * @param untracked has each of {@code cuts} with an untracked write
+   */
+  public void setCheckedCuts(TopologyVersion version, IntervalSet cuts, IntervalSet untracked) {
+    untrackedCuts = untracked;
     IntervalSet newCuts = cuts.subtract(checkedCuts);
     checkedVersion = version;
     checkedCuts = cuts;
@@ -559,6 +566,7 @@ public final class StoreWriter {
             new TreeMap<>(peers),
             List.copyOf(otherGroups.values()));
     IntervalSet claimableCuts = checkedCuts;
+    IntervalSet ownUntrackedCuts = untrackedCuts;
     DurableState previous = durableState;
     boolean isCurrent = diskCurrent;
     IntervalSet openEpochs =
@@ -570,7 +578,8 @@ public final class StoreWriter {
     List<StoredCutRange> peerClaims =
         known.listPeerClaims(previous.getTopology(), candidates.subtract(getCheckedCandidates()));
     return () -> {
-      Confirmation confirmation = confirmer.confirmClaims(previous.view(), candidates, peerClaims);
+      Confirmation confirmation =
+          confirmer.confirmClaims(previous.view(), candidates, peerClaims, ownUntrackedCuts);
       Watermark saved = previous.getWatermark().getMaximum(known.watermark());
       if (previous.view().getGroup() == ClusterConfig.CATALOG_GROUP) {
         Map<Integer, Confirmation> confirmations =

@@ -1,9 +1,10 @@
 package io.crosscut.standby.read;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.crosscut.connector.source.Dependency;
+import io.crosscut.connector.source.Dependencies;
 import io.crosscut.connector.source.DependencySet;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.platform.Clock;
@@ -51,6 +52,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads stored data for restores, agents and peers. Damaged data is reported as absent, so that the
@@ -65,6 +67,9 @@ public final class ReadService {
 
   private static final int MAX_REPLY_ITEMS = 512;
   private static final int MAX_QUEUED_PROOF_CHECKS = 1024;
+
+  /** A cut whose deltas in one group have the proofs of more connections is untracked. */
+  private static final int MAX_CUT_CONNECTION_COUNT = 1 << 16;
 
   /** A restore that began before a compaction ended keeps its input by reading it this often. */
   private static final long READ_GRACE_NANOS = SECONDS.toNanos(5);
@@ -81,6 +86,9 @@ public final class ReadService {
     final int maxItems;
     long byteCount;
     long failedEpoch;
+
+    /** The sequence of {@link #failedEpoch}, if that is not the requested one. */
+    @Nullable SequenceId failedSequence;
 
     ReplyBuilder(int maxBytes, int maxItems) {
       this.maxItems = Math.min(maxItems, MAX_REPLY_ITEMS);
@@ -232,8 +240,9 @@ public final class ReadService {
     SequenceSnapshot content = durableState.getSequence(sequence);
     ReaderThread thread = query.isDependencyCheck() ? dependencyThread : proofThread;
     Verdicts noVerdicts = new Verdicts(0, List.of(), 0);
+    Optional<Long> startEpoch = durableState.findStartEpoch(sequence, query.epoch());
     if (query.epoch() < sequence.generation()
-        || durableState.findStartEpoch(sequence, query.epoch()).isEmpty()
+        || startEpoch.isEmpty()
         || thread.taskCount >= MAX_QUEUED_PROOF_CHECKS) {
       callback.accept(noVerdicts);
       return;
@@ -245,7 +254,15 @@ public final class ReadService {
         LongStream.of(query.epoch()),
         (reader, epoch, reply) -> {
           Delta delta = readDelta(reader, durableState, sequence, epoch);
-          ProofChecker checker = new ProofChecker(reader, sequence, content, delta.manifest());
+          SequenceId base = sequence.getBaseAt(startEpoch.get());
+          ProofChecker checker =
+              new ProofChecker(
+                  reader,
+                  sequence,
+                  content,
+                  delta.manifest(),
+                  base,
+                  durableState.getSequence(base).partCount());
           try {
             reply.addItem(
                 new Verdicts(
@@ -255,6 +272,7 @@ public final class ReadService {
                 0);
           } catch (IOException damagedOrExpired) {
             reply.failedEpoch = checker.getLastReadEpoch();
+            reply.failedSequence = checker.getLastReadSequence();
             reader.close();
           }
         },
@@ -281,9 +299,9 @@ public final class ReadService {
    * cutEpoch}. The result is empty if one is unreadable.
    */
   public void readDependencies(
-      long firstEpoch, long cutEpoch, Consumer<Optional<List<Dependency>>> callback) {
+      long firstEpoch, long cutEpoch, Consumer<Optional<Dependencies>> callback) {
     DurableState durableState = writer.getDurableState();
-    DependencySet dependencies = new DependencySet();
+    DependencySet dependencies = new DependencySet(MAX_CUT_CONNECTION_COUNT);
     StoreReader reader = dependencyThread.reader;
     dependencyThread.worker.submit(
         () -> {
@@ -301,9 +319,7 @@ public final class ReadService {
                         new ReplyBuilder<>(MAX_REPLY_BYTES, 1),
                         LongStream.rangeClosed(startEpoch, cutEpoch).iterator(),
                         (_, epoch, _) ->
-                            reader
-                                .readDependencies(sequence, epoch)
-                                .forEach(dependencies::addDependency))
+                            dependencies.addDependencies(reader.readDependencies(sequence, epoch)))
                     .failedEpoch;
             if (failedEpoch > 0) {
               failedEpochs.put(sequence, failedEpoch);
@@ -425,7 +441,8 @@ public final class ReadService {
         reply -> {
           thread.taskCount--;
           if (reply.failedEpoch > 0) {
-            scrubber.prioritizeCheck(sequence, reply.failedEpoch);
+            scrubber.prioritizeCheck(
+                requireNonNullElse(reply.failedSequence, sequence), reply.failedEpoch);
           }
           callback.accept(reply.items);
         });

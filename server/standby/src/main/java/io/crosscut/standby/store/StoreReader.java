@@ -2,7 +2,7 @@ package io.crosscut.standby.store;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.crosscut.connector.source.Dependency;
+import io.crosscut.connector.source.Dependencies;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
@@ -123,8 +123,17 @@ public final class StoreReader implements Closeable {
     return manifest.markerEntry().marker();
   }
 
-  public List<Dependency> readDependencies(SequenceId sequence, long epoch) throws IOException {
-    return DeltaManifest.decodeDependencies(readManifestFrame(sequence, epoch));
+  /** Returns the dependencies of a delta, which are incomplete if it has an untracked write. */
+  public Dependencies readDependencies(SequenceId sequence, long epoch) throws IOException {
+    return new Dependencies(
+        DeltaManifest.decodeDependencies(readManifestFrame(sequence, epoch)),
+        readDelta(sequence, epoch).manifest().countUntrackedWrites().deltaCount() == 0);
+  }
+
+  /** Returns the run table of a complete base that has {@code partCount} parts. */
+  public CommitIndex readRunTable(SequenceId base, long partCount) throws IOException {
+    DeltaManifest.BaseEnd end = readDelta(base, partCount).manifest().baseEnd();
+    return end == null || end.runTable() == null ? CommitIndex.NONE : end.runTable();
   }
 
   private Frame readManifestFrame(SequenceId sequence, long epoch) throws IOException {

@@ -164,7 +164,11 @@ class CutConfirmerTest {
       StandbyFixture claimant,
       IntervalSet claimed) {
     return createConfirmer(standby)
-        .confirmClaims(VIEW, candidates, createConfirmer(claimant).createClaims(VIEW, claimed));
+        .confirmClaims(
+            VIEW,
+            candidates,
+            createConfirmer(claimant).createClaims(VIEW, claimed),
+            IntervalSet.EMPTY);
   }
 
   private static CutConfirmer createConfirmer(StandbyFixture standby) {

@@ -43,7 +43,8 @@ class PositionZeroProofTest {
             new long[1],
             DeltaManifest.Context.NONE,
             null);
-    return new ProofChecker(null, SEQUENCE, SequenceSnapshot.createEmpty(SEQUENCE), cut)
+    return new ProofChecker(
+            null, SEQUENCE, SequenceSnapshot.createEmpty(SEQUENCE), cut, SEQUENCE, 0)
         .checkProofs(List.of(new Proof(read.offset(), read.fingerprint(), 0, 0, 0)))
         .getFirst();
   }

@@ -114,7 +114,12 @@ final class ProofCheckerTest {
     try (StoreReader reader =
         new StoreReader(simulation.getHost(self.name()).getDisk().openDirectly(), layout)) {
       return new ProofChecker(
-              reader, SEQUENCE, content, reader.readDelta(SEQUENCE, CUT_EPOCH).manifest())
+              reader,
+              SEQUENCE,
+              content,
+              reader.readDelta(SEQUENCE, CUT_EPOCH).manifest(),
+              SEQUENCE,
+              0)
           .checkProofs(List.of(proofs));
     }
   }

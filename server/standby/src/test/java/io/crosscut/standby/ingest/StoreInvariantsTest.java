@@ -80,7 +80,7 @@ class StoreInvariantsTest {
     StoreInvariants.checkSavedCuts(
         node.writer.getView(),
         timeline,
-        Map.of(1, new Confirmation(confirmed, null)),
+        Map.of(1, new Confirmation(confirmed, null, IntervalSet.EMPTY)),
         current,
         next);
   }

@@ -9,8 +9,6 @@ import io.crosscut.admin.WatermarkReader;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.Proof;
-import io.crosscut.knownbugs.KnownBug;
-import io.crosscut.protocol.frame.CommitIndex;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.simulation.SimulatedDisk;
@@ -113,18 +111,17 @@ final class DependencyScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB294", failure = UNCLOSED_CUTS)
   void writeToAnImageIsFlaggedAfterACoordinatorOutageLongerThanTheRetention() {
     checkWriteToImageDuringOutage(node -> node.name.startsWith("coordinator"));
   }
 
-  /** The retention has 20 epochs, but during the outage the last list of runs expires. */
+  /** The retention has 20 epochs, and during the outage compaction deletes every saved delta. */
   private void checkWriteToImageDuringOutage(Predicate<SimulatedNode> isStopped) {
     startGroups(1, 1, SystemParameters.createBuilder().withRetentionS(2.0));
     SourceCopy image = bootClone(copyDisk(database));
     system.runUntil(
-        "the open epoch follows a list of runs",
-        () -> region.findOpenEpoch() % CommitIndex.RUN_LIST_INTERVAL == 1,
+        "the open epoch is 1 more than a multiple of 8",
+        () -> region.findOpenEpoch() % 8 == 1,
         TIMEOUT);
     Write largeRow =
         writeRecord(database, region.getService(database.name), HybridTimestamp.ZERO, 30_000);
