@@ -13,11 +13,6 @@ import java.util.TreeSet;
 
 /** Checks the hold that each break needs, and the flags that acknowledgements leave. */
 final class BreakChecker {
-  /** The cuts of all requests to acknowledge, and of those that the catalog has confirmed. */
-  final Set<Long> requestedAcknowledgements = new TreeSet<>();
-
-  final Set<Long> confirmedAcknowledgements = new TreeSet<>();
-
   /** The cuts whose release an operator has requested. That also ends an automatic hold. */
   final Set<Long> releasedEpochs = new TreeSet<>();
 
@@ -26,7 +21,10 @@ final class BreakChecker {
 
   private final ExpectedBackup expected;
 
-  BreakChecker(ExpectedBackup expected) {
+  private final FlagOracle oracle;
+
+  BreakChecker(ExpectedBackup expected, FlagOracle oracle) {
+    this.oracle = oracle;
     this.expected = expected;
   }
 
@@ -47,7 +45,7 @@ final class BreakChecker {
   /** Returns whether the holds and flags have reached their final state. */
   boolean hasConverged(IntervalSet savedEpochs) {
     Retention retention = expected.getRetention();
-    return retention.getPolicy().acknowledgedEpochs().containsAll(confirmedAcknowledgements)
+    return retention.getPolicy().acknowledgedEpochs().containsAll(oracle.confirmedAcknowledgements)
         && listBreaksWithHold(savedEpochs).stream()
             .allMatch(
                 historyBreak ->
@@ -67,7 +65,7 @@ final class BreakChecker {
             epoch = savedEpochs.findFirstPresent(epoch + 1)) {
           boolean flagged = flags.listBreaks(epoch).contains(historyBreak);
           Set<Long> acknowledgements =
-              flagged ? confirmedAcknowledgements : requestedAcknowledgements;
+              flagged ? oracle.confirmedAcknowledgements : oracle.requestedAcknowledgements;
           boolean needsFlag =
               epoch > historyBreak.lastClosedEpoch()
                   && !isAcknowledged(source, historyBreak, acknowledgements, epoch);

@@ -43,7 +43,7 @@ final class ClientEvidenceScenarioTest extends Scenario {
     clone.stop();
     simulation.runFor(FAULT_DURATION);
 
-    system.checker.savedCuts.checkBreaksAreFlagged();
+    system.checker.flags.checkLateFlags();
     assertThat(getHistory(source).breaks())
         .isNotEmpty()
         .allMatch(loss -> loss.isFromCopy() && loss.lastClosedEpoch() > 20);

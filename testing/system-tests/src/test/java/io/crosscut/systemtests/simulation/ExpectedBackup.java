@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.topology.Generation;
@@ -86,6 +87,11 @@ final class ExpectedBackup {
 
   Retention getRetention() {
     return retention;
+  }
+
+  /** Returns the flags that the standbys have stored. */
+  CutFlags createFlags() {
+    return CutFlags.create(topology, retention);
   }
 
   int getCompactedBaseCount() {

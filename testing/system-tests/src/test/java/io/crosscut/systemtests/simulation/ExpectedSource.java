@@ -2,6 +2,8 @@ package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
+import io.crosscut.client.WriteProof;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
@@ -11,8 +13,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The expected content of one source on one timeline. */
@@ -42,6 +46,10 @@ final class ExpectedSource {
   private final Set<Long> fullGenerations = new HashSet<>();
 
   private final List<ExpectedSource> clones = new ArrayList<>();
+
+  /** The last write that each proof of a reply names. The clones share this map. */
+  private final Map<LogPosition, Write> provenWrites;
+
   private Lineage lineage;
   private int breakCount;
   private boolean breakReportAllowed;
@@ -57,6 +65,12 @@ final class ExpectedSource {
   private long acceptedGeneration;
 
   ExpectedSource(String name, int timeline, List<Write> restoredWrites) {
+    this(name, timeline, restoredWrites, new HashMap<>());
+  }
+
+  private ExpectedSource(
+      String name, int timeline, List<Write> restoredWrites, Map<LogPosition, Write> provenWrites) {
+    this.provenWrites = provenWrites;
     this.name = name;
     this.timeline = timeline;
     firstLineage = new Lineage(restoredWrites, restoredWrites.size(), 0);
@@ -71,7 +85,8 @@ final class ExpectedSource {
   ExpectedSource createClone() {
     int restoredCount = firstLineage.restoredCount;
     ExpectedSource clone =
-        new ExpectedSource(name, timeline, firstLineage.writes.subList(0, restoredCount));
+        new ExpectedSource(
+            name, timeline, firstLineage.writes.subList(0, restoredCount), provenWrites);
     clone.firstLineage.writes.addAll(
         firstLineage.writes.subList(restoredCount, firstLineage.writes.size()));
     clone.recordBreak(0);
@@ -214,12 +229,29 @@ final class ExpectedSource {
 
   void appendWrite(Write write) {
     write.lineage = lineage;
+    write.predecessor = lineage.writes.isEmpty() ? null : lineage.writes.getLast();
     write.logIndex = lineage.writes.size();
     lineage.writes.add(write);
   }
 
+  /** Records which write the service's log ended with when it issued {@code proof}. */
+  void recordProof(WriteProof proof) {
+    provenWrites.computeIfAbsent(
+        new LogPosition(proof.position(), proof.fingerprint()),
+        _ ->
+            lineage.writes.subList(lineage.restoredCount, lineage.writes.size()).reversed().stream()
+                .filter(write -> write.position <= proof.position())
+                .findFirst()
+                .orElse(null));
+  }
+
+  /** Returns null if {@code proof} names no write of this timeline, or no service has issued it. */
+  Write findProvenWrite(WriteProof proof) {
+    return provenWrites.get(new LogPosition(proof.position(), proof.fingerprint()));
+  }
+
   /** Removes the writes that a restarted service lacks. Without a break, nobody has seen them. */
-  void truncateWrites(int recoveredCount, long nowNanos) {
+  void truncateWrites(int recoveredCount) {
     if (lineage.lastEpoch != Long.MAX_VALUE) {
       // Every old disk dates from the first lineage.
       lineage.successor =
@@ -232,7 +264,6 @@ final class ExpectedSource {
     while (lineage.writes.size() > recoveredCount) {
       Write lost = lineage.writes.removeLast();
       lost.isRolledBack = lost.logIndex >= firstRolledBackIndex;
-      lost.rolledBackAtNanos = nowNanos;
       requireTrue(
           !lost.revealed || lost.isRolledBack,
           "rule 3: %s was revealed, but the service did not recover it",

@@ -88,7 +88,7 @@ final class LifeCycleScenarioTest extends Scenario {
     system.getNode("standby-2").startIfStopped();
     reseedWhenDiverged(source);
     awaitFreshCut();
-    system.checker.savedCuts.checkBreaksAreFlagged();
+    system.checker.flags.checkLateFlags();
   }
 
   @Test

@@ -13,12 +13,15 @@ import io.crosscut.simulation.Simulation;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Reads and writes random streams with a causal token, and records separately what each write
@@ -41,6 +44,7 @@ final class ModelClient {
   private final Predicate<WriteProof> dependencyFilter;
   private final CausalContext context;
   private final Map<Lineage, Write> newestSeenWrites = new LinkedHashMap<>();
+  private final Set<Write> rolledBackWrites = new LinkedHashSet<>();
   private long requestCount;
   private boolean observedBreak;
 
@@ -163,9 +167,11 @@ final class ModelClient {
             source,
             random.nextInt(service.getStreamCount()),
             Arrays.copyOf(record.getArray(), record.getSize()),
-            List.copyOf(newestSeenWrites.values()));
+            Stream.concat(newestSeenWrites.values().stream(), rolledBackWrites.stream()).toList());
     HybridTimestamp token = context.getTimestamp();
-    write.proofs = context.listProofs().stream().filter(dependencyFilter).toList();
+    List<WriteProof> proofs = context.listDependencies();
+    write.proofs = proofs.stream().filter(dependencyFilter).toList();
+    write.omitsProofs = write.proofs.size() < proofs.size();
     simulation.schedule(
         random.nextLong(MAX_LATENCY_NANOS),
         () ->
@@ -189,13 +195,15 @@ final class ModelClient {
               observedBreak |= response.followsBreak();
               if (response.write() != null) {
                 newestSeenWrites.merge(
-                    response.write().lineage, response.write(), ModelClient::selectNewerWrite);
+                    response.write().lineage, response.write(), this::selectNewerWrite);
               }
               continuation.run();
             });
   }
 
-  private static Write selectNewerWrite(Write first, Write second) {
+  /** A later write of the same lineage does not imply one that a rollback has removed. */
+  private Write selectNewerWrite(Write first, Write second) {
+    Stream.of(first, second).filter(write -> write.isRolledBack).forEach(rolledBackWrites::add);
     return first.logIndex > second.logIndex ? first : second;
   }
 

@@ -270,7 +270,7 @@ final class ModelService {
     evidence =
         new ClientEvidence(config, history.name, platform.clock(), platform.disk(), recovered);
     startedEmpty = recovered.getServedStreamCount() == 0;
-    history.truncateWrites(visibleState.writeCount(), simulation.getNowNanos());
+    history.truncateWrites(visibleState.writeCount());
     history.getLineage().writes.forEach(this::publishWrite);
     List<UUID> committedBlobs =
         history.getLineage().getContent().listBlobs().stream().map(BlobReference::id).toList();
@@ -286,6 +286,7 @@ final class ModelService {
       return false;
     }
     Write write = pending.write();
+    write.serviceHadKey = control.load(ControlBlock.Field.FIRST_ENFORCED_EPOCH) != 0;
     log.addDependencies(evidence.verifyDependencies(write.proofs));
     write.position =
         log.appendRecord(
@@ -326,6 +327,7 @@ final class ModelService {
 
   private Response createResponse(Write write) {
     WriteProof proof = evidence.signProof(log.readProof());
+    history.recordProof(proof);
     HybridTimestamp clock = readClock();
     // Clients reconnect every few epochs, so that their contexts have to merge proofs.
     return new Response(

@@ -68,7 +68,7 @@ final class OldSourceDiskScenarioTest extends Scenario {
 
     reseedWhenDiverged(source);
     awaitFreshCut();
-    system.checker.savedCuts.checkBreaksAreFlagged();
+    system.checker.flags.checkLateFlags();
   }
 
   /** A promotion could precede the report, and would then take such a cut without a flag. */

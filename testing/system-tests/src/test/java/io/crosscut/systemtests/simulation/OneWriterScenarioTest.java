@@ -124,7 +124,7 @@ final class OneWriterScenarioTest extends Scenario {
         .matches(copyBreak -> copyBreak.getReportEpoch() > epoch + 50, "is renewed");
     assertThat(listRefusedCopies()).singleElement().matches(RefusedCopy::hasOwnWrites);
     assertThat(getMaxLossWindow()).isLessThan(MAX_LOSS_WINDOW);
-    system.checker.savedCuts.checkBreaksAreFlagged();
+    system.checker.flags.checkLateFlags();
   }
 
   /** The writer learns of the image only from the witnesses' memory. */
@@ -146,7 +146,7 @@ final class OneWriterScenarioTest extends Scenario {
 
     assertThat(getHistory(source).breaks()).singleElement().matches(HistoryBreak::isFromCopy);
     assertThat(getHistory(source).breaks().getFirst().lastClosedEpoch()).isGreaterThan(10);
-    system.checker.savedCuts.checkBreaksAreFlagged();
+    system.checker.flags.checkLateFlags();
   }
 
   /** Both have every marker, and both take writes. */
@@ -302,7 +302,7 @@ final class OneWriterScenarioTest extends Scenario {
 
     reseedWhenDiverged(source);
     awaitFreshCut();
-    system.checker.savedCuts.checkBreaksAreFlagged();
+    system.checker.flags.checkLateFlags();
   }
 
   /** No marker is placed after the copy, so only the log's tail differs. */
@@ -324,7 +324,7 @@ final class OneWriterScenarioTest extends Scenario {
 
     reseedWhenDiverged(source);
     awaitFreshCut();
-    system.checker.savedCuts.checkBreaksAreFlagged();
+    system.checker.flags.checkLateFlags();
   }
 
   /** Each agent keeps its name, and reads the other's service. */
@@ -417,7 +417,7 @@ final class OneWriterScenarioTest extends Scenario {
     assertThat(clone.isRefused()).isTrue();
     assertThat(getHistory(source).generations()).hasSize(1);
     assertThat(getHistory(source).breaks()).singleElement().matches(HistoryBreak::isFromCopy);
-    system.checker.savedCuts.checkBreaksAreFlagged();
+    system.checker.flags.checkLateFlags();
   }
 
   private void assertSourceIsUnaffected() {

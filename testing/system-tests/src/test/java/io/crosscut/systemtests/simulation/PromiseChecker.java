@@ -26,7 +26,8 @@ final class PromiseChecker {
   private static final long DISK_USE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
   final ExpectedBackup expected = new ExpectedBackup();
-  final BreakChecker breaks = new BreakChecker(expected);
+  final BreakChecker breaks;
+  final FlagOracle flags;
   final SavedCuts savedCuts;
 
   final Map<Integer, List<StandbyConfig>> standbysByGroup = new TreeMap<>();
@@ -58,9 +59,9 @@ final class PromiseChecker {
   PromiseChecker(Simulation simulation, ClusterConfig config) {
     this.simulation = simulation;
     minRetention = config.getRetention();
-    savedCuts =
-        new SavedCuts(
-            simulation, expected, () -> minRetention.dividedBy(config.getEpochInterval()));
+    flags = new FlagOracle(expected, () -> minRetention.dividedBy(config.getEpochInterval()));
+    breaks = new BreakChecker(expected, flags);
+    savedCuts = new SavedCuts(simulation, expected, flags);
     StandbyConfig.indexByGroup(config.standbys()).values().forEach(this::addGroup);
     observeDiskUse();
     simulation.addInvariant(this::checkDisks);
@@ -223,6 +224,7 @@ final class PromiseChecker {
         "rule 14: the floor has passed one of the leased cuts %s",
         leasedEpochs);
     savedCuts.checkExpiry(expected.getRetention().floorEpoch(), minRetention);
+    flags.checkStoredFlags();
     breaks.checkClosedCutIsRestorable(saved.savedEpochs());
   }
 

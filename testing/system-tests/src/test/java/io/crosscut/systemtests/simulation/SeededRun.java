@@ -125,7 +125,7 @@ final class SeededRun {
           && (seed % EXPIRY_CHECK_SEED_INTERVAL == 0 || operator.findPromotion().isPresent())) {
         system.runUntilFreed(lastEpoch, TIMEOUT);
       }
-      system.checker.savedCuts.checkBreaksAreFlagged();
+      system.checker.flags.checkLateFlags();
       operator.findPromotion().ifPresent(this::awaitLateEvidence);
       checkBreakDecisions();
       operator
@@ -264,7 +264,7 @@ final class SeededRun {
         "readers flag the unclosed cuts of the ended timeline",
         () ->
             !system.checker.getRestorableCuts().contains(promotion.finalWatermark().epoch())
-                || system.checker.savedCuts.areUnclosedCutsFlagged(
+                || system.checker.flags.areLateFlagsPresent(
                     system.getLatestReading().createFlags(system.checker.expected.getTopology())),
         TIMEOUT);
   }
@@ -278,7 +278,7 @@ final class SeededRun {
       system.runUntil(
           "the breaks are acknowledged, and their last closed cuts are held",
           () ->
-              breaks.confirmedAcknowledgements.contains(epoch)
+              system.checker.flags.confirmedAcknowledgements.contains(epoch)
                   && system.checker.getAnnouncedEpoch() > epoch
                   && breaks.hasConverged(system.checker.getAnnouncedWatermark().savedEpochs()),
           TIMEOUT);

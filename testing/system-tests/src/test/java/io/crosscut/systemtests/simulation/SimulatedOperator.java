@@ -94,10 +94,10 @@ final class SimulatedOperator {
   }
 
   void acknowledgeBreaks(long epoch) {
-    system.checker.breaks.requestedAcknowledgements.add(epoch);
+    system.checker.flags.requestedAcknowledgements.add(epoch);
     sendRequest(
         () -> getDecisions().acknowledgeBreaks(epoch),
-        _ -> system.checker.breaks.confirmedAcknowledgements.add(epoch),
+        _ -> system.checker.flags.confirmedAcknowledgements.add(epoch),
         () -> {});
   }
 

@@ -217,7 +217,7 @@ final class UnreportedBreakScenarioTest extends Scenario {
     getAgentNode().startIfStopped();
     awaitFreshCut();
 
-    system.checker.savedCuts.checkBreaksAreFlagged();
+    system.checker.flags.checkLateFlags();
     assertThat(promoteAndListBreaks()).isEqualTo(getHistory(source).breaks());
   }
 

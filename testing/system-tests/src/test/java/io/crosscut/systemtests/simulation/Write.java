@@ -13,13 +13,20 @@ final class Write {
   final int streamIndex;
   final byte[] mutations;
 
-  /** The newest write of each lineage that the client had seen when it issued this one. */
+  /**
+   * The newest write of each lineage that the client had seen when it issued this one, and the
+   * newest before each unnoticed rollback.
+   */
   final List<Write> dependencies;
 
   /** The index in the source's history; -1 while the write is not part of it. */
   int logIndex = -1;
 
   Lineage lineage;
+
+  /** The preceding write of the log to which this one was appended; null for the first. */
+  Write predecessor;
+
   long position;
 
   long acknowledgedAtNanos = NEVER;
@@ -27,8 +34,6 @@ final class Write {
 
   /** A rollback that no backup node can notice has removed it from its lineage. */
   boolean isRolledBack;
-
-  long rolledBackAtNanos = NEVER;
 
   /**
    * The input of {@link TokenChecker}. No expected result is derived from a timestamp or an epoch.
@@ -39,6 +44,12 @@ final class Write {
 
   /** The proofs that the request carries. */
   List<WriteProof> proofs = List.of();
+
+  /** The client had a proof that {@link #proofs} lacks. */
+  boolean omitsProofs;
+
+  /** The service had the key that verifies {@link #proofs} when it appended this write. */
+  boolean serviceHadKey;
 
   /** What the client's context exported after the reply; null if that has not arrived. */
   String clientToken;
@@ -51,6 +62,11 @@ final class Write {
     this.streamIndex = streamIndex;
     this.mutations = mutations;
     this.dependencies = dependencies;
+  }
+
+  /** Returns whether the service was able to log every dependency of this write (rule 22). */
+  boolean isTracked() {
+    return !omitsProofs && proofs.stream().allMatch(proof -> serviceHadKey && proof.mac() != 0);
   }
 
   boolean hasContent(int otherStreamIndex, byte[] bytes, int offset, int length) {
