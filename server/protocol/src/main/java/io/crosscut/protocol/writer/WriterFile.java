@@ -71,18 +71,19 @@ final class WriterFile {
     platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::storeChanges);
   }
 
-  /** A renamed agent has no entry yet, and succeeds the newest writer of its {@code source}. */
+  /**
+   * Returns the newest writer of {@code source} under any agent name, because a rename leaves the
+   * former name's entry behind. Between equally new ones, that of {@code agent} wins.
+   */
   @Nullable LastWriter findWriter(Hello agent, String source) {
     LastWriter ownWriter = writers.get(formatKey(agent));
-    if (ownWriter != null) {
-      return ownWriter;
-    }
     return writers.values().stream()
         .filter(writer -> writer.sequence().timeline() == agent.timeline())
         .filter(writer -> writer.sequence().source().equals(source))
         .max(
             Comparator.comparingLong((LastWriter writer) -> writer.sequence().generation())
-                .thenComparingLong(LastWriter::savedEpoch))
+                .thenComparingLong(LastWriter::savedEpoch)
+                .thenComparing(writer -> writer.equals(ownWriter)))
         .orElse(null);
   }
 

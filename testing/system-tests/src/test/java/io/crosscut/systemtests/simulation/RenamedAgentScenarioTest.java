@@ -2,7 +2,6 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.epoch.TopologyClient;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
@@ -35,7 +34,6 @@ final class RenamedAgentScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB303", failure = "state of the replaced host's agent")
   void replacedHostNeedsAConfirmationWhenItsAgentNameIsReused() {
     ClusterConfig originalConfig = region.config;
     database.allowCause(Generation.Cause.EXISTING_DATA);
