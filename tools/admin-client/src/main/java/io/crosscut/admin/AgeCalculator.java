@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -27,13 +28,18 @@ final class AgeCalculator {
 
   private static final int MAX_SAMPLE_COUNT = 64;
 
+  /** A greater advance of the wall clock against the monotonic one can be the end of a pause. */
+  private static final long MAX_WALL_CLOCK_STEP_NANOS = SECONDS.toNanos(1);
+
   private record OffsetSample(long standbyNanos, long offsetNanos) {}
 
   private final Clock clock;
   private final Map<String, ClockOffset> offsetsByNode = new HashMap<>();
+  private long wallOffsetNanos;
 
   AgeCalculator(Clock clock) {
     this.clock = clock;
+    wallOffsetNanos = readWallOffsetNanos();
   }
 
   /** Returns the age of {@code watermark} by the clock of {@code node}, whose own may differ. */
@@ -57,20 +63,20 @@ final class AgeCalculator {
 
   /** Compares the clock of {@code node} with the reader's. Call it when {@code report} arrives. */
   synchronized void recordReport(String node, NodeReport report) {
+    detectWallClockStep();
     Long ageNanos = report.provenAgeNanos();
     ClockReading origin = findOrigin(node, report.watermark()).orElse(null);
     if (ageNanos == null || origin == null) {
       return;
     }
     long elapsedNanos = ageNanos - ageNanos / (ClockReading.DRIFT_DIVISOR + 1);
-    ClockReading sample =
-        new ClockReading(node, origin.bootId(), origin.monotonicNanos() + elapsedNanos);
     ClockOffset offset = offsetsByNode.get(node);
-    if (offset == null || !offset.firstSample.bootId().equals(origin.bootId())) {
-      offset = new ClockOffset(sample);
+    if (offset == null || !offset.bootId.equals(origin.bootId())) {
+      offset = new ClockOffset(origin.bootId());
       offsetsByNode.put(node, offset);
     }
-    offset.addSample(sample.monotonicNanos(), origin.monotonicNanos(), clock.getMonotonicNanos());
+    offset.addSample(
+        origin.monotonicNanos() + elapsedNanos, origin.monotonicNanos(), clock.getMonotonicNanos());
   }
 
   /**
@@ -102,16 +108,36 @@ final class AgeCalculator {
     return Math.max(ageNanos, ClockReading.addDriftMargin(requestedAtNanos - originNanos));
   }
 
-  /** Returns whether the age of {@code watermark} starts after the first report of some node. */
+  /**
+   * Returns whether the age of {@code watermark} starts after the first report of some node, since
+   * the reader's start or the last step of its wall clock.
+   */
   synchronized boolean followsFirstReport(Watermark watermark) {
     return streamOrigins(watermark)
         .anyMatch(
             origin -> findOffset(origin).filter(offset -> offset.isObserved(origin)).isPresent());
   }
 
+  /**
+   * If the reader's host was paused with the standbys, all monotonic clocks omit that time, and
+   * only the correction of its wall clock shows it. So after a forward step, the wall clock counts
+   * again.
+   */
+  private void detectWallClockStep() {
+    long previousNanos = wallOffsetNanos;
+    wallOffsetNanos = readWallOffsetNanos();
+    if (wallOffsetNanos - previousNanos > MAX_WALL_CLOCK_STEP_NANOS) {
+      offsetsByNode.values().forEach(offset -> offset.firstStandbyNanos = OptionalLong.empty());
+    }
+  }
+
+  private long readWallOffsetNanos() {
+    return MICROSECONDS.toNanos(clock.getWallMicros()) - clock.getMonotonicNanos();
+  }
+
   private Optional<ClockOffset> findOffset(ClockReading reading) {
     return Optional.ofNullable(offsetsByNode.get(reading.node()))
-        .filter(offset -> offset.firstSample.bootId().equals(reading.bootId()));
+        .filter(offset -> offset.bootId.equals(reading.bootId()));
   }
 
   private static Optional<ClockReading> findOrigin(String node, Watermark watermark) {
@@ -128,17 +154,22 @@ final class AgeCalculator {
    * counts until the origin of the age is at least {@link #OFFSET_WINDOW_NANOS} after it.
    */
   private static final class ClockOffset {
-    final ClockReading firstSample;
+    final UUID bootId;
+
+    /** The standby's clock at its first report. See {@link #followsFirstReport}. */
+    OptionalLong firstStandbyNanos = OptionalLong.empty();
+
     private long lastOriginNanos;
 
     /** Ascending in both components. */
     private final Deque<OffsetSample> samples = new ArrayDeque<>();
 
-    ClockOffset(ClockReading firstSample) {
-      this.firstSample = firstSample;
+    ClockOffset(UUID bootId) {
+      this.bootId = bootId;
     }
 
     void addSample(long standbyNanos, long originNanos, long readerNanos) {
+      firstStandbyNanos = OptionalLong.of(firstStandbyNanos.orElse(standbyNanos));
       // One advance does not suffice, because its reading may be extrapolated across the pause.
       if (originNanos > lastOriginNanos) {
         samples.removeIf(sample -> lastOriginNanos - sample.standbyNanos >= OFFSET_WINDOW_NANOS);
@@ -154,7 +185,7 @@ final class AgeCalculator {
     }
 
     boolean isObserved(ClockReading origin) {
-      return origin.monotonicNanos() >= firstSample.monotonicNanos();
+      return origin.monotonicNanos() >= firstStandbyNanos.orElse(Long.MAX_VALUE);
     }
 
     long getMinimumNanos() {

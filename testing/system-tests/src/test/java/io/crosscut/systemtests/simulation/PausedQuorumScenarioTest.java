@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedHost;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -13,16 +14,22 @@ import org.junit.jupiter.api.Test;
 final class PausedQuorumScenarioTest extends PaymentScenario {
   @Test
   void ageIncludesASuspensionOfTwoStandbysThatReachNoCoordinator() {
-    assertAgeIncludesSuspension(List.of());
+    assertAgeIncludesSuspension(List.of(), Duration.ZERO);
   }
 
   @Test
   @KnownBug(ids = "KB20", failure = "P4: the proven age of cut")
   void ageIncludesASuspensionOfTwoStandbysAndTheReaders() {
-    assertAgeIncludesSuspension(SimulatedSystem.READERS);
+    assertAgeIncludesSuspension(SimulatedSystem.READERS, Duration.ZERO);
   }
 
-  private void assertAgeIncludesSuspension(List<String> otherHosts) {
+  /** The step exceeds the suspension, because the wall clocks also drift. */
+  @Test
+  void ageIncludesASuspensionOfTheReadersOnceTheirWallClocksAreCorrected() {
+    assertAgeIncludesSuspension(SimulatedSystem.READERS, TIMEOUT.plus(SECOND));
+  }
+
+  private void assertAgeIncludesSuspension(List<String> otherHosts, Duration wallClockStep) {
     startWithoutClients();
     disconnectHosts(region.hosts, SimulatedClusters.STANDBYS);
     writeRow();
@@ -35,6 +42,7 @@ final class PausedQuorumScenarioTest extends PaymentScenario {
 
     hosts.forEach(SimulatedHost::suspend);
     simulation.runFor(TIMEOUT);
+    otherHosts.forEach(name -> simulation.getHost(name).getClock().stepWallClock(wallClockStep));
     hosts.forEach(SimulatedHost::resume);
     simulation.runFor(TIMEOUT);
 
